@@ -85,7 +85,8 @@ class Collected:
     @property
     def count(self) -> int:
         """Of the records that were sent and are kept."""
-        return len(self.series) - provenance.count_copies(self.kinships)
+        sent = self.kinships[self.variants & MARKS != GAP]
+        return len(sent) - provenance.count_copies(sent)
 
     def rows(self, index: SeriesIndex, directory: Directory) -> Rows:
         columns = np.array((self.ts.view(np.int64), self.value.view(np.int64), self.traits["marks"]))
@@ -189,6 +190,35 @@ class Collector:
         traits = traits_of(series)
         return self.collect(series, traits, ts, value, traits["variant"].copy())
 
+    def collect_with_starts(
+        self,
+        series: list[Series],
+        traits: Traits,
+        ts: Floats,
+        value: Floats,
+        variants: Integers,
+        starts: Floats,
+    ) -> Collected:
+        """`starts` has the time from which each point counts, or 0. One that matters gets a row before its point.
+
+        Only the fold sees every gateway's requests. So only it can tell whether a delta begins where the last one
+        ended, or whether a total has a new start.
+        """
+        if not starts.any():
+            return self.collect(series, traits, ts, value, variants)
+        may_be_rate = (traits["kinship"] & provenance.METERED != 0) | (traits["flags"] & COPIED != 0)
+        # By then the fold has heard of the start, or has forgotten the count before it.
+        is_recent = np.abs(ts - starts) <= 2 * self._reader.unknown_after_s
+        is_delta = traits["kinship"] & provenance.DELTA != 0
+        matters = np.where(is_delta, starts < ts, may_be_rate & is_recent & np.isfinite(value))
+        matters &= (starts > 0) & (variants & MARKS != ENDED) & (traits["flags"] & SAMPLED != 0)
+        if len(at := np.flatnonzero(matters)):
+            ts, value = np.insert(ts, at, starts[at]), np.insert(value, at, np.nan)
+            variants = np.insert(variants, at, variants[at] | GAP)
+            rows = np.insert(np.arange(len(series)), at, at)
+            series, traits = [series[row] for row in rows.tolist()], traits[rows]
+        return self.collect(series, traits, ts, value, variants)
+
     def collect(
         self, series: list[Series], traits: Traits, ts: Floats, value: Floats, variants: Integers
     ) -> Collected:
@@ -200,6 +230,15 @@ class Collector:
         if (traits["flags"] & COPIED).any():
             series, traits, records, variants = _with_copies(series, traits, variants)
             ts, value = ts[records], value[records]
+            is_sent = np.pad(is_sent, (0, len(series) - len(is_sent)))
+        # A signal that reads a counter as a level would take its start for a reading of zero.
+        is_fit = (variants & MARKS != GAP) | (
+            traits["kinship"] & (provenance.METERED | provenance.DELTA) != 0
+        )
+        if not is_fit.all():
+            series, traits = list(compress(series, is_fit.tolist())), traits[is_fit]
+            ts, value, variants = ts[is_fit], value[is_fit], variants[is_fit]
+            records, is_sent = records[is_fit], is_sent[is_fit]
         value = np.where(np.isfinite(value) & (variants & MARKS != ENDED), value, np.nan)
         is_wrong, is_untimed = traits["flags"] & WRONG != 0, ~((ts > 0) & (ts < FINER_THAN_SECONDS[0]))
         is_kept, labelling = ~(is_wrong | is_untimed), Labelling(series, traits, ts, value)
@@ -213,7 +252,7 @@ class Collector:
             row = int(is_kept.argmin())
             cause = "has no time, or one that is out of range" if is_untimed[row] else _PAST_THE_ROOM
             cause = (series[row].text or "") if is_wrong[row] else cause
-            self.reject(series[row].signal, cause, int((is_sent & ~is_kept[: len(is_sent)]).sum()))
+            self.reject(series[row].signal, cause, int((is_sent & ~is_kept).sum()))
             series = list(compress(series, is_kept.tolist()))
             traits, ts, value, variants = traits[is_kept], ts[is_kept], value[is_kept], variants[is_kept]
             labelling = Labelling(series, traits, ts, value)

@@ -19,7 +19,7 @@ from opentelemetry.proto.resource.v1.resource_pb2 import Resource
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.frames import provenance
-from galewatch.evidence.frames.variants import ENDED, GAP, Origin
+from galewatch.evidence.frames.variants import ENDED, Origin
 from galewatch.ingest.collector import Collected, Collector, no_version
 from galewatch.ingest.limits import (
     EVENTS_MAX,
@@ -30,7 +30,7 @@ from galewatch.ingest.limits import (
     too_many_events,
 )
 from galewatch.ingest.otlp_records import UNREADABLE, Data, from_json, logs_in
-from galewatch.ingest.series import SAMPLED, Series, SeriesReader, wrong
+from galewatch.ingest.series import Series, SeriesReader, wrong
 from galewatch.ingest.unicode import parse_protobuf
 from galewatch.native.library import Integers
 from galewatch.native.protobuf import POINT, Message, Points, labels_of, scan
@@ -107,15 +107,8 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
         series, traits = reader.look_up(keys, ts, np.where(points["has_ended"], np.nan, value), read)
 
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)
-    # An SDK sends no point for an interval in which nothing was counted. Only the fold, which sees every
-    # gateway's requests, can tell whether the point before this one ended where this one starts.
-    has_start = points["is_delta"] & (points["start"] > 0) & (points["start"] < ts) & ~points["has_ended"]
-    if len(starts := np.flatnonzero(has_start & (traits["flags"] & SAMPLED != 0))):
-        ts, value = np.insert(ts, starts, points["start"][starts]), np.insert(value, starts, np.nan)
-        variants = np.insert(variants, starts, variants[starts] | GAP)
-        rows = np.insert(np.arange(len(series)), starts, starts)
-        series, traits = [series[row] for row in rows.tolist()], traits[rows]
-    return collector.collect(series, traits, ts, value, variants)
+    starts = np.where(points["is_delta"] | ~is_level, points["start"], 0)
+    return collector.collect_with_starts(series, traits, ts, value, variants, starts)
 
 
 def _points_in_protobuf(body: bytes, collector: Collector) -> tuple[Points, Describe]:

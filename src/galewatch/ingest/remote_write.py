@@ -26,7 +26,7 @@ from galewatch.ingest.limits import (
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.series import Series, SeriesReader, wrong
 from galewatch.ingest.unicode import parse_protobuf
-from galewatch.native.library import Integers
+from galewatch.native.library import Floats, Integers
 from galewatch.native.protobuf import Message, OtherMessage, Points, labels_of, scan
 
 SOURCE = "prometheus"
@@ -97,7 +97,7 @@ def decode_remote_write(
                 collector.reject("", f"is {what}, and only plain samples are stored", count)
         labels = partial(_labels_in_1 if proto == VERSION_1 else _labels_in_2, body)
         detector = rules if agent.startswith(_RULE_EVALUATORS) else None
-        return collect_samples(collector, reader, detector, scanned.points, labels)
+        return collect_samples(collector, reader, detector, scanned.points, labels, scanned.points["start"])
     except cramjam.DecompressionError as error:
         raise InvalidInput(f"the body is not in snappy's block format: {error}") from None
     except OtherMessage as error:
@@ -112,6 +112,7 @@ def collect_samples(
     rules: RuleDetector | None,
     points: Points,
     labels_at: Callable[[Points], Iterable[dict[str, str] | str]],
+    starts: Floats,
 ) -> Collected:
     """`rules` is for a sender that evaluates recording rules. It takes over what `labels_at` gives."""
 
@@ -130,7 +131,7 @@ def collect_samples(
     if rules:
         rules.mark(variants, traits, points["ts"])
         traits["kinship"] |= provenance.MAY_BE_RULE
-    return collector.collect(series, traits, points["ts"], points["value"], variants)
+    return collector.collect_with_starts(series, traits, points["ts"], points["value"], variants, starts)
 
 
 def is_total(name: str) -> bool:

@@ -290,6 +290,10 @@ class SeriesReader:
         calm = calm_values(policy.signals, policy.conditions)
         return ours == (policy.labels, policy.signals, calm, policy.unknown_after_s)
 
+    @property
+    def unknown_after_s(self) -> float:
+        return self._policy.unknown_after_s
+
     def hear_up(self, labels: dict[str, str], ts: float, value: float) -> None:
         """`labels` are without the metric's name. A sample with no value is a stale marker."""
         if self.referee.hear_up(labels, ts, math.isnan(value)):

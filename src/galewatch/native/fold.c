@@ -715,11 +715,19 @@ static bool is_too_low_to_tell(struct table *const *tables, int64_t slot, const 
     return false;
 }
 
+// Keeps a counter's start time for its sample, which comes next. A row that this opens must last until then.
+static void note_start(struct table *const *tables, int64_t slot, struct sample s, int *news) {
+    s.ts = larger(s.ts, s.time - (*tables)->rule.unknown_after_s);
+    struct row *row = meter_row(tables, slot, &s, news);
+    if (row) counter_of(row)->next_start = s.sent_ts;
+}
+
 // Gives a sample the value that the first of its signal's tables measures. False if it counts for nothing.
 __attribute__((noinline)) static bool measure(struct table *const *tables, int64_t slot, struct sample *s, int mark, int *news) {
     const struct table *t = *tables;
     const uint32_t text = ORIGIN(s->variant) == PLAIN ? s->scrape_ms : 0;
     if ((t->rule.meter == PATTERN) != (text != 0)) return false;  // Its gateway had another policy.
+    if (mark == MARK_GAP && !text) note_start(tables, slot, *s, news);
     if (mark || (!text && isnan(s->value))) return mark != MARK_GAP;
     if (s->ts + t->rule.unknown_after_s < s->time) return false;
     struct row *row = meter_row(tables, slot, s, news);

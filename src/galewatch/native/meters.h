@@ -46,6 +46,69 @@ static inline bool follow_clock(const struct table *t, struct row *row, double t
     return is_back || !has_leapt;
 }
 
+// What a counter's row knows beside its marks. It lies in the unused buffer, and 0 is for what is not known.
+struct counter {
+    double next_start;  // The start time that came with the sample which is to follow.
+    double start;  // That of the count which the newest mark belongs to.
+    double unknown_start;  // The last that was its own sample's time. OTLP means by this that the count began earlier.
+    double gap_s;  // Between the two newest samples.
+};
+
+static inline struct counter *counter_of(struct row *row) { return (struct counter *)row->sent_ts; }
+
+#define OVERLAP_S 10.0  // For so long a process may still report after its successor has started.
+#define START_JITTER_S 1.0  // A start time that is worked out from an uptime wavers by this much.
+
+enum { SCRAPERS_MAX = 4 };
+
+// The start time of the sample that is dated `ts`, or 0.
+static inline double take_start(struct counter *counter, double ts) {
+    const double start = counter->next_start;
+    counter->next_start = 0;
+    if (start == ts) counter->unknown_start = start;
+    return start > counter->unknown_start ? start : 0;
+}
+
+// Starts are compared with each other where possible, since another clock may have dated the samples.
+static inline bool is_new_start(const struct counter *counter, const struct mark *newest, double start) {
+    if (!start || start == counter->start) return false;
+    if (!counter->start) return start >= newest->ts - OVERLAP_S;
+    return start > counter->start + START_JITTER_S || (start >= newest->ts && counter->start < newest->ts);
+}
+
+// Whether a value below the newest may have been read before it. A scraper dates a sample when it asks, so with two
+// scrapers and a slow exporter, the later sample can be the lower. A scrape ends before that scraper's next begins,
+// so such a value is no lower than the counter was a few samples ago.
+//
+// A reset can look the same. It then loses under twice its own step if it is passed over, whereas a crossing that is
+// taken for a reset adds the whole total. A counter that was lately at zero may be restarting again and again, so it
+// is allowed a smaller fall, and hardly any if its samples keep one scraper's even beat.
+static inline bool may_have_crossed(struct row *row, const struct mark *newest, double ts, double value, double start) {
+    const struct counter *counter = counter_of(row);
+    const double gap_s = ts - newest->ts, least = newest[1 - SCRAPERS_MAX].value;
+    const bool has_one_sender = ORIGIN(row->variant) == PLAIN || REPLICA(row->variant);
+    if (has_one_sender || gap_s >= SLOWEST_SCRAPE_S || value < least) return false;
+    if (start && start == counter->start) return true;
+    const bool is_even = fabs(gap_s - counter->gap_s) <= TURN_JITTER_SHARE * gap_s;
+    return newest->value - value < newest->value / (least > 0 ? 2 : is_even ? 64 : 8);
+}
+
+enum step { RISEN, RESET, STALE, UNTOLD };
+
+// What a counter did between its newest mark and a later sample. A STALE sample was read before that mark.
+static inline enum step step_of(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double start) {
+    const struct counter *counter = counter_of(row);
+    if (!newest->ts) return RISEN;
+    if (is_new_start(counter, newest, start)) {
+        // A sender that passes on another's total, such as the kernel's, gives it a new start whenever it restarts itself.
+        const bool is_old = newest->ts - counter->start > 2 * larger(t->rule.window_s, t->rule.unknown_after_s);
+        return is_old && newest->value <= value && value < 2 * newest->value ? UNTOLD : RESET;
+    }
+    if (start < counter->start && ts - row->ended <= OVERLAP_S) return STALE;
+    if (value >= newest->value) return RISEN;
+    return may_have_crossed(row, newest, ts, value, start) ? STALE : RESET;
+}
+
 // Replaces a counter's `value` with its rate, or with NaN if it has none yet. False if the sample counts for
 // nothing. It goes by `ts` as it was sent, since only the sender's clock says how far apart two samples are.
 //
@@ -56,11 +119,17 @@ static inline bool follow_clock(const struct table *t, struct row *row, double t
 static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double *value) {
     struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
     const bool is_timed = follow_clock(t, row, ts, dated, *value);
+    struct counter *counter = counter_of(row);
+    const double start = take_start(counter, ts);
     if (ts > newest->ts) {
-        if (newest->ts && *value < newest->value) {
+        const enum step step = step_of(t, row, newest, ts, *value, start);
+        if (step == STALE) return false;
+        counter->gap_s = newest->ts ? ts - newest->ts : 0;
+        counter->start = step == RISEN && newest->ts ? larger(counter->start, start) : start;
+        if (step != RISEN) row->ended = ts;
+        if (step == UNTOLD) memset(marks, 0, t->rule.marks * sizeof *marks);
+        if (step == RESET)
             for (struct mark *one = marks; one <= newest; one++) one->value -= one->ts ? newest->value : 0;
-            row->ended = ts;
-        }
         if (ts - newest[-1].ts > t->rule.window_s / 4) memmove(marks, marks + 1, (t->rule.marks - 1) * sizeof *marks);
         *newest = (struct mark){ts, *value};
     } else {

@@ -119,8 +119,11 @@ static uint64_t hash_symbol(const Scan *scan, uint64_t hash, const Symbols *symb
 static void scan_time_series(Scan *scan, Span series, const Symbols *symbols) {
     enum { LABEL = TAG(1, BYTES), SAMPLE = TAG(2, BYTES), VALUE = TAG(1, FIXED64), MS = TAG(2, VARINT) };
     enum { PLACES = TAG(1, BYTES), PLACE = TAG(1, VARINT), HISTOGRAM = TAG(3, BYTES), EXEMPLAR = TAG(4, BYTES) };
+    // Early drafts of 2.0 have a start time for the whole series, and later ones for each sample.
+    enum { CREATED_MS = TAG(6, VARINT), START_MS = TAG(3, VARINT) };
     const int64_t first = scan->count;
     uint64_t key = 0, place;
+    double created = 0;
     Field field, part;
     FOR_FIELDS(field, series) {
         if (!symbols) {
@@ -130,6 +133,8 @@ static void scan_time_series(Scan *scan, Span series, const Symbols *symbols) {
                 if (!read_varint(scan, &rest, &place)) scan->error = MALFORMED;
         } else if (field.tag == PLACE) {
             key = hash_symbol(scan, key, symbols, field.number);
+        } else if (field.tag == CREATED_MS) {
+            created = (double)(int64_t)field.number / 1e3;
         } else if (field.tag == HISTOGRAM || field.tag == EXEMPLAR) {
             scan->skipped[field.tag == EXEMPLAR ? EXEMPLARS : HISTOGRAMS]++;
         }
@@ -137,13 +142,17 @@ static void scan_time_series(Scan *scan, Span series, const Symbols *symbols) {
         Point point = {.message = series};
         FOR_FIELDS(part, field.bytes) {
             if (part.tag == MS) point.ts = (double)(int64_t)part.number / 1e3;
+            if (part.tag == START_MS && symbols) point.start = (double)(int64_t)part.number / 1e3;
             if (part.tag != VALUE) continue;
             point.value = as_double(part.number);
             point.has_ended = part.number == STALE_MARKER;
         }
         add(scan, &point);
     }
-    for (int64_t row = first; row < scan->count; row++) scan->points[row].key = key;
+    for (int64_t row = first; row < scan->count; row++) {
+        scan->points[row].key = key;
+        if (!scan->points[row].start) scan->points[row].start = created;
+    }
 }
 
 // Protobuf skips unknown fields, so any other message would pass for an empty request.

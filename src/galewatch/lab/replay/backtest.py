@@ -71,8 +71,9 @@ class Backtest(Rehearsal):
             self._rules.hear_up(self._labels[key], ts)
         if is_read.any():
             collector, labels = Collector(SOURCE, self._reader), partial(_copies_of, self._labels)
+            read, no_starts = points[is_read], np.zeros(is_read.sum())
             self.store(
-                samples.time, collect_samples(collector, self._reader, self._rules, points[is_read], labels)
+                samples.time, collect_samples(collector, self._reader, self._rules, read, labels, no_starts)
             )
         is_read[points["has_ended"]] = False
         return is_read
