@@ -52,7 +52,7 @@ def send(gateway, route, ts, value, start=0, **labels):
 
 
 def seen_by_two_scrapers(rng, began, per_s):
-    """Of a steady counter that restarts: each sample's arrival, date, value and start, in order of arrival."""
+    """Of a steady counter that restarts: each sample's arrival, date, value and start, by arrival."""
     starts = [began - 10**6]
     while starts[-1] < began + 600:
         starts.append(max(starts[-1], began) + rng.uniform(100, 300))

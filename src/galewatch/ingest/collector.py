@@ -199,10 +199,10 @@ class Collector:
         variants: Integers,
         starts: Floats,
     ) -> Collected:
-        """`starts` has the time from which each point counts, or 0. One that matters gets a row before its point.
+        """`starts` has when each point's count began, or 0. One that matters gets a row before its point.
 
-        Only the fold sees every gateway's requests. So only it can tell whether a delta begins where the last one
-        ended, or whether a total has a new start.
+        Only the fold sees every gateway's requests. So only it can tell whether a delta begins where the
+        last one ended, or whether a total has a new start.
         """
         if not starts.any():
             return self.collect(series, traits, ts, value, variants)

@@ -47,8 +47,8 @@ UNLABELLED = 1 << 2
 ENDED = 1 << 61
 """Marks the end of a series, such as Prometheus's stale marker."""
 GAP = 2 << 61
-"""Marks the start time of the next point. A delta counter read zero, if no point ended there. For a rate, it is
-when the count began."""
+"""Marks the start time of the next point. A delta counter read zero, if no point ended there.
+For a rate, it is when the count began."""
 MARKS = 3 << 61
 EARLY = 2 << 2
 """Frames of 0.5.0 have this in place of the variant of a row that `mark_early` would mark."""
