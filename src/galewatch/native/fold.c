@@ -26,6 +26,7 @@ enum { NO_INSTANCE = 1 };  // In place of a pod. See evidence/event.py.
 #define ALERT_DOUBTED_S 5.0  // Copies that peers send at once come closer together than this.
 #define FASTEST_SCRAPE_S 0.25
 #define PAUSE_MIN_S 5.0
+#define RIGHT_WITHIN_S 2.0  // A clock that has been put right may still be this far ahead of log time.
 
 // The fifth of Alertmanager's peers sends what it saw this long before. native/fold.py reads it too.
 const int64_t PEERS_LAG_S = 60;
@@ -251,6 +252,19 @@ static inline bool is_old_as_sent(const struct row *row, const struct sample *s)
     return row->ahead_from && s->sent_ts >= row->ahead_from;
 }
 
+// Whether a sample that was old as sent, but dated like a fresh one, has come since the row's newest.
+static inline bool awaits_right_clock(const struct row *row, double newest_ts) { return row->ahead_from < 0 && -row->ahead_from > newest_ts; }
+
+// Whether a sample that is old as sent counts after all, because its clock has been put right. Copies can have the
+// same dates. But they come all at once, or among the fast clock's own samples, so the first such sample starts a wait.
+static bool is_put_right(const struct table *t, struct row *row, const struct sample *s) {
+    const double *newest = BUFFER_TS(t, row) + DEPTH - 1;
+    if (s->sent_ts > s->time + RIGHT_WITHIN_S) return false;
+    if (!awaits_right_clock(row, *newest)) row->ahead_from = -s->time;
+    const double since = -row->ahead_from;
+    return s->sent_ts >= since && s->time >= since + RIGHT_WITHIN_S && s->time > *newest + 1.5 * longest_gap(newest);
+}
+
 static inline uint32_t fingerprint(const struct sample *s) { return fingerprint_of(s->stamp, s->value); }
 
 // Samples that share a `ts`, or are all ahead of the log's clock, have no order but the log's. If they are
@@ -460,7 +474,9 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const double *ts = BUFFER_TS(t, row), newest_ts = ts[DEPTH - 1];
     const bool alert = is_alert(s->variant), has_value = !isnan(s->value);
     const bool may_be_copy = !alert && s->stamp != GAP_STAMP;
-    if (may_be_copy && (s->ts < ts[0] || is_repeat(row, s) || is_old_as_sent(row, s))) return END;
+    if (may_be_copy && (s->ts < ts[0] || is_repeat(row, s))) return END;
+    const bool has_gone_back = may_be_copy && is_old_as_sent(row, s);
+    if (has_gone_back && !is_put_right(t, row, s)) return END;
     if (may_be_copy && !is_new && is_same_scrape(t, row, s)) return END;
     const bool may_be_late = alert || row->base.resets_owed;
     const struct moment *deploy = &series_of(t, row->slot)->resets[1];
@@ -490,7 +506,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     bool is_newest = false;
     if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
         const bool starts_afresh = row->flags & MOVED && leads_to(t, row, s->value) == CLEAR;
-        const bool breaks_run = may_be_copy && (is_sent_again(row, s, newest_ts) || starts_afresh || has_missed_scrapes(t, row, s));
+        const bool breaks_run = may_be_copy && (is_sent_again(row, s, newest_ts) || has_gone_back || starts_afresh || has_missed_scrapes(t, row, s));
         row->flags &= ~(MOVED | OUTRUN);
         if (breaks_run) file(t, row, s, NAN);
         is_newest = file(t, row, s, s->value) == DEPTH - 1 && !breaks_run;

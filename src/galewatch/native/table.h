@@ -57,6 +57,7 @@ struct row {
                          // Any other that owes and has not ENDED has there when a successor was last heard.
     double until;  // The log time until which a pod counts, an alert is doubted, or a row `awaits_labels`.
     double ahead_from;  // The earliest `ts`, as sent, that was ahead of log time, or 0.
+                        // Once `is_put_right` has begun a wait: minus the log time at which it last did.
     double resumed;  // The `ts` of its first sample, or of the first since it last paused.
     int64_t since, began;  // Where the state was taken, and where the run for it began.
     struct machine base;
