@@ -1859,6 +1859,24 @@ def last_host_of_a_redundant_service_was_kept(scene):
     scene.wait(16)
 
 
+def in_a_pool(*hosts):
+    return [Service(f"disk-{host}", "g2", "t", [host], "v1", pool="disks") for host in hosts]
+
+
+@breaks(Check.COMPATIBLE, "last_host")
+def last_host_of_a_pool_was_drained(scene):
+    scene.patch(services=in_a_pool("h4", "h5"))
+    for host in ("h4", "h5"):
+        scene.act("drain_host", host, operator=True)
+
+
+@breaks(Check.NEED_DECIDED, "h4")
+def host_was_kept_though_its_pool_had_another(scene):
+    scene.patch(services=in_a_pool("h4", "h5"))
+    scene.fail("h4")
+    scene.wait(16)
+
+
 # Holes in a service's history
 
 

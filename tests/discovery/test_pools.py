@@ -1,4 +1,4 @@
-"""Workloads of one pod that share a disruption budget stand in for one another, so `keep` skips them."""
+"""Workloads of one pod that share a disruption budget stand in for one another, as one pool."""
 
 import asyncio
 
@@ -8,7 +8,8 @@ import pytest
 from galewatch.discovery.kubernetes.fleet import BUDGET
 from galewatch.discovery.kubernetes.objects import Budget
 from galewatch.discovery.open import read_once
-from tests.discovery.test_fleet import Scene, ready
+from galewatch.policy.parse import default_policy_text
+from tests.discovery.test_fleet import Scene
 from tests.gate.rig import Rig
 from tests.kubelet import workload
 from tests.kubernetes import AGENT, control_plane
@@ -28,15 +29,15 @@ def covered(selector):
     scene = Scene()
     for number in range(3):
         scene.put("Deployment", disk(number))
-    assert not redundant(scene)
+    assert not pooled(scene)
     budget = {"metadata": {"name": "disks", "namespace": "shop"}, "spec": {"selector": selector}}
     scene.fleet.put(BUDGET, msgspec.convert(budget, Budget), scene.now)
     return scene
 
 
-def redundant(scene):
+def pooled(scene):
     scene.find()
-    return {name for name, service in scene.logged.services.items() if service.redundant}
+    return {name for name, service in scene.logged.services.items() if service.pool}
 
 
 def term(key, operator, *values):
@@ -56,50 +57,70 @@ def term(key, operator, *values):
     ],
 )
 def test_which_budgets_make_a_pool(selector, is_pool):
-    assert redundant(covered(selector)) == (DISKS if is_pool else set())
+    assert pooled(covered(selector)) == (DISKS if is_pool else set())
 
 
 def test_a_budget_for_a_whole_namespace_makes_none():
     scene = covered({})
     scene.edit(replicas=1)
-    assert not redundant(scene)
+    assert not pooled(scene)
 
 
 @pytest.mark.parametrize("how", ["budget deleted", "member deleted", "member scaled"])
 def test_a_pool_ends_with_what_made_it(how):
     scene = covered(BY_ROLE)
-    assert redundant(scene) == DISKS
+    assert pooled(scene) == DISKS
     if how == "budget deleted":
         scene.fleet.remove(BUDGET, "shop/disks")
     elif how == "member deleted":
         scene.remove("Deployment", "shop/disk0")
     else:
         scene.put("Deployment", disk(0, replicas=2))
-    assert not redundant(scene)
+    assert not pooled(scene)
 
 
-def test_workloads_that_run_different_programs_are_no_pool():
+@pytest.mark.parametrize("other", [{"name": "postgres"}, {"image": "postgres:v1"}, {"args": ["migrate"]}])
+def test_workloads_that_run_different_programs_are_no_pool(other):
     scene, database = covered(BY_ROLE), disk(3)
-    database["spec"]["template"]["spec"]["containers"][0]["name"] = "postgres"
+    database["spec"]["template"]["spec"]["containers"][0] |= other
     scene.put("Deployment", database)
-    assert redundant(scene) == DISKS
+    assert pooled(scene) == DISKS
     scene.remove("Deployment", "shop/disk0")
-    assert not redundant(scene)
+    assert not pooled(scene)
 
 
-def test_members_are_kept_while_their_node_has_all_of_the_pools_ready_pods():
-    def run(number, node, is_ready=True):
-        owner = {"kind": "ReplicaSet", "name": f"disk{number}-1", "controller": True}
-        metadata = {"name": f"disk{number}-1-x", "namespace": "shop", "ownerReferences": [owner]}
-        metadata["labels"], spec = {"pod-template-hash": "1"}, {"nodeName": node, "containers": [{}]}
-        scene.put("Pod", {"metadata": metadata, "spec": spec, "status": ready(is_ready)})
-        return DISKS - redundant(scene)
+def test_a_daemon_with_its_own_tag_and_options_is_a_member():
+    scene, newer = covered(BY_ROLE), disk(0)
+    newer["spec"]["template"]["spec"]["containers"][0] |= {
+        "image": "disk:v2@sha256:0a",
+        "args": ["--id", "a"],
+    }
+    scene.put("Deployment", newer)
+    assert pooled(scene) == DISKS
 
-    scene = covered(BY_ROLE)
-    assert run(0, "a") == {"shop/disk0"}
-    assert run(1, "a") == {"shop/disk0", "shop/disk1"}
-    assert run(2, "b") == set()
-    assert run(2, "b", is_ready=False) == {"shop/disk0", "shop/disk1"}
+
+def daemons(*hosts, first=0):
+    common = {"group": "g", "tenant": "t0", "version": "v1", "pool": "disks"}
+    return [common | {"id": f"disk{number}", "hosts": [host]} for number, host in enumerate(hosts, first)]
+
+
+def test_a_pools_last_host_is_drained_only_once_it_has_another():
+    rig = Rig()
+    rig.patch(tenants=[{"id": "t0"}], services=daemons("h20", "h30", "h30"))
+    rig.fail("h20", "h30")
+    assert rig.vote("drain_host", "h20") == ["act"]
+    assert rig.vote("drain_host", "h30") == ["last_host"]
+
+    rig.patch(services=daemons("h10", first=3))
+    assert rig.vote("drain_host", "h30")[-1] == "act"
+
+
+@pytest.mark.parametrize(("third", "outcome"), [("h30", "last_host"), ("h31", "act")])
+def test_a_host_that_members_share_counts_once(third, outcome):
+    rig = Rig(default_policy_text().replace("hosts: 1", "hosts: 2"))
+    rig.patch(tenants=[{"id": "t0"}], services=daemons("h20", "h30", third))
+    rig.fail("h20")
+    assert rig.vote("drain_host", "h20") == [outcome]
 
 
 def test_a_drain_that_waits_for_a_service_goes_ahead_once_it_is_redundant():
@@ -117,7 +138,7 @@ def test_a_drain_that_waits_for_a_service_goes_ahead_once_it_is_redundant():
 def test_budgets_are_read_from_a_real_server_and_done_without_if_they_may_not_be(tmp_path):
     def found():
         services = asyncio.run(read_once(plane.actuator_url, None)).services
-        return {service.id: service.redundant for service in services}
+        return {service.id: service.pool == "shop/disk0" for service in services}
 
     with control_plane(tmp_path, with_controllers=False) as plane:
         plane.kubectl("create", "namespace", "shop")

@@ -7,11 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from galewatch.gate import records
-from galewatch.matchers import Matchers, canonical
 from galewatch.recovery.remains import Remains
 from tests.cluster import running_cluster
-from tests.gate.rig import Rig
 from tests.operations.stage import faulty, ok
 from tests.programs import eventually
 
@@ -59,15 +56,6 @@ def test_2222_a_retraction_lists_a_decision_of_a_renamed_kind(tmp_path):
         cluster.json("PUT", f"/v1/policy?replaces={policy['version']}", renamed.encode())
         told = cluster.json("POST", "/v1/retractions", {"signal": "hw_errors", "host": "h1", "first": first})
         assert "drain_host" in [one["kind"] for one in told["decisions"]] or not told["complete"]
-
-
-@known("2224: the selector's canonical form has changed")
-def test_2224_a_hold_that_0_8_0_took_can_be_released():
-    rig = Rig()
-    rig.record(records.Hold("host", "", True, select=("tags=a,b=c",), author="ann"))  # As 0.8.0 logs it.
-    typed = canonical(Matchers(['tags="a,b=c"'], "select"))
-    answer = rig.record(records.Hold("host", "", False, select=typed, prefix=rig.head, author="ann"))
-    assert answer.error is None, answer.message
 
 
 @known("2225: the manual sends the whole log through a volume of 1 GiB")

@@ -92,6 +92,7 @@ class Editor:
             rollout=rng.choice([None, Rollout(5.0)]),
             templates=dict.fromkeys(self.names("v", 1), "digest"),
             namespace=rng.choice([None, "space"]),
+            pool=("pool", None)[len(on) % 2],
             **self.flags("version_by_label", "unconfirmed", "redundant"),
         )
 

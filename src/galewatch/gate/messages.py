@@ -289,6 +289,7 @@ class Outlined(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of a host or a tenant: a 32-bit number for each instance or service. It is twice the service's slot,
     and one more for an instance that is ready."""
     rack: str = ""
+    pool: str = ""
 
 
 class OutlineChange(Cue, frozen=True):

@@ -107,9 +107,11 @@ class Service(_Item, frozen=True):
     """Its source sees none of its instances serve. Any of them may, whichever are `ready`."""
     unlisted: bool = False
     redundant: bool = False
-    """Other services stand in for it, as one disk's daemon does for another's. `keep` rules skip it."""
+    """The fleet can do without it, so `keep` rules skip it."""
     labels: GivenLabels = {}
     """Its instances have them too."""
+    pool: Id | None = None
+    """The services of one pool stand in for one another, so `keep` rules count their hosts together."""
 
     def __post_init__(self) -> None:
         if type(self.version) is _NoVersion:

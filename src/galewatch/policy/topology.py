@@ -147,6 +147,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     unlisted: dict[Target, dict[str, bool]] = {}
     redundant: dict[int, bool] = {}
     labels: dict[Target, dict[str, dict[str, str]]] = {}
+    pools: dict[int, str] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -174,7 +175,7 @@ class Topology(Mapping[str, Service]):
         self.protected = {of: stored.protected.get(of, {}) for of in TARGETS}
         self.gone, self.rollouts, self.templates = stored.gone, stored.rollouts, stored.templates
         self.version_by_label, self.namespaces = stored.version_by_label, stored.namespaces
-        self.unconfirmed, self.redundant = stored.unconfirmed, stored.redundant
+        self.unconfirmed, self.redundant, self.pools = stored.unconfirmed, stored.redundant, stored.pools
         self.unlisted = {of: stored.unlisted.get(of, {}) for of in TARGETS}
         self.labels = {
             of: {name: shared(its) for name, its in stored.labels.get(of, {}).items()} for of in TARGETS
@@ -206,7 +207,7 @@ class Topology(Mapping[str, Service]):
             self.censuses[service] = self.count(service)
         self._by_slot = (
             *(self.depends_on, self.gone, self.rollouts, self.templates, self.version_by_label),
-            *(self.namespaces, self.unconfirmed, self.redundant),
+            *(self.namespaces, self.unconfirmed, self.redundant, self.pools),
         )
         self._by_name = (
             *(self.labels["service"], self.protected["service"], self.unlisted["service"]),
@@ -254,6 +255,7 @@ class Topology(Mapping[str, Service]):
             unconfirmed=self.unconfirmed,
             unlisted=self.unlisted,
             redundant=self.redundant,
+            pools=self.pools,
             labels=self.labels,
         )
 
@@ -511,6 +513,7 @@ class Topology(Mapping[str, Service]):
             unconfirmed=slot in self.unconfirmed,
             unlisted=name in self.unlisted["service"],
             redundant=slot in self.redundant,
+            pool=self.pools.get(slot),
             labels=self.labels["service"].get(name, {}),
         )
 

@@ -168,16 +168,11 @@ class Fleet:
             _unfile(self._pods_of, old.workload, key)
             _unfile(self._pods_on, old.node, key)
             self._count_images(old, -1)
-            self._budgets.note_pod(old.workload)
             self._touch(old.workload[1], key)
         if pod:
             self._pods[key] = self._pods_of[pod.workload][key] = self._pods_on[pod.node][key] = pod
             self._count_images(pod, 1)
-            self._budgets.note_pod(pod.workload)
             self._touch(pod.workload[1], key)
-
-    def _serving_nodes(self, key: WorkloadKey) -> set[str]:
-        return {pod.node for pod in self._pods_of.get(key, {}).values() if pod.ready}
 
     def _count_images(self, pod: Pod, change: int) -> None:
         if pod.images:
@@ -217,7 +212,7 @@ class Fleet:
             del self._deleted_at[oldest]
         self._work_out_hosts()
         self._work_out_tenants()
-        for _, name in self._budgets.work_out(self._serving_nodes):
+        for _, name in self._budgets.work_out():
             self._touch(name)
         deploys = {
             name: deploy for name in self._changed.services if (deploy := self._work_out(name, logged, now))
@@ -283,7 +278,7 @@ class Fleet:
             protected=is_protected(workload.protected, namespace.protected),
             rollout=self._rollout(name, release, census, now),
             templates=release.owners,
-            redundant=self._budgets.is_redundant(key),
+            pool=self._budgets.pool_of(key),
             labels=workload.labels,
         )
         if is_reinstalled or self._instances[name].ended or name in self._rollouts:

@@ -81,6 +81,8 @@ class Fleet:
         self.rack_of: dict[str, str] = {}
         self.ready_in_rack = Counter[str]()
         self._hosts_in: dict[str, set[str]] = {}
+        self.pool_of: dict[str, str] = {}
+        self._services_in: dict[str, set[str]] = {}
         for piece in pieces:
             self.follow(piece)
 
@@ -94,6 +96,8 @@ class Fleet:
             has_traits = one.traits or name in sort.traits
             if of == "host" and (has_traits or rack_of.get(name) != one.rack):
                 self._place(name, one.rack, slot is not None and "unready" not in one.traits)
+            if of == "service" and one.pool != self.pool_of.get(name, ""):
+                self._set_pool(name, one.pool)
             if has_traits:
                 sort.set_traits(name, one.traits)
             if slot is None:
@@ -127,6 +131,19 @@ class Fleet:
             self.rack_of[host] = rack = sys.intern(rack)
             self.ready_in_rack[rack] += is_ready
             self._hosts_in.setdefault(rack, set()).add(host)
+
+    def _set_pool(self, service: str, pool: str) -> None:
+        if old := self.pool_of.pop(service, ""):
+            self._services_in[old].remove(service)
+            if not self._services_in[old]:
+                del self._services_in[old]
+        if pool:
+            self.pool_of[service] = pool
+            self._services_in.setdefault(pool, set()).add(service)
+
+    def with_pool(self, service: str) -> list[str]:
+        """The service, and those that stand in for it."""
+        return sorted(self._services_in[self.pool_of[service]]) if service in self.pool_of else [service]
 
     def owner(self, of: Target, target: str) -> str:
         sort = self._sorts[of]

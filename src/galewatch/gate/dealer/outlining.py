@@ -69,7 +69,8 @@ def _outlined(topology: Topology, of: Target, name: str) -> Outlined:
         if slot in topology.redundant:
             traits += ("redundant",)
         owner = topology.groups[topology.service_groups[slot]]
-        return Outlined(of, name, slot, owner, traits, topology.serving_hosts.item(slot))
+        pool = topology.pools.get(slot, "")
+        return Outlined(of, name, slot, owner, traits, topology.serving_hosts.item(slot), pool=pool)
     owner = topology.groups[topology.columns[_OWNERS[of]].item(slot)]
     if of == "tenant":
         if name in topology.tenants_by_label:

@@ -54,8 +54,10 @@ class Service(_Item, frozen=True):
     rollout: Rollout | None = None
     depends_on: list[str] = []
     redundant: bool = False
-    """Other services stand in for it, so no `keep` rule guards it."""
+    """The fleet can do without it, so no `keep` rule guards it."""
     labels: dict[str, str] = {}
+    pool: str | None = None
+    """A `keep` rule takes all services of one pool for a single service."""
 
     def listing(self, instances: list[Instance]) -> "Service":
         """The same service, with these instances."""

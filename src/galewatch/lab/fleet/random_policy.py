@@ -146,7 +146,12 @@ def with_rival_causes(random: Random, policy: Policy) -> Policy:
 
 
 def with_redundant_services(random: Random, inventory: Inventory) -> Inventory:
-    services = [replace(service, redundant=random.random() < 0.3) for service in inventory.services]
+    """Some need keep no host, and some others are in one of two pools."""
+    draws = [(service, random.random()) for service in inventory.services]
+    services = [
+        replace(service, redundant=draw < 0.3, pool=None if draw < 0.6 else f"pool{draw < 0.8:d}")
+        for service, draw in draws
+    ]
     return replace(inventory, services=services)
 
 

@@ -217,6 +217,7 @@ class Patcher:
             (topology.namespaces, service.namespace, False),
             (topology.unconfirmed, service.unconfirmed, True),
             (topology.redundant, service.redundant, True),
+            (topology.pools, service.pool, True),
         ):
             if (value or slot in table) and _set(table, slot, value) and bears_on_actions:
                 self._touch("service", slot)

@@ -108,6 +108,7 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
         unconfirmed=by_service(whole.unconfirmed),
         unlisted=by_name(whole.unlisted),
         redundant=by_service(whole.redundant),
+        pools=by_service(whole.pools),
         labels=by_name(whole.labels),
     )
 

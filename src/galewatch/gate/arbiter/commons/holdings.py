@@ -9,7 +9,7 @@ Each count is kept twice, with shadows and without, because a real action never 
 from array import array
 from collections.abc import Iterable
 from functools import lru_cache
-from itertools import product
+from itertools import chain, islice, product
 from typing import Literal
 
 import msgspec
@@ -185,7 +185,11 @@ class Holdings:
                 queues += _budget_queues(pool.name, _scope(self._budgets[pool.name], pool.rack))
             elif pool.sort in ("out", "unfinished") and self._waited_for:
                 is_out = pool.sort == "out"
-                names = map(self._fleet.service_names.__getitem__, services_in(share.reach, is_out))
+                names: Iterable[str] = map(
+                    self._fleet.service_names.__getitem__, services_in(share.reach, is_out)
+                )
+                if is_out and self._fleet.pool_of:
+                    names = chain.from_iterable(map(self._fleet.with_pool, names))
                 queues += map(keep_queue if is_out else service_queue, self._waited_for.keys() & names)
         return queues
 
@@ -204,8 +208,8 @@ class Holdings:
             # One that is unready or unlisted counts with no action on it.
             if target.traits or key in self._shares or key in self._targets.states:
                 queues += self.update(key)
-            if of == "service" and name in self._waited_for:
-                queues.append(keep_queue(name))
+            if of == "service" and self._waited_for:
+                queues += [keep_queue(one) for one in self._fleet.with_pool(name) if one in self._waited_for]
         if not (change.racks or change.resized):
             return queues
         self._stirred_racks.update(change.racks, [""])
@@ -332,7 +336,29 @@ class Holdings:
             return None
         least = hosts_min + (_OUT[with_shadows] not in self._own_pools("host", host))
         reach, out = fleet.reach("host", host), self._out[with_shadows]
-        return self._first_kept(reaches.short_of(reach, fleet.serving_hosts, out, least))
+        short = reaches.short_of(reach, fleet.serving_hosts, out, least)
+        return self._first_kept(
+            one for one in short if not self._pool_keeps(one, host, hosts_min, with_shadows)
+        )
+
+    def _pool_keeps(self, service: int, host: str, hosts_min: int, with_shadows: bool) -> bool:
+        """Whether it is in a pool that has ready instances on enough other hosts in service."""
+        fleet, out = self._fleet, self._out[with_shadows]
+        if (name := fleet.service_names[service]) not in fleet.pool_of:
+            return False
+        members = {fleet.targets["service"][one] for one in fleet.with_pool(name)}
+
+        def serving_on(place: str) -> set[int]:
+            is_out = _OUT[with_shadows] in self._own_pools("host", place)
+            return members.intersection(() if is_out else services_in(fleet.reach("host", place), True))
+
+        here = serving_on(host)
+        left = [fleet.serving_hosts[one] - out[one] - (one in here) for one in members]
+        if not max(left) < hosts_min <= sum(left):
+            return hosts_min <= max(left)
+        # Members may share hosts, and only a search of the fleet tells.
+        others = (one for one in fleet.targets["host"] if one != host and serving_on(one))
+        return len(list(islice(others, hosts_min))) == hosts_min
 
     def unconfirmed_service(self, host: str) -> str | None:
         """One that may have its last live instance there."""

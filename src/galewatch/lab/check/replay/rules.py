@@ -304,7 +304,10 @@ class Ledger:
             if fleet.services[service].redundant:
                 continue
             ready = ready_hosts(fleet.services[service])
-            others = (other for other in ready if other != host.id and self._in_service(other, surely))
+            hosts = set(ready)
+            if pool := fleet.services[service].pool:
+                hosts.update(*(ready_hosts(one) for one in fleet.services.values() if one.pool == pool))
+            others = (other for other in hosts if other != host.id and self._in_service(other, surely))
             if host.id in ready and (left := len(list(islice(others, rule.hosts)))) < rule.hosts:
                 return f"it would leave {service} with {left} hosts in service"
         return None
