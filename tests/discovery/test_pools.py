@@ -117,7 +117,7 @@ def test_a_pools_last_host_is_drained_only_once_it_has_another():
 
 @pytest.mark.parametrize(("third", "outcome"), [("h30", "last_host"), ("h31", "act")])
 def test_a_host_that_members_share_counts_once(third, outcome):
-    rig = Rig(default_policy_text().replace("hosts: 1", "hosts: 2"))
+    rig = Rig(default_policy_text().replace(b"hosts: 1", b"hosts: 2"))
     rig.patch(tenants=[{"id": "t0"}], services=daemons("h20", "h30", third))
     rig.fail("h20")
     assert rig.vote("drain_host", "h20") == [outcome]
