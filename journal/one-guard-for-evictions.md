@@ -11,6 +11,7 @@ A `delete_pod` names its pod on the workload before it looks for a peer, as a dr
 |---|---|
 | Carry the UID from discovery to the action | Not built. An inventory from a file or from Prometheus has no UIDs |
 | Take the decision's time from the fence | Only for actions of earlier releases. A fence can be given again at the claim |
+| Compare the pod's age with the last bad sample that the arbiter knows | Not built. That time lags, so a successor that is sick too would be spared |
 | Store the decision's time, and compare it with the pod's age | Chosen. The API server's `Date` header bounds its clock's error, and a doubt fails the action |
 
 **Cost.** Seconds for one call of the actuator on a real control plane, in three alternating runs at a load average of about 45. It was not timed through a whole cluster.
