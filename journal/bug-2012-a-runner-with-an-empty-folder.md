@@ -15,5 +15,5 @@ Only lengths of time cross between machines, and a slow answer errs towards `unk
 
 **Test.** `tests/runner/test_lost_record.py`, and `test_only_a_record_that_is_older_than_an_attempt_can_void_it` in `tests/executor/test_core.py`.
 
-**Cost.** An attempt that was lost on its way, and claimed before the record was 3 s old, pages as `unknown` and is not tried again. A folder of 0.8.0 counts from its first opening.
+**Cost.** An attempt that was lost on its way, and claimed before the record was 3 s old, pages as `unknown` and is not tried again. A folder counts from its first opening since the host booted.
 A folder that is put back from an old copy cannot tell, so the manual says to start empty.

@@ -116,3 +116,10 @@ def test_a_selector_means_what_was_typed_or_is_refused(seed):
                 )
                 assert matchers.match(labels) == holds, text
     assert accepted
+
+
+@pytest.mark.parametrize("text", ["a!~b,c", 'a!="b","c"', 'a!~"b"|"c"', "a!=b;c", "a=~'*1'"])
+def test_one_that_is_refused_as_typed_still_reads_if_it_is_stored(text):
+    assert str(Matcher(str(Matcher(text)))) == str(Matcher(text))
+    with pytest.raises(InvalidInput, match="would have the value"):
+        as_typed([text], "select")

@@ -16,17 +16,20 @@ _FORM = re.compile(r"""([^\s=!~"'{},<>]+)\s*(=~|!~|!=|=)\s*(.*)""", re.DOTALL)
 _QUOTES = '"', "'", "`"
 _NEXT = r"[,;&\s][^\s=!~\"'{},<>()|\\]+\s*(?:=|!=|!~)"
 _TWO = "Give each matcher by itself"
+_LIST = "For several values or a pattern, use =~ or !~, as in role=~db|web-.*"
 _DOUBTS_IF_QUOTED = {
     re.compile(rf"(?s)^(?=.*[\"'`]).*{_NEXT}"): _TWO,
+    re.compile(r"[\"'`][\s,;|]+[\"'`]"): _LIST,
     re.compile(r"\\[\\\"']"): "A backslash escapes nothing here, so write it once, or leave the quotes out",
 }
 _DOUBTS_IF_BARE = {
     re.compile(_NEXT): _TWO,
-    re.compile(r"^[\"'`\u2018-\u201f]|[\"'`\u2018-\u201f,;]$"): "Check its quotes, and what follows them",
+    re.compile(
+        r"^[\"'`\u2018-\u201f]|[\"'`\u2018-\u201f,;]$"
+    ): "Check its quotes, and what is in and after them",
+    re.compile(r"^(?:[^,;{[]|\{[^}]*\}|\[[^]]*\])*[,;]"): _LIST,
 }
-_DOUBTS_IF_BARE_TEXT = _DOUBTS_IF_BARE | {
-    re.compile(r"[,|*]|^[!~]|}$"): "For several values or a pattern, use =~ or !~, as in role=~db|web-.*"
-}
+_DOUBTS_IF_BARE_TEXT = _DOUBTS_IF_BARE | {re.compile(r"[,|*]|^[!~]|}$"): _LIST}
 """What a person may have meant otherwise than it reads, each with the advice. The last is for no regex."""
 
 
@@ -58,7 +61,13 @@ class Matcher:
         self.operator: str = operator
         self._is_quoted = len(value) > 1 and value[0] == value[-1] in _QUOTES
         self.value: str = value[1:-1] if self._is_quoted else value
-        self._regex = compile_regex(self.value) if "~" in operator else None
+        try:
+            self._regex = compile_regex(self.value) if "~" in operator else None
+        except InvalidInput:
+            if not self._is_quoted or value[0] == '"':
+                raise
+            # To 0.8.0 these quotes were part of the regex, so one like `'*1'` may be stored. It has a doubt.
+            self._is_quoted, self.value, self._regex = False, value, compile_regex(value)
 
     @property
     def doubt(self) -> str | None:

@@ -13,7 +13,7 @@ from galewatch.executor.core import Call
 from galewatch.executor.targets import Targets
 
 
-async def logins_used(folder, former, successor, others, denied, denial=401):
+async def logins_used(folder, former, successor, others, denied, denial=401, is_set_late=False):
     """By three questions about an attempt that was sent as `former`, and the last one's outcome."""
     used = []
 
@@ -34,10 +34,16 @@ async def logins_used(folder, former, successor, others, denied, denial=401):
             f"actuator.{n}": setting(one) for n, one in enumerate([*others, *filter(None, [successor])])
         }
         targets = Targets(folder, tasks)
-        targets.keep({setting(former): {setting(successor)} if successor else set()}, current)
+        targets.keep({setting(former): {setting(former)}}, {"actuator": setting(former)})
         while not targets.usable:
             await asyncio.sleep(0.01)
         call = Call("settle", Attempt("a", 1, 1, "reboot", "h1", {}), setting(former), 1)
+        if is_set_late:
+            await targets.call(call, unconditionally)
+        targets.keep({setting(former): {setting(successor)} if successor else set()}, current)
+        async with asyncio.timeout(60):
+            while is_set_late and not targets.usable:
+                await asyncio.sleep(0.01)
         replies = [await targets.call(call, unconditionally) for _ in range(3)]
         targets.keep({}, {})
     return list(dict.fromkeys(used)), replies[-1].outcome
@@ -60,3 +66,9 @@ def test_an_attempt_takes_only_its_own_accounts_new_password(tmp_path, monkeypat
 
     assert used == [former] + [renewed] * (bool(denied) and successor == renewed)
     assert (outcome is Outcome.RUNNING) == (used[-1] not in denied)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_the_target_may_get_its_new_password_before_the_setting(tmp_path):
+    found = logins_used(tmp_path, "web:old", "web:new", [], ["web:old"], is_set_late=True)
+    assert asyncio.run(found) == (["web:old", "web:new"], Outcome.RUNNING)

@@ -9,13 +9,14 @@ from yarl import URL
 
 from galewatch.actuators import webhook
 from galewatch.actuators.base import Attempt, Outcome
+from galewatch.runner.store import Store
 from tests.runner.rig import PASSWORD
 
 
-def ask(runner, verb, name="a"):
+def ask(runner, verb, name="a", attempt=1):
     async def call():
         actuator = webhook.Webhook(lambda: URL(runner.url).with_password(PASSWORD))
-        reply = await getattr(actuator, verb)(Attempt(name, 1, 1, "job", "h1", {}))
+        reply = await getattr(actuator, verb)(Attempt(name, attempt, 1, "job", "h1", {}))
         await actuator.close()
         return reply
 
@@ -39,3 +40,14 @@ def test_a_call_that_was_sent_before_the_record_began_does_not_run(unstarted, mo
     unstarted.start()
     assert ask(unstarted, "execute").outcome is Outcome.LOST
     assert (unstarted.settle()["state"], unstarted.runs()) == ("void", [])
+
+    # The runner's clock may only be ahead, and the next attempt shows that.
+    assert ask(unstarted, "execute", attempt=2).outcome is Outcome.RUNNING
+
+
+def test_a_wall_clock_that_is_corrected_does_not_age_the_record(tmp_path, monkeypatch):
+    began = time.monotonic()
+    with monkeypatch.context() as slow:
+        slow.setattr(time, "time", lambda: 0.0)
+        asyncio.run(Store(tmp_path).close())
+    assert Store(tmp_path).age_s <= time.monotonic() - began

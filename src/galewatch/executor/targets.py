@@ -47,6 +47,7 @@ class Target:
         self.calls = 0
         self.login = setting
         """The setting whose credentials it uses: its own, until the target denies those."""
+        self.is_denied = False
         self._surprise = ""
 
     def surprised_by(self, error: Exception) -> str:
@@ -118,10 +119,10 @@ class Targets:
             reply = Reply(Outcome.LOST, target.surprised_by(error))
         finally:
             target.calls -= 1
-        if reply.is_denied and (successor := self._successor(target.setting)) and successor != login:
-            target.login = successor
-            if call.verb != "execute":
-                return Reply(Outcome.LOST)  # So the question is asked again.
+        target.is_denied = reply.is_denied
+        self._renew_login(target)
+        if reply.is_denied and target.login != login and call.verb != "execute":
+            return Reply(Outcome.LOST)  # So the question is asked again.
         target.note(reply, time.monotonic())
         return reply
 
@@ -153,6 +154,7 @@ class Targets:
         actuator: Actuator | None = None
         probed = -math.inf
         while target.setting in self._wanted or target.calls:
+            self._renew_login(target)  # The target may have had its new password before the setting did.
             if target.unreachable or time.monotonic() - probed >= IDLE_PROBE_EVERY_S:
                 try:
                     actuator = actuator or await asyncio.to_thread(
@@ -166,6 +168,10 @@ class Targets:
         del self._targets[target.setting]
         if actuator:
             await actuator.close()
+
+    def _renew_login(self, target: Target) -> None:
+        if target.is_denied:
+            target.login = self._successor(target.setting) or target.login
 
     def _successor(self, former: str) -> str | None:
         """The setting that replaced this one, if only its password differs.

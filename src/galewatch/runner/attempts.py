@@ -59,7 +59,8 @@ class Attempts:
         self._sessions = Sessions()
         self._is_stopping = False
 
-    async def execute(self, request: Request, body: bytes) -> Answer:
+    async def execute(self, request: Request, body: bytes, seems_older: bool = False) -> Answer:
+        """`seems_older` if, by the caller's clock and ours, it was sent before the record began."""
         key, argv, objection = Key(request.id, request.attempt), [], None
         try:
             if request.kind not in self.commands:
@@ -70,7 +71,9 @@ class Attempts:
         is_busy = self._is_stopping or len(self._runs) + self._admitting >= COMMANDS_MAX
         self._admitting += 1
         try:
-            answer = await self._store.durably(partial(self._admit, key, request, objection, is_busy))
+            answer = await self._store.durably(
+                partial(self._admit, key, request, objection, is_busy, seems_older)
+            )
         finally:
             self._admitting -= 1
         if answer is _NEW:
@@ -84,7 +87,9 @@ class Attempts:
         )
         return answer
 
-    def _admit(self, key: Key, request: Request, objection: Answer | None, is_busy: bool) -> Answer:
+    def _admit(
+        self, key: Key, request: Request, objection: Answer | None, is_busy: bool, seems_older: bool
+    ) -> Answer:
         record, highest = self._store.find(key), self._store.fence(request.target)
         # A 422 says that it never ran, so one that has run does not get it, even if the file has changed.
         if objection and (record is None or record.state == "void"):
@@ -95,6 +100,10 @@ class Attempts:
             return Answer(HTTPStatus.CONFLICT, f"its fence is below the target's highest, {highest}")
         if record:
             return _REPEATED
+        # An attempt follows the end of the one before, so with that one on record only a clock is wrong.
+        if seems_older and not self._store.find(Key(key.id, key.attempt - 1)):
+            cause = "the call is older than the runner's record, so it may have run before"
+            return Answer(HTTPStatus.SERVICE_UNAVAILABLE, cause)
         if is_busy:
             return Answer(HTTPStatus.TOO_MANY_REQUESTS, "the runner is stopping, or runs all that it may")
         self._store.add(key, "running")

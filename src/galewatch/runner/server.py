@@ -132,11 +132,10 @@ class _Server:
 
     async def _execute(self, request: web.Request) -> web.Response:
         body, expires = await request.read(), request.headers.get(EXPIRES_HEADER, "")
-        if expires.isdecimal():
-            sent_by = float(expires) + 1 - EXPIRES_AFTER_S  # The header is in whole seconds.
-            if time.time() - sent_by > self._store.age_s:
-                raise Unavailable("the call is older than the runner's record, so it may have run before")
-        answer = await self._attempts.execute(msgspec.json.decode(body, type=Request), body)
+        # The header is in whole seconds.
+        sent_by = float(expires) + 1 - EXPIRES_AFTER_S if expires.isdecimal() else time.time()
+        seems_older = time.time() - sent_by > self._store.age_s
+        answer = await self._attempts.execute(msgspec.json.decode(body, type=Request), body, seems_older)
         return web.Response(status=answer.status, text=answer.text)
 
     async def _settle(self, request: web.Request) -> web.Response:

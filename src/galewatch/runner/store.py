@@ -4,7 +4,8 @@ The newest attempts are kept whole. An older one leaves only its mark in a Bloom
 counts as `unknown` from then on. A filter errs only towards "seen", so no attempt is ever taken for new or
 called void after it has been started.
 
-A folder may have replaced an earlier one, whose attempts it lacks. So it knows its own age.
+A folder may have replaced an earlier one, whose attempts it lacks. So it knows its own age. That
+counts from its first opening since the host booted, because a wall clock may have been wrong in between.
 """
 
 import asyncio
@@ -33,7 +34,7 @@ CREATE TABLE IF NOT EXISTS attempts (
     note TEXT NOT NULL DEFAULT '', pid INTEGER, born REAL, UNIQUE (id, attempt));
 CREATE TABLE IF NOT EXISTS fences (target TEXT PRIMARY KEY, fence INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS forgotten (block INTEGER PRIMARY KEY, bits BLOB NOT NULL);
-CREATE TABLE IF NOT EXISTS beginning (time REAL NOT NULL);
+CREATE TABLE IF NOT EXISTS beginning (boot TEXT PRIMARY KEY, monotonic REAL NOT NULL);
 PRAGMA user_version = {FORMAT};
 """
 _INTERRUPTED = "the runner was killed before the command's end was on record"
@@ -88,11 +89,10 @@ class Store:
             db.execute(
                 "UPDATE attempts SET state = 'unknown', note = ? WHERE state = 'running'", [_INTERRUPTED]
             )
-            # A folder of 0.8.0 has no date, so it too counts from now.
-            query = "INSERT INTO beginning SELECT ? WHERE NOT EXISTS (SELECT * FROM beginning)"
-            db.execute(query, [time.time()])
-        (began,) = db.execute("SELECT time FROM beginning").fetchone()
-        self._began: float = time.monotonic() - max(0, time.time() - began)
+            boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+            db.execute("DELETE FROM beginning WHERE boot != ?", [boot])
+            db.execute("INSERT OR IGNORE INTO beginning VALUES (?, ?)", [boot, time.monotonic()])
+        self._began: float = db.execute("SELECT monotonic FROM beginning").fetchone()[0]
         # The last runner may have died between a write and its sync, and this one answers from that write.
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 

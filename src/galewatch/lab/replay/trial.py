@@ -29,6 +29,8 @@ SETTLE_S = 15.0
 """After the last entry, for the slots that are still open. Less, if series would seem to fall silent."""
 HEAD_START_S = 60.0
 """A replay that began with the oldest entries could see them expire under it."""
+IDLE_S, IDLE_STEP = 3600.0, 0.01
+"""After so long with no evidence, a timer may be late by this share of that time."""
 CUT_SHORT = "Less was replayed than you asked for: earlier entries have expired under retention_s"
 
 
@@ -129,14 +131,22 @@ class _Side(Rehearsal):
     def __init__(self, world: World, policy: Policy, start: float, book: LabelBook) -> None:
         super().__init__(policy, world.topology.inventory(), start, catalog=copy.deepcopy(world.catalog))
         self.rereader = Rereader(world, directory_of(world.topology), policy, self.series, book)
+        self._heard_at = start
+
+    def _next_due(self, decided: bool) -> float:
+        """A silent target is looked at every few seconds. Days of downtime would take minutes to replay."""
+        due, idle_s = super()._next_due(decided), self.time - self._heard_at
+        is_idle = idle_s > IDLE_S and due > self.time and not self._timers
+        return max(due, self.time + IDLE_STEP * idle_s) if is_idle else due
 
     def replay(self, entry: Entry) -> None:
         if not (entry.kind is Kind.EVENTS and entry.count and entry.batches):
             return
+        self.run_until(entry.time)
+        self._heard_at = entry.time
         if (batches := self.rereader.batches(entry)) is None:
             super().replay(entry)
             return
-        self.run_until(entry.time)
         for rows in batches:
             self.send_rows(rows)
         self.warn_once(self.rereader.notices)
