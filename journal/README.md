@@ -221,6 +221,11 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [One guard for evictions](one-guard-for-evictions.md)
+- [Testing the fixes of ladders, vetoes and budgets](testing-ladders-vetoes-and-budgets.md)
+- [Testing the fixes of logins, aborts, tokens and selectors](testing-logins-aborts-tokens-and-selectors.md)
+- [Testing the fixes of queries and labels](testing-queries-and-labels.md)
+- [Testing the shared log of an upgrade, the archive's fixes, and drills](testing-the-shared-log-of-an-upgrade.md)
 - [A record for each person's word](a-record-for-each-persons-word.md)
 - [Dating a query's answer, and who asks](dating-a-querys-answer.md)
 - [Episodes own their steps, and shared effects have one account](episodes-and-shared-effects.md)
@@ -655,6 +660,7 @@ Redesigns and checks that came of them:
 | [648](bug-648-old-policy-cannot-be-edited.md) | an upgraded cluster could not edit a policy that named a signal `*_total` |
 | [649](bug-649-collector-scrapes-its-own-host-by-name.md) | a Collector that scraped its own host by its full name blamed nobody |
 | [650](bug-650-pools-were-too-wide.md) | pools took more from the `keep` rule than storage daemons need |
+| [650](bug-650-pools-lose-their-last-pod.md) | a lone database passed for a pool, and a webhook drained a whole pool |
 | [651](bug-651-policy-test-pages-for-its-own-end.md) | `policy test` paged a reporting host as silent |
 | [652](bug-652-stamped-host-beside-a-bare-instance.md) | a scraper's `host` label took the blame for a target whose `instance` had no port |
 | [653](bug-653-veto-outlasts-a-recovery.md) | a veto outlasted a recovery while another condition on the same signal fired |
@@ -727,6 +733,7 @@ Redesigns and checks that came of them:
 | [980](bug-980-a-yes-outlives-a-shared-no.md) | a replica's yes still counts after it has said no |
 | [985](bug-985-a-restart-that-restarts-nothing.md) | a restart is done although no pod was replaced |
 | [986](bug-986-a-live-pod-is-called-gone.md) | `delete_pod` is done, saying "had gone already", while the pod runs |
+| [986](bug-986-delete-pod-done-while-it-runs.md) | `delete_pod` was done while the pod ran |
 | [987](bug-987-a-scale-down-overshoots.md) | `scale` with `by: -1` takes 12 replicas to 3 |
 | [988](bug-988-a-brief-hold-ends-a-lasting-one.md) | a hold that expires lets a policy drop one that does not |
 | [989](bug-989-last-takes-no-unit.md) | `policy test --last 1d` is refused |
@@ -759,7 +766,10 @@ Redesigns and checks that came of them:
 | [2008](bug-2008-a-drill-at-a-replaced-members-address.md) | a drill at a replaced member's address took the original's writes |
 | [2011](bug-2011-another-accounts-login.md) | an attempt was settled with another account's login |
 | [2012](bug-2012-a-runner-with-an-empty-folder.md) | a runner with an empty folder ran a command twice |
+| [2013](bug-2013-scale-runs-twice.md) | a scale ran twice once its autoscaler was deleted |
+| [2014](bug-2014-landed-write-called-refused.md) | a write that landed was called refused |
 | [2015](bug-2015-an-abort-that-left-work-running.md) | an aborted command's work went on |
+| [2016](bug-2016-copied-workload-is-fenced-off.md) | a copy of a workload was fenced off by its original's mark |
 | [2017](bug-2017-undo-at-another-actuator.md) | an undo was done at an actuator that had nothing to undo |
 | [2018](bug-2018-done-action-loses-its-note.md) | every done action lost its note |
 | [2018](bug-2018-half-a-drain-read-as-done.md) | half a drain read as done |
@@ -785,11 +795,17 @@ Redesigns and checks that came of them:
 | [2051](bug-2051-one-scrape-three-readings.md) | one scrape made three readings |
 | [2052](bug-2052-the-exporters-node.md) | the starter drained the exporter's node |
 | [2053](bug-2053-which-up-tells.md) | a scraper's label blamed the wrong host or tenant |
+| [2054](bug-2054-resets-and-crossed-samples.md) | a crossing passes for a reset, and a reset is missed |
 | [2055](bug-2055-number-counts-for-sibling.md) | one signal's series number counted for another |
 | [2056](bug-2056-a-failed-answer-undrained.md) | a failed or partial answer undrained a host |
 | [2057](bug-2057-or-and-hints.md) | `or` never recovered, and a hint blinded a query |
 | [2058](bug-2058-mapped-node-conditions.md) | mapped node conditions reached no signal |
+| [2058](bug-2058-corrected-clock.md) | a sender whose clock was corrected goes unheard |
 | [2059](bug-2059-long-label-fails-reasoners.md) | a long label failed every reasoner |
+| [2061](bug-2061-delete-pod-takes-the-wrong-pods.md) | `delete_pod` took a last ready pod, a protected one, or a later one |
+| [2062](bug-2062-drain-evicts-an-orphan.md) | a waiting drain evicted a pod that had lost its owner |
+| [2063](bug-2063-scale-overrides-people.md) | `scale` started a stopped workload, and blocked the next apply |
+| [2064](bug-2064-throttle-records-old-size.md) | a throttle in a surge recorded a workload's old size |
 | [2071](bug-2071-a-querys-range.md) | a query's range blamed the hotfix |
 | [2084](bug-2084-one-death-in-mid-upgrade.md) | one death in mid-upgrade stopped all decisions |
 | [2094](bug-2094-terminating-pod-unmatched.md) | a terminating pod's JSON Lines paged as unmatched |
@@ -801,9 +817,30 @@ Redesigns and checks that came of them:
 | [2205](bug-2205-set-aside-batch-kills-gates-again.md) | 2205. A batch whose facts kill the gates goes on killing them after it is set aside |
 | [2206](bug-2206-set-aside-order-applies-later.md) | 2206. An order that was set aside gets 400, and a copy under its key then applies |
 | [2207](bug-2207-unlisted-pods-outrun-the-gates.md) | 2207. Samples of ever new pods, at the brief's rate, make unrelated decisions late |
+| [2208](bug-2208-idle-days-stall-a-replay.md) | `policy test` took minutes over idle days |
 | [2220](bug-2220-an-early-start-discards-the-recovered-log.md) | members that start before the recovered log is copied discard it |
 | [2221](bug-2221-a-recovery-repeats-a-scales-undo.md) | after a recovery, a scale is undone twice |
 | [2222](bug-2222-a-retraction-omits-a-renamed-kind.md) | a retraction omits the decisions of a renamed kind |
 | [2223](bug-2223-a-recent-page-stops-the-upgrade-from-0-8-0.md) | a recent page stops the upgrade from 0.8.0 |
 | [2224](bug-2224-an-old-hold-cannot-be-released.md) | a hold from 0.8.0 could not be released |
 | [2225](bug-2225-the-recovered-log-outgrows-the-witness-volume.md) | the chart's recovery has room for only 1 GiB of log |
+| [2270](bug-2270-or-vector-0-fails-a-query.md) | `or vector(0)` fails a query, and blocks undos |
+| [2271](bug-2271-an-ended-series-makes-a-run.md) | one bad scrape of an ended series still makes a run |
+| [2272](bug-2272-a-series-age-never-fires.md) | a query of a series' age never fires |
+| [2273](bug-2273-backdated-samples-never-count.md) | a query of backdated samples never fires |
+| [2274](bug-2274-a-parser-panic-ends-gateways.md) | an impossible duration in a query ends gateways again and again |
+| [2280](bug-2280-a-password-changed-at-the-target-first.md) | after a change of password, a stop does not reach a running command |
+| [2281](bug-2281-an-old-matcher-that-no-longer-compiles.md) | a matcher that 0.8.0 accepted keeps the upgraded cluster down |
+| [2282](bug-2282-lists-that-pass-for-one-value.md) | some lists still select what they were meant to exclude |
+| [2283](bug-2283-a-new-runner-whose-clock-is-ahead.md) | a new runner whose clock is ahead runs nothing |
+| [2284](bug-2284-a-corrected-clock-ages-a-runners-record.md) | a runner with an empty folder and a corrected clock runs a command twice |
+| [2290](bug-2290-both-releases-send-each-query.md) | in mid-upgrade both releases send each query, so each scrape counts twice |
+| [2291](bug-2291-an-old-members-backup-cannot-be-recovered.md) | an old member's backup from after the hand-over cannot be recovered |
+| [2292](bug-2292-an-old-machine-reads-samples-without-labels.md) | after the hand-over, a machine of 0.8.0 reads new samples without their labels |
+| [2293](bug-2293-release-fails-against-0-8-0.md) | this release's `galewatch release` fails until the hand-over |
+| [2294](bug-2294-a-full-disk-holds-the-upgrades-fence.md) | one full disk among the first three upgraded members stops all decisions |
+| [2300](bug-2300-undrain-while-another-item-fires.md) | a host is undrained while another of its items fires |
+| [2301](bug-2301-timed-budget-refuses-a-retry.md) | a timed budget refuses the retry of a failed action |
+| [2302](bug-2302-emptied-host-is-never-undrained.md) | an emptied host is never undrained |
+| [2303](bug-2303-resolved-drain-halts-its-ladder.md) | a drain with no undo, resolved as done, halts its ladder |
+| [2304](bug-2304-added-drain-is-skipped.md) | a ladder climbs past a drain that an edit added |

@@ -10,3 +10,5 @@ Telemetry's routes check again after the body. If an earlier copy of the write m
 **Test.** `tests/gateway/test_late_bodies.py`, on twelve routes.
 
 **Cost.** One more round for an order that meets a change of tokens, and nothing otherwise.
+
+The first version gave up if that change had yet to commit, so 35 of 262 stops got 503 while tokens changed 20 times a second. It now tries for 2 s.

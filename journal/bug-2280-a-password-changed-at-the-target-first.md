@@ -7,6 +7,8 @@ The runner got its new password first, and the setting 10 or 30 s later. A stop 
 **Cause.** After a 401, `Webhook.probe` asks again with the same login, so the target is not `usable`. Only `Targets.call` moves to the successor's login, and an unusable target gets no call.
 Each executor that takes the action over in the gap ends up so.
 
-**Fix.** None yet. `Targets._tend` could take the successor when a probe is denied.
+**Fix.** The probe's loop takes the successor's login too, once the target has denied the old one.
 
-**Test.** `tests/known_bugs/test_late_password.py`.
+**Test.** `tests/executor/test_logins.py`.
+
+**Cost.** None.

@@ -5,6 +5,8 @@
 
 **Cause.** `Matcher` now drops single quotes from stored matchers too. `'*1'` was a valid regex, and `*1` is not, so `compiled` raises wherever stored state is read. By reading, so it does for a receiver's `where`.
 
-**Fix.** None yet. A stored matcher could keep its quotes if it does not compile without them. A hold that is released before the upgrade did no harm.
+**Fix.** A single-quoted regex that does not compile without its quotes reads as it did in 0.8.0. It is refused if it is typed anew.
 
-**Test.** `tests/known_bugs/test_selectors.py`.
+**Test.** `tests/test_matchers.py`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@ The first is what a person may type when `role!=db,cache` is refused with the ad
 
 **Cause.** `matchers.py` doubts a comma only outside a regex, a semicolon only at the end, and an inner quote only before another matcher.
 
-**Fix.** None yet. It could doubt a comma outside a bare regex's brackets and braces, and a value that holds its own quote.
+**Fix.** Quoted items in a row are refused, and so is a bare comma or semicolon outside a regex's brackets and braces.
 
-**Test.** `tests/known_bugs/test_selectors.py`.
+**Test.** `tests/test_matchers.py`.
+
+**Cost.** A regex with such a comma needs quotes.

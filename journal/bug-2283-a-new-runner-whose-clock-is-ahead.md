@@ -6,6 +6,8 @@ By reading, this lasts until the record is as old as the clock's error, and also
 
 **Cause.** `_execute` in `runner/server.py` takes the caller's `Galewatch-Expires` from its own wall clock, and compares that with the record's age.
 
-**Fix.** None yet. The manual could at least say that the clocks must agree, and the 503 could name them.
+**Fix.** An attempt is taken whatever its date, if the one before it is on this record. It can only have been sent since.
 
-**Test.** `tests/known_bugs/test_runners_clock.py`.
+**Test.** `tests/runner/test_lost_record.py`. The tester's own test wanted the first attempt to run, but no runner can tell that one from a late call.
+
+**Cost.** While the record is younger than the clock's error, each action needs a second attempt.

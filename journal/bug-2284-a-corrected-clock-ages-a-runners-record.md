@@ -6,6 +6,8 @@ The clock was corrected and the runner restarted, and the command then ran again
 
 **Cause.** At each start, `runner/store.py` takes its record's age from the wall clock. So `remembers_s` grew by the correction, and the executor believed the `void`.
 
-**Fix.** None yet. The record could keep the age that it had when it first voided an attempt, or count only monotonic time.
+**Fix.** The age is by the monotonic clock, and starts again when the host has booted.
 
-**Test.** `tests/known_bugs/test_runners_clock.py`.
+**Test.** `tests/runner/test_lost_record.py`.
+
+**Cost.** An attempt that was lost in a crash of the runner's host pages as `unknown`, and is not tried again.

@@ -60,10 +60,11 @@ class Sessions:
         while endings := list(
             self._endings.items()
         ):  # A command that starts during a look waits for the next.
-            live = await asyncio.to_thread(_live_sessions)
-            for leader, ending in endings:
-                if not _signal(ending, live):
-                    self._endings.pop(leader).is_over.set()
+            with contextlib.suppress(OSError):  # The runner may be out of descriptors for a while.
+                live = await asyncio.to_thread(_live_sessions)
+                for leader, ending in endings:
+                    if not _signal(ending, live):
+                        self._endings.pop(leader).is_over.set()
             await asyncio.sleep(LOOK_EVERY_S)
         self._watch = None
 
@@ -89,7 +90,7 @@ def _live_sessions() -> dict[int, _Session]:
     found: dict[int, tuple[int, int]] = {}
     for _ in range(2):  # A process may fork and exit after the first listing.
         for pid in set(psutil.pids()) - found.keys():
-            with contextlib.suppress(psutil.Error, OSError):
+            with contextlib.suppress(psutil.Error, ProcessLookupError, PermissionError):
                 if (process := psutil.Process(pid)).status() != psutil.STATUS_ZOMBIE:
                     session, group, parent = os.getsid(pid), os.getpgid(pid), process.ppid()
                     found[pid] = session, parent

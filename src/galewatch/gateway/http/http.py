@@ -19,7 +19,7 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
 from galewatch.gateway.intake.intake import Intake
 from galewatch.log.entries import Head
-from galewatch.log.ledger.basis import Basis, Outdated, OutdatedCopy
+from galewatch.log.ledger.basis import TOKENS_CHANGED, Basis, Outdated, OutdatedCopy
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -33,6 +33,7 @@ MESSAGE_CHARACTERS_MAX = 2000
 """An error may quote its input, which may be megabytes long."""
 
 OWN_VIEW_PATIENCE_S = 0.5
+TOKENS_PATIENCE_S, COMMIT_S = 2.0, 0.01
 
 _CHECK_FOR_THEMSELVES = frozenset(
     {"POST /v1/events", "PATCH /v1/inventory", "GET /v1/status", "GET /v1/ready", "GET /metrics"}
@@ -119,15 +120,19 @@ async def while_authorized(request: web.Request, append: Callable[[Basis], Await
     `append` must give the log the basis, and be safe to repeat. The request has passed `authorize`.
     """
     backend = request.app[BACKEND]
+    deadline = time.monotonic() + TOKENS_PATIENCE_S
     while True:
         authorize(request, request[_ROLE])
         try:
             return await append(basis := backend.tokens.basis)
         except Outdated as error:
             await backend.tokens.reach(await backend.log.barrier())
-            is_revoked = not backend.tokens.find(request[_DIGEST])
-            if backend.tokens.basis == basis or (is_revoked and isinstance(error, OutdatedCopy)):
-                raise  # In the second case, a 401 would wrongly say that nothing was done.
+            # After a copy that may have been appended, a 401 would wrongly say that nothing was done.
+            is_in_doubt = isinstance(error, OutdatedCopy) and not backend.tokens.find(request[_DIGEST])
+            if is_in_doubt or str(error) != TOKENS_CHANGED or time.monotonic() > deadline:
+                raise
+            if backend.tokens.basis == basis:  # The change has yet to commit.
+                await asyncio.sleep(COMMIT_S)
 
 
 async def authorize_for_now(request: web.Request, role: Role) -> str:

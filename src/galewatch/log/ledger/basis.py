@@ -19,6 +19,7 @@ from galewatch.log.ledger.tokens import bears_on_tokens
 
 NAMES_AGE_S_MAX = 5.0
 """Of log time. Numbers may miss patches for this long, since the gate reads them by name for twice that."""
+TOKENS_CHANGED = "the tokens have changed"
 
 
 class Outdated(Unavailable):
@@ -47,7 +48,7 @@ class Basis(msgspec.Struct, frozen=True, array_like=True):
         if self.generation != latest.generation:
             return "the log has begun a new generation"
         if self.tokens_index < latest.tokens:
-            return "the tokens have changed"
+            return TOKENS_CHANGED
         if self.names_index is not None and self.names_index < latest.policy:
             return "the policy has changed"
         if self.names_index is not None and self.names_index < latest.edit:
