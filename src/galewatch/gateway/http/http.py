@@ -129,7 +129,7 @@ async def while_authorized(request: web.Request, append: Callable[[Basis], Await
             await backend.tokens.reach(await backend.log.barrier())
             # After a copy that may have been appended, a 401 would wrongly say that nothing was done.
             is_in_doubt = isinstance(error, OutdatedCopy) and not backend.tokens.find(request[_DIGEST])
-            if is_in_doubt or str(error) != TOKENS_CHANGED or time.monotonic() > deadline:
+            if is_in_doubt or TOKENS_CHANGED not in str(error) or time.monotonic() > deadline:
                 raise
             if backend.tokens.basis == basis:  # The change has yet to commit.
                 await asyncio.sleep(COMMIT_S)
