@@ -1,11 +1,11 @@
-# Bug 2270: `or vector(0)` fails a query, and blocks undos
+# Bug 2270: `or vector(0)` failed a query
 
-**Found by** a model-run tester. When only the constant of `METRIC or vector(0)` is left, the query counts as failing and pages. With a host's label on the constant, that host's action is never undone. Under `any`, hosts that never had the metric get no undo either.
+**Found by** a model-run tester. With only the constant left, the query paged as failing, and undos were blocked.
 
-**Gravity.** Medium. A regression.
+**Cause.** An element with no scrape behind it was dropped, and an answer of only those was a failure.
 
-**Cause.** `ingest/scrape_dates.py`, lines 111 to 115, drops an element with no scrape behind it, and fails an answer that has only those.
+**Fix.** An element with no labels but those that the query can give a constant is kept. It is a new reading when every target has been scraped again, going by `up`, or after the assumed scrape interval. Counting it at each answer would let one failed scrape make a healthy run. The assumed minute never made a run under a short `unknown_after_s`, so there it is half of that. An answer whose series have all ended still pages, but is stored as empty, so it holds up no other host's undo.
 
-**Runs.** Wrong in two runs of two on five machines and Prometheus 3.5.3, with `unknown_after_s: 20`. Right on 0.8.0, and without the constant.
+**Test.** `tests/runbooks/test_query_shapes.py` and `tests/gateway/test_query_turns.py`.
 
-**Test.** `tests/known_bugs/test_query_shapes.py`.
+**Cost.** Such a query also reads every `up`. It was not timed.

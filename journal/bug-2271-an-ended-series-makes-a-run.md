@@ -1,11 +1,13 @@
-# Bug 2271: one bad scrape of an ended series still makes a run
+# Bug 2271: one bad scrape of an ended series made a run
 
-**Found by** a model-run tester. Under `max by (host)`, a series reads bad once and ends with no stale marker, as those with their own timestamps do. Nearly `unknown_after_s` later its host is acted on.
+**Found by** a model-run tester. Under `max by (host)`, a series read bad once and ended with no stale marker, and its host was acted on.
 
-**Gravity.** High: a wrong action. No regression, but a part of 2051 that is left.
+**Cause.** Prometheus uses the value for five minutes, and each scrape of a sibling dated it anew.
 
-**Cause.** `ingest/scrape_dates.py`, line 63: the series is no longer awaited, but Prometheus uses its value for five minutes, and each scrape of a sibling dates that anew.
+**Fix.** A `max` or `min` of a selector waits for an overdue series while the fresh ones alone would give another value. That was not enough, since the fold forgot what it had counted when a row fell silent. It now remembers.
 
-**Runs.** Wrong in two runs of two on five machines and Prometheus 3.5.3, with `unknown_after_s: 20`. Wrong on 0.8.0 too. Right with a stale marker.
+**Left open.** Sums and other expressions. Waiting there would silence a sum after each pod's end, and leaving overdue series out would give wrong totals where they are only slow.
 
-**Test.** `tests/known_bugs/test_query_shapes.py`.
+**Test.** `tests/runbooks/test_query_shapes.py`, and `tests/known_bugs/test_lingering_series.py` for the rest.
+
+**Cost.** Such a series is unknown until Prometheus drops the ended one, and its selector is read four more times. It was not timed.

@@ -1,11 +1,11 @@
-# Bug 2272: a query of a series' age never fires
+# Bug 2272: a query of a series' age never fired
 
-**Found by** a model-run tester. `time() - timestamp(beat)` never fires once the heartbeat stops. Only `blind` paged, where it was the signal's only series.
+**Found by** a model-run tester. `time() - timestamp(beat)` stayed quiet once the heartbeat stopped.
 
-**Gravity.** Medium to low. A regression.
+**Cause.** The growing age was dated at the last beat.
 
-**Cause.** `ingest/scrape_dates.py`, line 112, dates the growing age at the last beat, so it is never a new reading.
+**Fix.** A selector under `timestamp` dates nothing. One under `time() -` dates the value only until it is overdue, so that one bad scrape of a live gauge still counts once. What is left undated counts [like a constant](bug-2270-or-vector-0-fails-a-query.md).
 
-**Runs.** Wrong in two runs of two on five machines and Prometheus 3.5.3, with `unknown_after_s: 20`. Right on 0.8.0, and with a gauge that is still scraped.
+**Test.** `tests/runbooks/test_query_shapes.py`.
 
-**Test.** `tests/known_bugs/test_query_shapes.py`.
+**Cost.** Such a query also reads every `up`. It was not timed.

@@ -1,11 +1,11 @@
-# Bug 2273: a query of backdated samples never fires
+# Bug 2273: backdated samples never counted
 
-**Found by** a model-run tester. An exporter dates its samples three minutes back, as those for cloud providers' metrics may. A query of them stays unknown, and `blind` says that they have stopped reporting.
+**Found by** a model-run tester. A query of samples that were dated three minutes back stayed unknown.
 
-**Gravity.** Medium. A regression.
+**Cause.** The exporter's dates were older than `unknown_after_s`.
 
-**Cause.** `ingest/scrape_dates.py`, line 112, takes the exporter's date, which is older than `unknown_after_s`. `SlowScrapes` looks only at gaps, so no page names the cause.
+**Fix.** `ingest/backdated.py` dates such a series by its arrival, once the asker has seen its date move on. At first a member kept that memory while others asked. The seeded test then counted one sample twice, once under each date, so it is now forgotten when the turn passes.
 
-**Runs.** Wrong in two runs of two on five machines and Prometheus 3.5.3, with `unknown_after_s: 20`. Right on 0.8.0, and with dates 2 s back.
+**Test.** `tests/runbooks/test_query_shapes.py`.
 
-**Test.** `tests/known_bugs/test_query_shapes.py`.
+**Cost.** The asker remembers each series' last date, and a takeover may lose a reading. As in 0.8.0, a rollback takes such errors to be as recent as their arrival. CPU was not timed.

@@ -1,11 +1,11 @@
-# Bug 2274: an impossible duration in a query ends gateways again and again
+# Bug 2274: an impossible duration ended gateways
 
-**Found by** a model-run tester. `policy apply` takes `max_over_time(errors[1e30])`. Each gateway that tries it then exits: all five did, 19 times in 50 s. The edit could be taken back. In process, `offset NaN` panics too.
+**Found by** a model-run tester. Each gateway that tried `max_over_time(errors[1e30])` exited.
 
-**Gravity.** Low: it takes an odd policy. A regression.
+**Cause.** The parser's panic is a `BaseException`, which nothing caught.
 
-**Cause.** `policy/promql.py`, line 83, does not catch the parser's `PanicException`, which is a `BaseException`.
+**Fix.** A panic counts as a query that cannot be parsed, which is sent as it is. Two slips that the tester found nearby are fixed too: `by ("inf")` lost its quotes, and a `label_replace` was repeated without the one from `__name__` inside it.
 
-**Runs.** Shown on five machines. Right on 0.8.0, and with a plain syntax error.
+**Test.** `tests/policy/test_promql.py` and `tests/runbooks/test_scrape_dates.py`.
 
-**Test.** `tests/known_bugs/test_query_shapes.py`.
+**Cost.** None for other queries.

@@ -1,10 +1,11 @@
-# Bug 2290: in mid-upgrade both releases send each query, so each scrape counts twice
+# Bug 2290: in mid-upgrade both releases sent each query
 
-**Found by** a model-run tester.
+**Found by** a model-run tester. With a leader of 0.8.0 and three upgraded members, each scrape was stored twice, and two bad scrapes drained a host.
 
-**How it showed.** Three members were upgraded from 0.8.0, and an old one led, as it usually does then. A real Prometheus scraped as often as the query ran. Three of three hosts that were bad for two scrapes were drained, though a run needs three.
-Failed 2 of 2. With all five upgraded, or none, no such host was drained.
+**Cause.** The old leader needs no gate to go on asking. Its samples are dated by the query and the new ones by the scrape, so both counted.
 
-**Cause.** The old leader's gateway needs no gate to go on asking and storing. Its answers end with no value, so `evidence/statements.py` does not take them for answers, and a new member asks too. One sample is dated by the query and the other by the scrape, so both count.
+**Fix.** Once a signal has had a whole answer from an upgraded member, the fold ignores its samples that have no span, and the ends of their answers. Ignoring them always would lose the log's earlier answers, and moving the lead would last only until the next election.
 
-**Test.** An expected failure in `tests/known_bugs/test_shared_log_in_mid_upgrade.py`.
+**Test.** `tests/runbooks/test_query_evidence.py`.
+
+**Cost.** One more comparison for each sample. It was not timed.

@@ -15,7 +15,7 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.answers import ANSWERED, Answered
 from galewatch.gateway.api import promql
 from galewatch.ingest.directory import Directory
-from galewatch.ingest.scrape_dates import Measurement, Query
+from galewatch.ingest.scrape_dates import NOW, TAG, Measurement, Query
 from galewatch.ingest.series import SeriesReader
 from tests.runbooks.site import START, policy_of
 
@@ -28,6 +28,7 @@ class Cluster:
     def __init__(self, monkeypatch):
         self.now, self.asked, self.stored, self.pages, self.answers = 0.0, [], [], {}, {}
         self.cut, self.hung, self.refused, self.warnings = set(), set(), set(), []
+        self.result = [{"metric": {"host": "h1"}, "value": [0, "50"]}]
         monkeypatch.setattr(promql, "time", SimpleNamespace(time=lambda: START + self.now))
         monkeypatch.setattr(promql, "Caller", lambda **_: AsyncMock(call=self._prometheus))
         monkeypatch.setattr(promql.credentials, "resolve", lambda name, _: URL(f"http://{name}?key={SECRET}"))
@@ -38,7 +39,7 @@ class Cluster:
     async def _prometheus(self, _, url):
         self.asked.append((self.now, url.host))
         await asyncio.sleep(60 if url.host in self.cut else 1)
-        data = {"resultType": "vector", "result": [{"metric": {"host": "h1"}, "value": [0, "50"]}]}
+        data = {"resultType": "vector", "result": self.result}
         body = {"status": "success", "data": data, "warnings": [one.format(url) for one in self.warnings]}
         return Answer(200, json.dumps(body).encode(), 0, url)
 
@@ -46,6 +47,7 @@ class Cluster:
         if backend.site.machine.name in self.refused:
             raise Unavailable("the intake is full")
         self.stored.append((self.now, collected.series[-1].text))
+        self.pages.update(collected.notices)
         if collected.value[-1] == ANSWERED:
             self.answers = {"errors": Answered(collected.ts[-1])}
 
@@ -112,6 +114,13 @@ def test_one_other_member_takes_over_and_keeps_the_turn(cluster, fault, victims)
     assert all(14 < later - one < 40 for one, later in pairwise(times))
     assert len({name for at, name in cluster.asked if at > 90}) == 1
     assert all("failed" not in text for at, text in cluster.stored if at > 90)
+
+
+def test_an_answer_whose_series_have_all_ended_pages_but_is_stored_as_empty_and_not_as_failed(cluster):
+    cluster.result.append({"metric": {TAG: NOW}, "value": [0, str(START)]})
+    cluster.run(20)
+    assert {text for _, text in cluster.stored} == {"The answer has 0 series"}
+    assert "no longer scrapes" in cluster.pages["query errors"]
 
 
 def test_answers_that_nobody_can_store_page(cluster):

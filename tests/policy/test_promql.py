@@ -23,3 +23,13 @@ def test_look_back(query, seconds):
 @pytest.mark.parametrize("query", ["a+" * 7000 + "a", "(" * 7000, '"\\' * 7000, r'a{b="\xc3\xa9"}'], ids=len)
 def test_a_query_that_would_crash_or_mislead_the_parser_has_no_known_inputs(query):
     assert outline_of(query).inputs is None
+
+
+@pytest.mark.parametrize("query", ["max_over_time(errors[1e30])", "errors offset NaN"])
+def test_a_query_that_the_parser_panics_on_is_left_to_prometheus(query):
+    assert outline_of(query).inputs is None
+
+
+def test_a_label_that_would_be_read_as_a_number_keeps_its_quotes():
+    (one,) = outline_of('sum by ("inf", host) (errors)').inputs
+    assert str(one.grouping) == 'by(host,"inf")'

@@ -106,6 +106,8 @@ def test_only_three_scrapes_in_a_row_change_the_state_however_answers_repeat_lag
         ("sum(a) without (instance)", [(7, 20), (40, 40)]),
         ('count_values by (host) ("v", a)', [(7, 20), (40, 40)]),
         ('topk(5, a{host="h0"})', [(7, 7), (20, 20)]),
+        ('label_replace(label_replace(b, "m", "$1", "__name__", "(.*)"), "n", "$1", "m", "(.*)")', [(7, 7)]),
+        ("min without (instance) (a offset 1m)", [(7, 20), (40, 40)]),
         ("a / b", [(7, 7)]),
         ("b / ignoring (instance, os) size", [(7, 30)]),
         ("a / on (host) group_left (os) size", [(7, 30), (20, 30)]),

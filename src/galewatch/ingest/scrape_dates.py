@@ -20,9 +20,13 @@ from galewatch.errors import InvalidInput
 from galewatch.policy.promql import NAME, Grouping, outline_of
 from galewatch.policy.schema import QUERY_EVERY_S, Policy, Signal
 
-TAG, NOW = "galewatch_date", "now"
+TAG, NOW, ROUND = "galewatch_date", "now", "round"
 DEFAULT_SCRAPE_S = 60.0
 """Prometheus's own default."""
+
+
+class AllEnded(InvalidInput):
+    """The answer is whole, but all of it rests on series that have ended. So it is as good as empty."""
 
 
 class Element(msgspec.Struct, gc=False):
@@ -55,21 +59,40 @@ class Query(NamedTuple):
         every_s = signal.every_s or QUERY_EVERY_S
         return cls(signal.query or "", every_s, policy.unknown_after_s, policy.scrape_interval_s)
 
+    @property
+    def awaited_s(self) -> float:
+        """How old a series' last reading may get before the next must come, lest the series fall silent."""
+        return max(self.unknown_after_s / 2, self.unknown_after_s - 2 * self.every_s)
+
+    @property
+    def assumed_scrape_s(self) -> float:
+        """For a value with no date. A policy that leaves no time for the default implies faster scrapes."""
+        fits = DEFAULT_SCRAPE_S + self.every_s < self.unknown_after_s
+        return self.scrape_s or (DEFAULT_SCRAPE_S if fits else self.unknown_after_s / 2)
+
     def with_dates(self) -> str:
         """What is sent."""
-        if not (inputs := outline_of(self.text).inputs):
+        outline = outline_of(self.text)
+        if not (inputs := outline.inputs):
             return self.text
-        # A series that ends with no stale marker lingers for five minutes. It must not silence its sum.
-        awaited_s = max(self.unknown_after_s / 2, self.unknown_after_s - 2 * self.every_s)
         parts = {NOW: "vector(time())"}
+        if outline.constant_labels is not None or any(one.reads != "value" for one in inputs):
+            parts[ROUND] = "time()-min(timestamp(up))"
         for number, one in enumerate(inputs):
-            offset = f" offset {round(one.offset_s * 1000)}ms)+{one.offset_s}" if one.offset_s else ")"
-            dates = f"timestamp({one.selector}{offset}"
+            offset = f" offset {round(one.offset_s * 1000)}ms" if one.offset_s else ""
+            values = one.selector + offset
+            dates = f"timestamp({values})" + (f"+{one.offset_s}" if offset else "")
             for function, arguments in one.relabels:
                 dates = f"{function}({dates},{arguments})"
             parts[f"newest {number}"] = f"max {one.grouping}({dates})"
             if one.grouping != Grouping():
-                parts[f"oldest {number}"] = f"min {one.grouping}({dates}>time()-{awaited_s})"
+                # A series that ends with no stale marker lingers for five minutes, and must not silence
+                # its sum. But where all are old, their exporter may be dating them back.
+                fresh, extreme = f"{dates}>time()-{self.awaited_s}", f"{one.extreme} {one.grouping}"
+                awaited = f"min {one.grouping}({fresh})"
+                if one.extreme:  # The value of a lingering series is not new because others are.
+                    awaited += f" unless {extreme}({values})!={extreme}({values} and {fresh})"
+                parts[f"oldest {number}"] = f"{awaited} or min {one.grouping}({dates})"
         tagged = (f'label_replace({part},"{TAG}","{tag}","","")' for tag, part in parts.items())
         return " or ".join([f"({self.text}\n)", *tagged])  # The text may end in a comment.
 
@@ -82,7 +105,7 @@ class Query(NamedTuple):
         dates = defaultdict[str, dict[frozenset[tuple[str, str]], float]](dict)
         untagged = Grouping().without([TAG])
         # With no dates, only a whole scrape interval shows that a value is new. A constant is always new.
-        span_s = (self.scrape_s or DEFAULT_SCRAPE_S) if outline.inputs is None else self.every_s / 2
+        span_s = self.assumed_scrape_s if outline.inputs is None else self.every_s / 2
         for one in elements:
             labels, value = one.metric, float(one.value[1])
             if TAG in labels:
@@ -100,17 +123,26 @@ class Query(NamedTuple):
         # A recording rule's samples are dated when it is evaluated, which may be several times a scrape.
         has_rule = any(":" in one.selector.partition("{")[0] for one in outline.inputs)
         least_s = 0.9 * self.scrape_s if has_rule and self.scrape_s else 0.0
+        # That a series is still missing is news once every target has been scraped again.
+        round_s = self.scrape_s or max(0.0, min([self.assumed_scrape_s, *dates[ROUND].values()]))
         for it in own:
             keys, scrapes = {grouping: grouping.of(it.labels) for grouping in groupings}, list[float]()
+            needs_none = outline.constant_labels is not None and outline.constant_labels.issuperset(it.labels)
             for its, newest, oldest in inputs:
-                if (key := keys[its.grouping]) in newest:
+                is_overdue = newest.get(key := keys[its.grouping], 0.0) < asked_at - self.awaited_s
+                if its.reads == "date" or (its.reads == "age" and is_overdue):
+                    needs_none = True
+                elif key in newest:
                     scrapes += newest[key], oldest.get(key, newest[key])
                 elif its.is_needed:
-                    scrapes.clear()
+                    scrapes, needs_none = [], False
                     break
             if scrapes:
                 it.ts, it.span_s = max(scrapes), max(max(scrapes) - min(scrapes), least_s)
                 dated.append(it)
+            elif needs_none:
+                it.span_s = round_s
+                dated.append(it)
         if own and not dated:
-            raise InvalidInput("all of its answer rests on series that Prometheus no longer scrapes")
+            raise AllEnded("all of its answer rests on series that Prometheus no longer scrapes")
         return dated

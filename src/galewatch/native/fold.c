@@ -652,10 +652,12 @@ int64_t file_late(
 __attribute__((noinline)) static int take_answer(struct table *t, int64_t slot, struct row *row, struct sample s) {
     const double half_ms = 0.0005, before_oldest = s.sent_ts - s.scrape_ms / 1000.0;
     double last_ts = -INFINITY;
-    for (int place = 0; row && silent_after(t, row) >= s.time && place < DEPTH; place++)
-        last_ts = larger(last_ts, row->sent_ts[place]);
+    // A silent row's run may yet go on, so its scrapes stay counted. Only dates that were ahead of the log lapse.
+    const bool is_heard = row && silent_after(t, row) >= s.time;
+    for (int place = 0; row && place < DEPTH; place++)
+        if (is_heard || row->sent_ts[place] <= row->heard) last_ts = larger(last_ts, row->sent_ts[place]);
     // A failed query ends every row, although Prometheus may have scraped on.
-    const bool resumes = last_ts > -INFINITY && row->flags & ENDED && !isnan(s.value) && s.sent_ts >= last_ts;
+    const bool resumes = is_heard && last_ts > -INFINITY && row->flags & ENDED && !isnan(s.value) && s.sent_ts >= last_ts;
     if (resumes) row->flags &= ~ENDED, stir(t, slot);
     s.scrape_ms = 0;
     int news = END;
@@ -857,6 +859,7 @@ HOT int take_routed(const struct cursor *c, const struct route *route, int64_t m
     // A gateway may lag behind an edit of the signal, and a counter must never be read as a level.
     const bool is_metered = (*tables)->rule.meter;
     if (is_metered != (known >> METERED_SHIFT & 1)) return END;
+    if ((*tables)->wants_spans && !sample.scrape_ms) return END;
     const bool counts = !is_metered || measure(tables, route->slot, &sample, mark, &news);
     for (struct table *const *t = tables + is_metered; counts && *t; t++) {
         if (end - t > TABLES_AHEAD) prefetch_rows(t + TABLES_AHEAD, route->slot, 1);

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import timedelta
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import promql_parser as ast
 
@@ -25,6 +25,9 @@ _OPERATORS = {"MatchOp.Equal": "=", "MatchOp.NotEqual": "!=", "MatchOp.Re": "=~"
 _OF_BUCKETS = "histogram_quantile", "histogram_fraction"
 _PICKERS = "topk", "bottomk", "limitk", "limit_ratio"
 """Aggregations whose results keep all their labels."""
+_RELABELS = "label_replace", "label_join"
+_RESERVED = "inf", "nan", "without"
+"""In a list of labels, Prometheus takes these only in quotes."""
 
 
 class Grouping(NamedTuple):
@@ -44,7 +47,8 @@ class Grouping(NamedTuple):
         return frozenset([one for one in labels.items() if (one[0] in names) == is_by and one[0] != NAME])
 
     def __str__(self) -> str:
-        return f"{'by' if self.is_by else 'without'}({','.join(map(_label, sorted(self.names)))})"
+        names = (quoted(one) if one.lower() in _RESERVED else _label(one) for one in sorted(self.names))
+        return f"{'by' if self.is_by else 'without'}({','.join(names)})"
 
 
 class Input(NamedTuple):
@@ -60,6 +64,10 @@ class Input(NamedTuple):
     range_s: float
     relabels: tuple[tuple[str, str], ...] = ()
     """Each `label_replace` or `label_join` that comes before `grouping` applies, with its other arguments."""
+    reads: Literal["value", "age", "date"] = "value"
+    """`time() - x` reads an age, which grows on when `x` stops. `timestamp(x)` reads only a date."""
+    extreme: str = ""
+    """`max` or `min`, if that is taken of the selector itself, and so is the value of one series alone."""
 
 
 class Outline(NamedTuple):
@@ -69,6 +77,8 @@ class Outline(NamedTuple):
     """How much older than its newest sample the others behind one element may be."""
     ignores_names: bool
     """Elements that differ only in `__name__` are one series, as the two sides of an `or` are."""
+    constant_labels: frozenset[str] | None = None
+    """If it has a `vector(...)`: its strings, which name every label that it can give to that constant."""
 
 
 @lru_cache(maxsize=4096)
@@ -80,8 +90,12 @@ def outline_of(query: str) -> Outline:
             raise ValueError("the query is too long to parse")
         parsed = ast.parse(_TOKEN.sub(_without_backticks, query))
         inputs = list(_inputs(parsed, Input("", Grouping(), True, 0.0, 0.0))) if _is_vector(parsed) else []
-    except (ValueError, OverflowError, RecursionError):  # The server may speak a wider dialect.
-        return Outline(None, UNSEEN_RANGE_S, ignores_names)
+    except BaseException as error:
+        # The parser is written in Rust. Its panic is no `Exception`, and has no class that can be imported.
+        is_panic = type(error).__name__ == "PanicException"
+        if not (is_panic or isinstance(error, ValueError | OverflowError | RecursionError)):
+            raise
+        return Outline(None, UNSEEN_RANGE_S, ignores_names)  # The server may speak a wider dialect.
     least_s = min((one.offset_s for one in inputs), default=0.0)
     reaches = [one.offset_s + one.range_s for one in inputs if one.offset_s < least_s + BASELINE_S]
     needed = {one._replace(range_s=0.0) for one in inputs if one.is_needed}
@@ -90,7 +104,9 @@ def outline_of(query: str) -> Outline:
     is_known = len(distinct) <= INPUTS_MAX and all(one.selector for one in distinct)
     # The parser reads an escaped byte as a whole letter, so such a selector would pick other series.
     is_known &= not re.search(r"(?<!\\)(\\\\)*\\(x[89a-fA-F]|[23])", query)
-    return Outline(distinct if is_known else None, max([0.0, *reaches]), ignores_names)
+    strings = frozenset(one[1:-1] for one in tokens if one[0] in "\"'`")
+    constant_labels = strings if "vector" in tokens else None
+    return Outline(distinct if is_known else None, max([0.0, *reaches]), ignores_names, constant_labels)
 
 
 def _without_backticks(token: re.Match[str]) -> str:
@@ -114,6 +130,8 @@ def _inputs(node: ast.Expr, outer: Input) -> Iterator[Input]:
             for one in _inputs(node.expr, _shifted(outer, node.offset, node.range)):
                 yield one._replace(selector="") if node.at else one
         case ast.AggregateExpr():
+            if str(node.op) in ("max", "min") and isinstance(_bare(node.expr), ast.VectorSelector):
+                outer = outer._replace(extreme=str(node.op))
             yield from _inputs(node.expr, outer._replace(grouping=_aggregated(node, outer.grouping)))
         case ast.Call():
             yield from _arguments(node, outer)
@@ -148,9 +166,9 @@ def _aggregated(node: ast.AggregateExpr, grouping: Grouping) -> Grouping:
 
 def _arguments(node: ast.Call, outer: Input) -> Iterator[Input]:
     name, grouping = node.func.name, outer.grouping
-    if name in ("label_replace", "label_join"):
-        texts = [one.val for one in map(_bare, node.args[1:]) if isinstance(one, ast.StringLiteral)]
-        if _is_one_selector(node.args[0]) and NAME not in texts:
+    if name in _RELABELS:
+        texts = _strings(node)
+        if _is_one_selector(node):
             outer = outer._replace(relabels=((name, ",".join(map(quoted, texts))), *outer.relabels))
         else:
             grouping = grouping.without(texts[:1])
@@ -158,6 +176,8 @@ def _arguments(node: ast.Call, outer: Input) -> Iterator[Input]:
         grouping = grouping.without(["le"])
     elif name == "scalar":
         grouping = grouping.by(())
+    elif name == "timestamp" and isinstance(_bare(node.args[0]), ast.VectorSelector):
+        outer = outer._replace(reads="date")
     # These speak of series that are not there, or add labels of their own choosing.
     is_opaque = name in ("absent", "absent_over_time", "info", "histogram_quantiles")
     for argument in node.args:
@@ -168,6 +188,8 @@ def _arguments(node: ast.Call, outer: Input) -> Iterator[Input]:
 def _operands(node: ast.BinaryExpr, outer: Input) -> Iterator[Input]:
     operator, modifier = str(node.op), node.modifier
     left = right = matched = outer.grouping
+    if operator == "-" and isinstance(first := _bare(node.lhs), ast.Call) and first.func.name == "time":
+        outer = outer._replace(reads="age")
     if modifier and (matching := modifier.matching):
         is_on = matching.type == ast.LabelModifierType.Include
         matched = matched.by(matching.labels) if is_on else matched.without(matching.labels)
@@ -184,10 +206,16 @@ def _operands(node: ast.BinaryExpr, outer: Input) -> Iterator[Input]:
 
 
 def _is_one_selector(node: ast.Expr) -> bool:
-    """Whether it has an element for each series of one selector, as `rate(errors[5m])` has."""
+    """Whether it has an element for each series of one selector, as `rate(errors[5m])` has, with labels
+    that do not come from the metric's name."""
     if isinstance(node := _bare(node), ast.Call):
-        return node.func.name not in (*_OF_BUCKETS, "scalar") and any(map(_is_one_selector, node.args))
+        is_plain = node.func.name not in (*_OF_BUCKETS, "scalar") and NAME not in _strings(node)
+        return is_plain and any(map(_is_one_selector, node.args))
     return isinstance(node, ast.VectorSelector | ast.MatrixSelector)
+
+
+def _strings(node: ast.Call) -> list[str]:
+    return [one.val for one in map(_bare, node.args) if isinstance(one, ast.StringLiteral)]
 
 
 def _bare(node: ast.Expr) -> ast.Expr:

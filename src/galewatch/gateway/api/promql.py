@@ -20,8 +20,9 @@ from galewatch.evidence.answers import LATEST, Answered
 from galewatch.gateway.api.telemetry import reader_of, store
 from galewatch.gateway.backend.backend import REFRESH_EVERY_S, Backend, next_beat
 from galewatch.gateway.intake.intake import Intake
+from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, decode_answer, elements_of
-from galewatch.ingest.scrape_dates import Measurement, Query
+from galewatch.ingest.scrape_dates import AllEnded, Measurement, Query
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +44,7 @@ class Turn:
         self.answered_at, self.asked_at = now, -math.inf
         self.failure = ""
         """Of this member's last try."""
+        self.backdated = Backdated()
 
     def see(self, last_ts: float, now: float) -> None:
         if last_ts != self.last_ts:
@@ -135,12 +137,16 @@ class Queries:
             measured = await ask(backend, self._caller, query, PATIENCE_S)
             await backend.catch_up()
             await backend.names.load_directory()
-            collected = await asyncio.to_thread(decode_answer, name, measured, reader_of(backend), ts)
+            redated = await asyncio.to_thread(turn.backdated.redated, query, measured, ts, follows)
+            collected = await asyncio.to_thread(decode_answer, name, redated, reader_of(backend), ts)
             if gap_s := await asyncio.to_thread(slow.gap_s, query, measured, ts):
                 collected.notices[f"query {name}"] = (
                     f"The query of {name} reads series whose scrapes are {gap_s:.0f} s apart, so they fall"
                     " silent in between. Raise the policy's `unknown_after_s`, or scrape them more often"
                 )
+        except AllEnded as error:
+            collected = decode_answer(name, [], reader_of(backend), ts)
+            collected.notices[f"query {name}"] = f"The query of {name} gives no readings: {error}"
         except (InvalidInput, NoAnswer, TimeoutError) as error:
             failure = str(error) or f"Prometheus gave no answer within {PATIENCE_S:g} s"
             slow.gap_s(query, [], ts)  # An outage of Prometheus is no scrape interval.

@@ -1,0 +1,41 @@
+"""A fold that is given a real Prometheus's answers about a history of scrapes."""
+
+import contextlib
+from urllib.parse import urlencode
+
+from galewatch.ingest.backdated import Backdated
+from galewatch.ingest.queries import decode_answer, elements_of
+from galewatch.ingest.scrape_dates import Query
+from tests.monitoring import backfill, fetch, prometheus
+from tests.runbooks.gateway import Gateway
+
+START = 1_700_006_400
+POLICY = """
+signals: {errors: {of: host, query: '%s'}}
+conditions: {bad: {signal: errors, fires: {above: 40}, clears: {below: 30}}}
+"""
+
+
+@contextlib.contextmanager
+def serving(folder, history):
+    """`history` has each series' values, 15 s apart from `START`."""
+    samples = [(START + 15 * n, series, one) for series, its in history.items() for n, one in enumerate(its)]
+    backfill(folder, [f"{series} {value} {ts}" for ts, series, value in sorted(samples)])
+    with prometheus(folder, {}) as address:
+        url = f"http://{address}/api/v1/query?"
+        yield lambda text, ts: elements_of(fetch(url + urlencode({"query": text, "time": ts})))
+
+
+def states(ask, text, seconds, lag_s=0):
+    """After each answer. Each sample reaches Prometheus `lag_s` after its date."""
+    gateway, query, backdated, found = Gateway(POLICY % text), Query(text, 15, 120, None), Backdated(), []
+    shift = gateway.time - START
+    for now in range(START + 1, START + seconds, 15):
+        follows = gateway.time
+        gateway.time, measured = now + shift + lag_s, query.measurements(ask(query.with_dates(), now), now)
+        for one in measured:
+            one.ts += shift
+        measured = backdated.redated(query, measured, gateway.time, follows)
+        gateway.take(decode_answer("errors", measured, gateway.reader, gateway.time))
+        found.append(gateway.states()["bad"])
+    return found
