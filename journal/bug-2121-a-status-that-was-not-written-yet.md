@@ -13,3 +13,5 @@ Three waits on a quota's status had the first mistake.
 **A lead that was not the cause.** `has_stalled` orders a stall and our edit by whole seconds. A tie counts as the bad deploy's stall, which is right, since a deadline is at least a second.
 
 **Cost.** None to the product.
+
+**Another test that failed now and then.** `test_an_inventory_grows_while_running` left a host named `t1` in a shared cluster. So `why t1` was ambiguous in `test_why.py`, whenever one worker ran both files. It now removes that host.

@@ -161,6 +161,8 @@ def test_an_inventory_grows_while_running(cluster, file):
         "version": now,
         "changed": False,
     }
+    grown["hosts"].pop()  # Other files share this cluster, and mean the tenant by `t1`.
+    ok(cluster, "inventory", "apply", file(grown), "--yes")
 
 
 def test_a_wrong_or_outdated_replacement_changes_nothing(cluster):
