@@ -256,6 +256,8 @@ class Plan(msgspec.Struct, frozen=True, gc=False):
     known_bad: tuple[str, ...] = ()
     deployed: float = -math.inf
     item: Item = WHOLE
+    votes_from: int = 0
+    """After a redeploy, which only the arbiter can tell from a repeat: no call from before here counts."""
 
     def is_shown_by(self, found: Symptoms) -> bool:
         return found.dated >= self.dated_from and found.came_by >= self.deployed

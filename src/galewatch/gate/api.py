@@ -72,7 +72,7 @@ class Question(msgspec.Struct, frozen=True, array_like=True, gc=False):
     parked: bool = False
     """It is blocked, and may be for long."""
     rollback: Plan | None = None
-    """The one for which its slot is open."""
+    """The one for which its slot is open, or another action's plan if that has a `votes_from`."""
 
 
 class Update(msgspec.Struct, frozen=True):

@@ -77,6 +77,12 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """For a rollback: the service's deploys."""
     repeats: tuple[Repeat, ...] = ()
     """The symptoms are void if one of these notices follows a rollback, which makes it a deploy."""
+    repeats_in_episode: tuple[Repeat, ...] = ()
+    """If one of these is a deploy, the votes from before it are void."""
+    redeployed_at: int = 0
+    votes_from: int = 0
+    """The arbiter adds these two positions: of the last such deploy, and where it first found the symptoms
+    to hold after that."""
     persists: bool = False
     """For a rollback: its premises would hold if instances were not told apart by version."""
     failing_since: float = NEVER

@@ -2,13 +2,15 @@
 
 The fold knows nothing of rollbacks, so to it that notice is a repeat, and it resets nothing. A partition
 therefore names the repeats that would void an action's symptoms, and the arbiter says if any is a deploy.
+It also names all that came during the symptoms' runs. If one is a deploy, the replicas must vote again.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 
 import msgspec
 
+from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.deploys.releases import Notice, Rollback, current_release, without_proofs
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
@@ -16,7 +18,7 @@ from galewatch.policy.world import Need
 
 
 class Repeat(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A further notice of a service's version, dated after the samples that some symptoms rest on."""
+    """A further notice of a service's version, which bears on some symptoms."""
 
     service: str
     notices: tuple[Notice, ...]
@@ -30,6 +32,26 @@ class Repeat(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 def repeats(premises: Premises) -> Iterator[Repeat]:
     """For a need whose premises hold. There are none once enough instances have had a newer run."""
+    return _repeats(premises, _is_dated_later)
+
+
+def repeats_in_episode(premises: Premises) -> tuple[Repeat, ...]:
+    """Those that its runs began before, though newer runs may have followed. A rollback needs none, since
+    its plan names the deploy."""
+    return () if premises.notices else tuple(_repeats(premises, _came_later))
+
+
+def _is_dated_later(census: Census) -> Callable[[Notice], bool]:
+    dated = census.dates(census.witnesses)[-census.enough]
+    return lambda notice: notice.ts > dated
+
+
+def _came_later(census: Census) -> Callable[[Notice], bool]:
+    began = min(one.began for one in census.witnesses[: census.enough])
+    return lambda notice: notice.position > began
+
+
+def _repeats(premises: Premises, test_for: Callable[[Census], Callable[[Notice], bool]]) -> Iterator[Repeat]:
     world, histories = premises.seen.world, premises.seen.histories.by_series
     if premises.notices and not _repeated(premises.notices):
         return
@@ -40,14 +62,9 @@ def repeats(premises: Premises) -> Iterator[Repeat]:
         of_each_service = census.witnesses[:1] if premises.action.target == "service" else census.witnesses
         for deploys in sorted({world.deploy_series_of(one.series) for one in of_each_service}):
             if places := _repeated(notices := histories.get(deploys, ())):
-                service, dated = (
-                    world.subject_name(deploys, "service"),
-                    census.dates(census.witnesses)[-census.enough],
-                )
+                service, bears = world.subject_name(deploys, "service"), test_for(census)
                 yield from (
-                    Repeat(service, without_proofs(notices[: at + 1]))
-                    for at in places
-                    if notices[at].ts > dated
+                    Repeat(service, without_proofs(notices[: at + 1])) for at in places if bears(notices[at])
                 )
 
 

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from galewatch.evidence.deploys.redeploys import Repeat
 from galewatch.gate import records
 from galewatch.gate.arbiter.aftermath.aftercare import Aftercare
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
@@ -132,8 +133,9 @@ class Arbiter:
 
     def _hear_levels(self, levels: dict[Need, Level]) -> None:
         actions, targets = self.outline.policy.actions, self.state.targets
-        for need, level in levels.items():
-            self.cases.hear(need, level := self._after_redeploys(level) if level.repeats else level)
+        for need, told in levels.items():
+            level = self._after_redeploys(told, self.cases[need].level) if told.symptoms else told
+            self.cases.hear(need, level)
             if self._controls.holds:
                 self.vetoes.hear(need, level)
             if (action := actions.get(need.kind)) and (
@@ -141,16 +143,31 @@ class Arbiter:
             ) in targets:
                 self._due.add(key)
 
-    def _after_redeploys(self, level: Level) -> Level:
-        """A rollback in shadow mode never ran, so no notice redeploys what it would have undone."""
+    def _after_redeploys(self, level: Level, was: Level) -> Level:
+        """A redeploy voids the symptoms until they show again, and every vote from before they do."""
         if level.items:
-            items = {item: self._after_redeploys(own) for item, own in level.items.items()}
+            items = {item: self._after_redeploys(own, was.of(item)) for item, own in level.items.items()}
             return msgspec.structs.replace(level, items=items)
-        for repeat in level.repeats:
+        if not (level.symptoms and (level.repeats or level.repeats_in_episode or was.redeployed_at)):
+            return level
+        voided_at = self._last_redeploy(level.repeats)
+        at = max(was.redeployed_at, voided_at, self._last_redeploy(level.repeats_in_episode))
+        if voided_at:
+            return msgspec.structs.replace(level, symptoms=None, tally=None, redeployed_at=at)
+        if level.notices or not at:  # A rollback's plan names its deploy.
+            return level
+        votes_from = was.votes_from if was.symptoms and at == was.redeployed_at else self._clock.position
+        return msgspec.structs.replace(level, redeployed_at=at, votes_from=votes_from)
+
+    def _last_redeploy(self, repeats: tuple[Repeat, ...]) -> int:
+        """Its position, or 0. A rollback in shadow mode never ran, so no notice redeploys what it would have
+        undone."""
+        position = 0
+        for repeat in repeats:
             rollbacks = self.targets[target_key("service", repeat.service)].rollbacks
             if repeat.is_a_deploy([rollback for rollback, pretended in rollbacks if not pretended]):
-                return msgspec.structs.replace(level, symptoms=None, tally=None)
-        return level
+                position = max(position, repeat.notices[-1].position)
+        return position
 
     def _notice(self, silence: Silence) -> None:
         self.state.silent_series = sum(silent for silent, _ in silence.by_signal.values())

@@ -98,12 +98,16 @@ class Slots:
         self._plans, self._commons, self._outages = plans, commons, outages
         self._turns, self._actions = Turns(outline, targets, plans, rules), outline.policy.actions
         self.planned: dict[Need, Plan] = {}
-        """The rollbacks whose open slots it has considered, until the replicas hear of them."""
+        """The plans to tell of the open slots that it has considered, until the replicas hear of them."""
 
     def open_rollbacks(self) -> dict[Need, Plan]:
         levels = ((need, self._cases[need].level) for need in sorted(self._cases.open))
-        found = (self._grounds(need, level) for need, level in levels if level.notices)
-        return {grounds.need: grounds.plan for grounds in found if grounds}
+        found = (self._grounds(need, level) for need, level in levels)
+        return {grounds.need: grounds.plan for grounds in found if grounds and self._is_told(grounds)}
+
+    def _is_told(self, grounds: Grounds) -> bool:
+        """Whether the replicas need its plan, which they may not be able to work out."""
+        return bool(grounds.plan.votes_from or self._actions[grounds.need.kind].reverts_deploy_within_s)
 
     def consider(self, need: Need) -> bool:
         """Returns whether it has started an action, and the need then has nothing more to decide."""
@@ -130,7 +134,7 @@ class Slots:
             case, causes = self._block(case, grounds, block)
         else:
             case = self._count(case, grounds)
-            if case.level.notices and case.slot:
+            if case.slot and self._is_told(grounds):
                 self.planned[need] = grounds.plan
             rest = case.rest
             if type(case.state) is Idle and not grounds.plan.item:
@@ -226,6 +230,8 @@ class Slots:
         standing = self._targets.standing_for(need)
         standing = standing if reverting is None else replace(standing, unfinished=None)
         planned = self._plans.plan(need, standing, level.notices)
+        if planned and level.votes_from:
+            planned = replace(planned, votes_from=level.votes_from)
         if planned is None or not planned.is_shown_by(symptoms):
             return None
         if act and act.kind == kind and planned.deploy == reverting:
@@ -327,7 +333,8 @@ class Slots:
     def _ayes(self, tally: Tally, grounds: Grounds) -> list[Vote]:
         """Those for this very action, from replicas that knew of the target's last one and of this deploy."""
         action, planned = self._outline.policy.actions[grounds.need.kind], grounds.plan
-        least = max(grounds.settled_at, planned.deploy, grounds.symptoms.began if planned.item else 0)
+        began = grounds.symptoms.began if planned.item else 0
+        least = max(grounds.settled_at, planned.deploy, planned.votes_from, began)
         return [
             vote
             for vote in tally.ayes

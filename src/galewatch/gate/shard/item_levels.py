@@ -117,6 +117,7 @@ def _level(found: Premises) -> Level:
         shows=shows,
         ailed_ts=ailments.ailed_ts(found) if shows is FIRING else QUIET.ailed_ts,
         repeats=tuple(redeploys.repeats(found)) if symptoms else (),
+        repeats_in_episode=redeploys.repeats_in_episode(found) if symptoms else (),
     )
 
 

@@ -186,6 +186,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             repeats=tuple(item_levels.repeats(items) if items else redeploys.repeats(found))
             if symptoms
             else (),
+            repeats_in_episode=redeploys.repeats_in_episode(found) if symptoms and not items else (),
             persists=is_rollback and found.hold_on_all_versions(),
             failing_since=self._failing_since(found) if is_rollback else NEVER,
             may_be_old=may_be_old,

@@ -394,6 +394,8 @@ class Stances:
             due_s, began = expected
         else:
             return None
+        if gates := self._docket.question(need).rollback:
+            began = max(began, gates.votes_from)
         holds = symptoms is not None
         shortfall = None if holds else self.beliefs.foresight.shortfall(found)
         prospect = Prospect(
