@@ -7,4 +7,8 @@ Failed 2 of 2. It passed with all five upgraded.
 
 **Cause.** `cli/orders.py` sends `placed_by` even when it is null, and 0.8.0 refuses unknown fields.
 
-**Test.** An expected failure in `tests/known_bugs/test_shared_log_in_mid_upgrade.py`.
+**Fix.** The field is sent only with `--placed-by`.
+
+**Test.** `tests/formats/test_sharing_a_log.py`, beside a real 0.8.0.
+
+**Cost.** None expected. Not timed.
