@@ -11,7 +11,7 @@ import zstandard
 from galewatch.errors import InvalidInput
 from galewatch.log import records, segment
 from galewatch.log.entries import Batch, Entry, Kind
-from galewatch.log.ledger.attestations import Seal
+from galewatch.log.ledger.attestations import Seal, Waiting
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.ledger.tokens import Grant, Tokens
 from galewatch.log.segment import Segment
@@ -46,7 +46,7 @@ def folder(path, log, snapshot_at=None, sealed_at=0, lineage="c", tokens=None):
         else:
             (path / "log" / open_name(first + 1)).write_bytes(b"".join(encoded))
     ledger = Ledger(10)
-    for one in LOG[: whole if snapshot_at is None else snapshot_at]:
+    for one in log[:whole] if snapshot_at is None else LOG[:snapshot_at]:
         ledger.apply(one)
     ledger.tokens = tokens
     if sealed_at:
@@ -179,3 +179,17 @@ def test_a_wiped_folder_adds_nothing_and_a_wrong_path_is_refused(tmp_path):
         salvaged(wiped)
     with pytest.raises(InvalidInput, match="has no log/"):
         salvaged(tmp_path)
+
+
+@pytest.mark.parametrize("at", [3, 10, 11, 25, 40, 41, 45])
+def test_without_a_seal_from_after_a_hand_over_the_log_ends_just_before_it(tmp_path, at):
+    upgraded = folder(tmp_path / "upgraded", LOG[:2], sealed_at=1)
+    (snapshot,) = (upgraded / "seals").iterdir()
+    log, seal = list(LOG), Seal(0, 0, 0, "", snapshot.name, 9, True)
+    for index in range(at - 2, at + 1):
+        payload = msgspec.msgpack.encode(Waiting(f"n{index}", 0, 9, seal))
+        log[index - 1] = msgspec.structs.replace(entry(index), kind=Kind.MARK, batches=[], payload=payload)
+    found = salvaged(old := folder(tmp_path / "old", log))
+    assert (found.last.index, found.holes, found.seals, found.ends_before_hand_over) == (at - 1, [], [], True)
+    found = salvaged(old, upgraded)
+    assert (found.last.index, found.seals, found.ends_before_hand_over) == (45, [seal], False)

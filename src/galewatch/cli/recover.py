@@ -144,6 +144,11 @@ def _report(found: Salvage, machines: list[Machine], logged: Logged) -> str:
     lines += [
         f"Lost: positions {first} to {last}, of which no sound copy is here." for first, last in found.holes
     ]
+    if found.ends_before_hand_over:
+        lines.append(
+            "Lost: all that came after the upgrade's hand-over, since these folders hold no seal from after "
+            "it. To keep that, add the data folder or a backup of a member that was upgraded."
+        )
     lines.append(f"The log ends at position {found.last.last}, on {when:%Y-%m-%d at %H:%M:%S} UTC.")
     lines.append(_LOST)
     lines.append("Machines: " + " ".join(f"{one.name}={one.host}:{one.port}" for one in machines))

@@ -53,7 +53,7 @@ def back_up(data: Path, backup: Path) -> None:
         )
         for file in _open(log, [EXPIRED], stack).values():  # Last, so that it covers all that has vanished.
             _write(file, log_copy / EXPIRED)
-            _require_a_seal(Remains.read(draft))
+        _require_a_seal(Remains.read(draft))
         for path in log_copy, seals_copy, draft:
             sync(path)
         draft.rename(backup)
@@ -61,11 +61,14 @@ def back_up(data: Path, backup: Path) -> None:
 
 
 def _require_a_seal(copy: Remains) -> None:
-    """A log whose start has expired is of no use without one."""
-    expired, seals = copy.expired().index, copy.latest().attested.seals
-    if not any(seal.index >= expired and has_survived(seal, [copy]) for seal in reversed(seals)):
+    """No gate can fold a log from its first entry once that has expired, or the rules have changed."""
+    expired, attested = copy.expired().index, copy.latest().attested
+    if (expired or attested.needs_a_seal) and not any(
+        seal.index >= expired and has_survived(seal, [copy]) for seal in reversed(attested.seals)
+    ):
+        since = "the entries that retention_s has deleted" if expired else "the upgrade's hand-over"
         raise InvalidInput(
-            "the copy has no seal from after the entries that retention_s has deleted, so it could not be "
+            f"the copy has no seal from after {since}, so it could not be "
             "recovered: back up a member that is ready"
         )
 

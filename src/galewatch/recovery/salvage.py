@@ -9,11 +9,14 @@ segments, and a segment that was sealed meanwhile may be missing.
 
 A gate cannot fold across a hole. So a hole is kept only if the recovered log itself gives the gates somewhere
 to start beyond it. Otherwise the log ends there.
+
+Nor can a gate fold across an upgrade's hand-over. A member that is not upgraded stores what follows, but
+gets none of its seals. If no folder has one, and there is no archive to have it, the log ends before that.
 """
 
 import contextlib
 import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from galewatch.errors import InvalidInput, Malformed
@@ -45,6 +48,8 @@ class Salvage:
     """How far segments were deleted on purpose."""
     old_gate: Path | None = None
     """Of a log from before there were seals: the folder whose checkpoint the first start converts."""
+    ends_before_hand_over: bool = False
+    """The sources go further, but hold no seal of the release that took over."""
 
     @property
     def last(self) -> Entry:
@@ -53,18 +58,18 @@ class Salvage:
     @property
     def seals(self) -> list[Seal]:
         """Those that the gates will find. A source may name more, if the log ends before their votes."""
-        return self._ledger_at_end().attested.seals
+        return self.ledger_at_end().attested.seals
 
     @property
     def tokens(self) -> Tokens | None:
         """None for a log of 0.5.0, whose ledger did not keep them."""
-        return self._ledger_at_end().tokens
+        return self.ledger_at_end().tokens
 
     @property
     def has_expired_entries(self) -> bool:
-        return self._ledger_at_end().retention.horizon.index > 0
+        return self.ledger_at_end().retention.horizon.index > 0
 
-    def _ledger_at_end(self) -> Ledger:
+    def ledger_at_end(self) -> Ledger:
         ledger = copy.deepcopy(self.ledger)
         for entry in self.tail:
             ledger.apply(entry)
@@ -75,7 +80,7 @@ class Salvage:
         """The first and last positions of each stretch of which no sound copy was found."""
         starts = [1, *(one.last_position + 1 for one in self.sealed)]
         stops = [*(one.first_position for one in self.sealed), self.ledger.last.last + 1]
-        kept = max(self.expired, self._ledger_at_end().retention.horizon).position + 1
+        kept = max(self.expired, self.ledger_at_end().retention.horizon).position + 1
         starts = [max(start, kept) for start in starts]
         return [(start, stop - 1) for start, stop in zip(starts, stops, strict=True) if start < stop]
 
@@ -110,6 +115,26 @@ def salvage(folders: list[Remains]) -> Salvage:
         raise InvalidInput(
             "the start of that log was deleted under retention_s, and those data folders hold no whole seal "
             f"in {files.FOLDER}/ that a gate could start from: add another member's, or use a backup alone"
+        )
+    end = found.ledger_at_end()
+    if end.attested.taken_over_at and not (end.archives.current or end.archives.former):
+        return _before_hand_over(found, end.attested.taken_over_at)
+    return found
+
+
+def _before_hand_over(found: Salvage, index: int) -> Salvage:
+    """`found` has every entry from the first. The gates start from an earlier seal, and hand over anew."""
+    sealed = {one: path for one, path in found.sealed.items() if one.last_index < index}
+    ledger, rest = found.ledger, found.tail
+    if cut := next((path for one, path in found.sealed.items() if one not in sealed), None):
+        ledger, rest = _ledger_after(sealed, found.sources, found.ledger, 0), entries_in(cut.read_bytes())
+    tail = [entry for entry in rest if entry.index < index]
+    found = replace(found, sealed=sealed, ledger=ledger, tail=tail, ends_before_hand_over=True)
+    attested = found.ledger_at_end().attested
+    if attested.needs_a_seal and not any(has_survived(seal, found.sources) for seal in attested.seals):
+        raise InvalidInput(
+            f"that log was upgraded, and those folders hold no whole seal in {files.FOLDER}/ that a gate "
+            "could start from: add another member's, or use a backup alone"
         )
     return found
 
