@@ -85,6 +85,8 @@ class Rows(msgspec.Struct, frozen=True):
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
     format: Literal[1, 2]
     catalog_version: int
+    """Its complement, if there are `label_tables`. A machine of 0.8.0 that shares the log would pass over
+    those, and give samples without their labels. This way it finds no such catalog, and answers 503."""
     sources: list[str | None]
     columns: bytes
     details: bytes
@@ -125,10 +127,11 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
     details, tables = b"", [rows.label_table for rows in batches]
     if any(rows.details or rows.packed_count for rows in batches):
         details = msgspec.msgpack.encode([msgspec.Raw(rows.encoded_details()) for rows in batches])
+    version = min(rows.catalog_version for rows in batches)
     return msgspec.msgpack.encode(
         _Stored(
             2,
-            min(rows.catalog_version for rows in batches),
+            ~version if any(tables) else version,
             [rows.source for rows in batches],
             _compressor.compress(pack_encoded(list(map(np.ascontiguousarray, (series, ts, value))))),
             details and _compressor.compress(details),
@@ -175,7 +178,8 @@ class Frame:
     def __init__(self, entry: Entry) -> None:
         self.entry = entry
         self._stored = _stored.decode(entry.payload)
-        self.catalog_version, self.has_details = self._stored.catalog_version, bool(self._stored.details)
+        version, self.has_details = self._stored.catalog_version, bool(self._stored.details)
+        self.catalog_version = ~version if self._stored.label_tables else version
         self._located = None if self.has_details else (b"", b"")
 
     @staticmethod
