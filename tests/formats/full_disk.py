@@ -5,12 +5,14 @@ import os
 import pytest
 
 PLANTED = """
-import errno
+import errno, os
 from galewatch.gate.history import files
 
 class Full(files.Folder):
-    def write(self, *_):
-        raise OSError(errno.ENOSPC, "No space left on device")
+    def write(self, *given):
+        if os.path.exists(__file__):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return super().write(*given)
 
 files.Folder = Full
 """
@@ -24,3 +26,7 @@ def start_with_no_room_for_seals(cluster, name):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(planted), prepend=os.pathsep)
         cluster.start(name)
+
+
+def make_room(cluster):
+    (cluster.folder.with_name("full") / "sitecustomize.py").unlink()

@@ -7,6 +7,9 @@
 
 Until three offers match nothing has changed, and the earlier release can go on. 0.5.0 cannot read these
 statements, so step 4 leaves it no majority before they take effect. No earlier gate has to be running.
+
+A gate that fails at one of these steps would hold the fence for nothing. Where the earlier release shares the
+log, it *stands aside*: it takes its statement back, and rehearses step 2 until that works.
 """
 
 import asyncio
@@ -46,6 +49,10 @@ POLL_S = 0.1
 AGAIN_AFTER_S = 15.0
 """A snapshot is made anew after this long: members that could not all fetch the same seal may differ."""
 REASON_CHARACTERS_MAX = 300
+REHEARSE_EVERY_S_MAX = 600.0
+TRIES_IN_A_FENCE = 5
+"""At a conversion whose input is unavailable. They outlast an election."""
+FIRST_RULES_TO_SHARE_A_LOG = 8
 
 
 class HandOver:
@@ -58,6 +65,9 @@ class HandOver:
         self._own: Seal | None = None
         self._loaded: Seal | None = None
         self._unloadable: set[Seal] = set()
+        self._has_failed = False
+        """At a step, since its last rehearsal that worked."""
+        self._rehearse_every_s = AGAIN_AFTER_S
         self._half_upgraded = HalfUpgraded(self._name, client, self._upgraded)
 
     async def is_due(self, attested: Attested) -> bool:
@@ -65,19 +75,24 @@ class HandOver:
             return attested.rules < records.RULES
         return await released.began_under(self._log, attested)
 
-    async def withdraw(self, attested: Attested) -> None:
-        """Lifts the fence, if this member has gone back from a later release."""
+    async def withdraw(self, attested: Attested, rules: int = records.RULES) -> None:
+        """Leaves the fence, as a member must that has gone back from a later release."""
         if self._name in attested.waiting:
-            await attest(self._log, Waiting(self._name, attested.epoch, records.RULES))
+            await attest(self._log, Waiting(self._name, attested.epoch, rules))
 
     async def take_part(self, since: Attested) -> None:
-        """Returns once the log has been taken over, or more of it has been confirmed."""
+        """Returns once the log has been taken over, or there is a reason to begin again."""
+        if self._must_stand_aside(since):
+            await self._stand_aside(since)
+            return
         self._own, attested = None, since
         self._unloadable.clear()
         self._set_back("it waits for a hand-over, which needs three upgraded members")
         converting: asyncio.Task[None] | None = None
         try:
             while attested.confirmed == since.confirmed and attested.epoch == since.epoch:
+                if self._must_stand_aside(attested):
+                    return
                 if converting is None and attested.is_fenced:
                     converting = asyncio.create_task(self._keep_converting(attested))
                 ours = await self._statement(attested)
@@ -89,6 +104,30 @@ class HandOver:
         finally:
             if converting:
                 converting.cancel()
+
+    def _must_stand_aside(self, attested: Attested) -> bool:
+        return self._has_failed and attested.rules >= FIRST_RULES_TO_SHARE_A_LOG
+
+    async def _stand_aside(self, since: Attested) -> None:
+        attested, rehearsing = since, asyncio.create_task(self._rehearse())
+        try:
+            while self._has_failed and attested.epoch == since.epoch:
+                with contextlib.suppress(Unavailable):
+                    await self.withdraw(attested, attested.rules)
+                await self._half_upgraded.look(attested, time.monotonic())
+                attested = await self._next_look()
+        finally:
+            rehearsing.cancel()
+
+    async def _rehearse(self) -> None:
+        """It may pass while a later step still fails. Each fence pauses decisions, so they get rarer."""
+        while True:
+            await asyncio.sleep(self._rehearse_every_s)
+            with contextlib.suppress(Unavailable):
+                if await self._convert(await self._next_look()):
+                    self._has_failed = False
+                    self._rehearse_every_s = min(2 * self._rehearse_every_s, REHEARSE_EVERY_S_MAX)
+                    return
 
     async def _upgraded(self) -> list[str]:
         with contextlib.closing(Fanout(self._site, Port.GATE)) as gates:
@@ -108,6 +147,7 @@ class HandOver:
                 await asyncio.to_thread(shut_out_earlier_releases, self._site.data)
                 seal = offer
             except OSError as error:
+                self._has_failed = True
                 self._set_back(f"it cannot mark its data folder as upgraded: {error}")
         return Waiting(self._name, attested.epoch, records.RULES, seal, offer)
 
@@ -131,7 +171,7 @@ class HandOver:
             history, gate = await asyncio.to_thread(load, sealed)
         except Exception as error:
             self._unloadable.add(seal)
-            self._complain(f"it cannot load {seal.snapshot}", error)
+            self._fail(f"it cannot load {seal.snapshot}", error)
             return False
         is_the_seals = (gate.clock.index, gate.digest) == (seal.index, seal.digest)
         return (
@@ -141,21 +181,33 @@ class HandOver:
         )
 
     async def _keep_converting(self, attested: Attested) -> None:
+        misses = 0
         while True:
             try:
-                self._own = await asyncio.to_thread(self._write, await self._reopen(attested))
-                log.info("converted the earlier release's state at position %d", self._own.position)
-            except Unavailable as error:
-                self._set_back(f"it cannot convert the earlier release's state yet: {error}")
+                self._own = await self._convert(attested) or self._own
+            except Unavailable:
+                misses += 1
+                self._has_failed |= misses >= TRIES_IN_A_FENCE
                 await asyncio.sleep(10 * POLL_S)
                 continue
-            except Exception as error:
-                self._complain("it cannot convert the earlier release's state, which is unchanged", error)
             if self._own and not attested.confirmed:
                 return
             await asyncio.sleep(AGAIN_AFTER_S)
 
-    def _complain(self, what: str, error: Exception) -> None:
+    async def _convert(self, attested: Attested) -> Seal | None:
+        try:
+            seal = await asyncio.to_thread(self._write, await self._reopen(attested))
+        except Unavailable as error:
+            self._set_back(f"it cannot convert the earlier release's state yet: {error}")
+            raise
+        except Exception as error:
+            self._fail("it cannot convert the earlier release's state, which is unchanged", error)
+            return None
+        log.info("converted the earlier release's state at position %d", seal.position)
+        return seal
+
+    def _fail(self, what: str, error: Exception) -> None:
+        self._has_failed = True
         log.error(what, exc_info=error)
         self._set_back(f"{what}: {type(error).__name__}: {error}"[:REASON_CHARACTERS_MAX])
 
