@@ -25,6 +25,8 @@ The fix of 226 was only read.
 | `test_a_drain_and_an_undrain_take_turns` | As strict for what ran. It no longer checks that a cancelled decision was in turn |
 | `benchmarks/faults/upgrade.py` | Weaker. From 0.8.0 an old member usually leads, so `leader-killed` seldom kills an upgraded one |
 
+Both have since been tightened. The test holds cancelled decisions to every check of order and time, and `leader-killed` also kills an upgraded member if the leader is not one.
+
 ## Leads, from reading
 
 - A failure of the old leader's query may end the series that a new member has just read.

@@ -8,7 +8,7 @@
     half-done      left for 20 s with two zones upgraded, and again with three
     one-down       the same, while the last member is dead. Only 0.8.0 and later can do this
     member-killed  an upgraded member that does not lead is killed in the hand-over
-    leader-killed  the leader is killed in the hand-over
+    leader-killed  the leader is killed in the hand-over, and an upgraded member too if it is not one
     back           two zones are upgraded and go back, and then all are upgraded
     back-late      three members are upgraded, but are stopped before they agree, and go back
 
@@ -96,11 +96,7 @@ class Upgrade:
         if self._way == "half-done":
             await asyncio.sleep(LEFT_S)
         elif self._way == "one-down":
-            with recorded(self._record, self._start, "kill", last := self._cluster.names[ZONES - 1]):
-                self._cluster.kill(last)
-                await asyncio.sleep(LEFT_S)
-                self._cluster.use(self._old)
-                self._cluster.start(last)
+            await self._kill_for(LEFT_S, self._cluster.names[ZONES - 1], self._old)
 
     async def _try_and_go_back(self, names: list[str], third: str) -> None:
         await self._restart(names)
@@ -126,11 +122,19 @@ class Upgrade:
                 leader = next((view.leader for view in views.values() if view.leader), None)
                 await asyncio.sleep(POLL_S)
         await self._until_said(CONVERTED, members, any)
-        victim = leader if self._way == "leader-killed" else next(one for one in members if one != leader)
-        with recorded(self._record, self._start, "kill", victim):
-            cluster.kill(victim)
-            await asyncio.sleep(RESTART_S)
-            cluster.start(victim)
+        victims = [leader] if self._way == "leader-killed" else []
+        if set(victims).isdisjoint(members):
+            victims.append(next(one for one in members if one != leader))
+        await asyncio.gather(
+            *(self._kill_for(RESTART_S, one, None if one in members else self._old) for one in victims)
+        )
+
+    async def _kill_for(self, seconds: float, name: str, program: Path | None) -> None:
+        with recorded(self._record, self._start, "kill", name):
+            self._cluster.kill(name)
+            await asyncio.sleep(seconds)
+            self._cluster.use(program)
+            self._cluster.start(name)
 
     async def _until_said(self, words: str, names: list[str], by: Callable[[Iterable[bool]], bool]) -> None:
         outputs = [self._cluster.folder.with_name(f"{name}.log") for name in names]

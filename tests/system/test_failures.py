@@ -3,7 +3,6 @@
 import asyncio
 import json
 import time
-from itertools import pairwise
 
 import pytest
 
@@ -39,18 +38,25 @@ def test_a_drain_and_an_undrain_take_turns(tmp_path, target):
                 time.sleep(0.3)
             return len(target.executed) >= 3
 
+        def action_of(decision):
+            return cluster.json("GET", f"/v1/actions/{decision['action']['id']}")
+
         eventually(flap_until_three_actions, "a drain, an undrain and a drain")
         # An action is rightly cancelled if the symptom flaps before it is sent.
-        acts = [d for d in cluster.decisions() if d["outcome"] == "act" and cluster.ended(d) != "cancelled"][
-            :3
-        ]
-        assert [d["kind"] for d in acts] == ["drain_host", "undrain_host", "drain_host"]
-        assert len({act["slot"].split("/")[0] for act in acts}) == 1  # A host has one owner.
+        # It must have been decided in turn like any other, but takes no turn and starts no cooldown.
+        turns, decided, acts = ["drain_host", "undrain_host", "drain_host"], [], []
+        for decision in cluster.decisions():
+            if decision["outcome"] == "act" and len(acts) < len(turns):
+                assert decision["kind"] == turns[len(acts)]
+                if decided:
+                    assert decision["reasoned_at"] >= action_of(decided[-1])["finished_position"]
+                if acts:
+                    assert decision["time"] >= action_of(acts[-1])["finished"] + 3
+                decided.append(decision)
+                if cluster.ended(decision) != "cancelled":
+                    acts.append(decision)
+        assert len({d["slot"].split("/")[0] for d in decided}) == 1  # A host has one owner.
         assert [call["id"] for call in target.executed[:3]] == [d["action"]["id"] for d in acts]
-        for earlier, later in pairwise(acts):
-            ended = cluster.json("GET", f"/v1/actions/{earlier['action']['id']}")
-            assert later["time"] >= ended["finished"] + 3
-            assert later["reasoned_at"] >= ended["finished_position"]
 
 
 class HeldReplica:
