@@ -25,7 +25,7 @@ The fix of 226 was only read.
 | `test_a_drain_and_an_undrain_take_turns` | As strict for what ran. It no longer checks that a cancelled decision was in turn |
 | `benchmarks/faults/upgrade.py` | Weaker. From 0.8.0 an old member usually leads, so `leader-killed` seldom kills an upgraded one |
 
-Both have since been tightened. The test holds cancelled decisions to every check of order and time, and `leader-killed` also kills an upgraded member if the leader is not one.
+Both have since been tightened. The test holds cancelled decisions to every check of order and time, and `leader-killed` also kills an upgraded member if the leader is not one. One run from 0.8.0 at 6,000 events a second killed both, kept every promise and missed none of 116 actions. No decision came for 7.9 s.
 
 ## Leads, from reading
 
