@@ -82,7 +82,5 @@ def test_0_8_0_goes_on_deciding_while_an_upgraded_member_has_no_room(cluster):
     eventually(lambda: b"drain_host" in cluster.http("GET", "/v1/decisions", on="n4")[1], "a drain")
 
     make_room(cluster)
-    eventually(
-        lambda: all(cluster.status(name)["ready"] for name in ("n1", "n2", "n3")), "the hand-over", 90
-    )
+    eventually(lambda: all(cluster.status(name)["ready"] for name in ("n1", "n2", "n3")), "the hand-over", 90)
     assert b"drain_host" in cluster.ask("GET", "/v1/decisions", on="n3")[1]
