@@ -11,7 +11,7 @@ import pytest
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gateway.api import promql, telemetry
 from galewatch.gateway.http.http import BACKEND, INTAKE
-from galewatch.ingest.queries import Element
+from galewatch.ingest.scrape_dates import Element, Query
 from galewatch.log.entries import Kind, Stored
 from tests.gate.pods import BAD, GOOD, SCRAPE_S, Web
 from tests.gateway.test_telemetry_routes import gateway
@@ -58,21 +58,29 @@ def test_2201_an_undated_notice_follows_one_that_was_answered_before_it(slow_s, 
 
 @pytest.mark.parametrize("slow_s", [0, known("bug 2202: they are dated by the leader's own clock", SLOW_S)])
 def test_2202_a_querys_answers_count_against_the_version_that_was_running(slow_s, monkeypatch):
+    """Only a query whose scrapes cannot be dated, like this one, takes the time of asking."""
+    query = Query('{__name__=~"errors.*"}', SCRAPE_S, 120, SCRAPE_S / 2)
+
     async def answer(value):
-        async def ask(*_):
+        async def send_query(*_):
             return [Element({"service": "web", "host": f"h{one}"}, (web.time, str(value))) for one in HOSTS]
 
-        monkeypatch.setattr(promql, "ask", ask)
+        monkeypatch.setattr(promql, "send_query", send_query)
+        monkeypatch.setattr(promql, "credentials", mock.Mock())
         async with gateway() as client:
             store_in(web, client.app)
             backend = client.app[BACKEND]
             backend.catch_up = mock.AsyncMock()
+            backend.head_index = mock.AsyncMock()
+            monkeypatch.setattr(type(backend.settings.controls), "setting", mock.Mock())
+            backend.gates = SimpleNamespace(ask_any=mock.AsyncMock(return_value={}))
             queries = promql.Queries(backend, client.app[INTAKE])
+            queries._queries = lambda: {"error_rate": query}
             for _ in range(int(SLOW_S / SCRAPE_S) + 5):
                 web.wait(SCRAPE_S)
                 if web.proposed:
                     return
-                await queries._ask_and_store("error_rate", backend.settings.policy.signals["error_rate"])
+                await queries._ask_and_store("error_rate", query, promql.Turn(0), promql.SlowScrapes())
 
     web = Web()
     monkeypatch.setattr(
