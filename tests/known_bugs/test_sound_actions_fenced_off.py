@@ -28,9 +28,9 @@ def test_2016_the_fence_after_an_aborted_claim_is_higher(first_result):
     """Another executor voids the attempt, and so leaves its fence at the target."""
     rig = Rig()
     marked = (act := claimed(rig, "drain_host", "h5")).fence
-    rig.record(records.Stop(True))  # A hold aborts it in the same way.
+    rig.record(records.Hold("host", "h5", True))
     rig.result(act, first_result)
     given(act.state == "cancelled")
-    rig.record(records.Stop(False))
+    rig.record(records.Hold("host", "h5", False))
     rig.wait(60)
     assert claimed(rig, "drain_host", "h5").fence > marked
