@@ -1,13 +1,13 @@
-# Bug 2300: a host is undrained while another of its items fires
+# Bug 2300: a host was undrained while another of its items fired
 
-**Found by** a model-run tester. Not a regression: a gap in 2044's fix. It is open.
+**Found by** a model-run tester, on real processes.
 
-With a drain whose parameter comes from a label, h1 is drained for sda. Then sdb fails, and a `rate` rule blocks its drain. When sda recovers the agent returns h1 to service, and cannot drain it again for an hour. The blocked drain pages.
+**How it showed.** A host was drained for one disk. A second failed, and a `rate` rule blocked its drain. When the first recovered, the host went back into service.
 
-**Promise.** An undo with the verb `drain_host` waits for the other items (docs/ladders.md), and until no other symptom calls for the effect (`effects.py`).
+**Cause.** The undo looked at its kind's other items only if they had an action in force.
 
-**Cause.** `Effects.other_cause` (gate/arbiter/effects.py:90) looks at the same kind's items only if they are in force, and `other_causes` (gate/shard/drain_causes.py:19) reads only other kinds. The checker's `World._other_actions` has the same gap.
+**Fix.** `Effects._another_item_ails` reads every item's symptom, and a firing series that lacks the label. The wait pages after a minute. `Aftercare` wakes a waiting undo whenever its target's levels change.
 
-**Runs.** 2 of 2 on real processes, and on 0.8.0 too. With no rate rule the host stays drained.
+**Test.** `tests/runbooks/test_undos_and_retries.py`.
 
-**Test.** `tests/known_bugs/test_undos_and_retries.py`, as an expected failure.
+**Cost.** Not timed. A host stays drained, with a page, if a series that fired then vanishes.

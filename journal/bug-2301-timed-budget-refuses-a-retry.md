@@ -1,13 +1,13 @@
-# Bug 2301: a timed budget refuses the retry of a failed action
+# Bug 2301: a timed budget refused the retry of a failed action
 
-**Found by** a model-run tester. A regression, from 450's fix. It is open.
+**Found by** a model-run tester, on real processes.
 
-Under the budget of `restart-then-drain.yaml`, ten hosts may have one evacuation a day. If that fails part way, a person's `act evacuate` for the same host is blocked for that day. So is the agent's retry of a step that a hold aborted and a person resolved as `failed`.
+**How it showed.** Under a budget of one evacuation a day, one failed part way. Neither a person nor, once it was resolved as `failed`, the agent could try it again that day. 0.8.0 allowed that.
 
-**Promise.** Such a step "is then taken again" (docs/ladders.md). The new sentence on repeats in docs/policy.md does not mention failures.
+**Cause.** The fix that gave each repeat a place of its own took a retry for a repeat.
 
-**Cause.** `Past.deed` (gate/arbiter/targets.py:66) is empty only for a shadow or a refusal, so an action that failed, or was resolved as having left nothing, makes its retry a repeat (`Commons._repeats_for_s`). A fix should still bound the agent's own retries of a failing reboot.
+**Fix.** An action that was resolved as `failed` makes no repeat, and a person's retry takes over the place of a failure (`TargetState.deeds`). Exempting every failure was rejected, since the agent could then retry a failing reboot without end. The checker has the same rule.
 
-**Runs.** 2 of 2 for each form on real processes. A person's retry runs on 0.8.0, and under a budget with no `within_s`.
+**Test.** `tests/runbooks/test_undos_and_retries.py`, and `tests/check/test_halts.py` for the checker.
 
-**Test.** `tests/known_bugs/test_undos_and_retries.py`, as an expected failure.
+**Cost.** Not timed. `Past` has three more fields, with defaults. A retry is still a repeat if 0.8.0 stored the failure, or its target has since left and returned.

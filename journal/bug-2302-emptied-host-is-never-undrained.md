@@ -1,13 +1,13 @@
-# Bug 2302: an emptied host is never undrained
+# Bug 2302: an emptied host was never undrained
 
-**Found by** a model-run tester. A regression, from 2044's fix. It is open.
+**Found by** a model-run tester, on real processes.
 
-A host's instances fail, and a host kind with no undo restarts its runtime. The host is then drained for its hardware, and its instances move away. Once the hardware is well, the undrain waits for the restart's symptom to go, which no sample can show while the host is empty. It pages. A restart whose labelled series has vanished holds an undrain up too.
+**How it showed.** A host's runtime was restarted for its instances' errors, and it was then drained for its hardware. Once that was well, the undrain waited for ever. 0.8.0 undrained it.
 
-**Promise.** A drained host is returned once its symptom clears. docs/policy.md now says that such an action holds the undo up until its symptom has gone, but here that cannot happen.
+**Cause.** Since the fix of 2044, an undrain waits for the symptom of any action that took the host out. Here only instances could show it gone, and the drain had moved them.
 
-**Cause.** `Effects._keeps_the_host_out` (gate/arbiter/effects.py:100) blocks while the other action is in force, and `Aftercare._is_spent` keeps it in force while its symptom is unobserved.
+**Fix.** `Effects._is_hidden_by_the_drain` exempts a symptom that is read only from instances, once all of them have left or fallen silent. The checker requires the undrain of an empty host, and allows that of a silent one.
 
-**Runs.** 2 of 2 on real processes, one of them watched for 100 s. The host is undrained on 0.8.0, and with no restart.
+**Test.** `tests/runbooks/test_undos_and_retries.py`.
 
-**Test.** `tests/known_bugs/test_undos_and_retries.py`, as an expected failure.
+**Cost.** Not timed. A host's own series that fired and then vanished still holds the undrain up, with a page, since a drain does not explain that. Resolving the action that the page names ends the wait.

@@ -1,13 +1,13 @@
-# Bug 2303: a drain with no undo, resolved as done, halts its ladder
+# Bug 2303: a drain with no undo, resolved as done, halted its ladder
 
-**Found by** a model-run tester. New with 2042's fix (0.8.0 went on without waiting for the resolve). It is open.
+**Found by** a model-run tester, on real processes.
 
-A step with the verb `drain_host` and no undo fails part way. A person finishes it, and resolves it as `done`. No step follows, and the page says that it "is not wholly in force".
+**How it showed.** A step with the verb `drain_host` failed part way. A person finished and resolved it, and no step followed.
 
-**Promise.** "Finish it, and `resolve` it as `done`. The ladder then goes on" (docs/ladders.md).
+**Cause.** `resolve` kept an action in force only if its kind had an undo, whereas a ladder wants every drain in force.
 
-**Cause.** `Orders._resolve` (gate/arbiter/orders.py:190) keeps a force only if its kind is in `undos`, whereas `Standings._fault` wants one for every kind in `lasting`.
+**Fix.** A half-done drain or throttle that is resolved as `done` is in force like one that ended so by itself.
 
-**Runs.** 2 of 2 on real processes. The ladder goes on if the drain has an undo.
+**Test.** `tests/runbooks/test_undos_and_retries.py`.
 
-**Test.** `tests/known_bugs/test_undos_and_retries.py`, as an expected failure.
+**Cost.** Not timed. Such a drain now keeps its place in a budget, as any finished one does.

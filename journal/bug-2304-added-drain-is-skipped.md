@@ -1,13 +1,13 @@
-# Bug 2304: a ladder climbs past a drain that an edit added
+# Bug 2304: a ladder climbed past a drain that an edit added
 
-**Found by** a model-run tester. A regression, from 2043's fix. It is open.
+**Found by** a model-run tester, on real processes.
 
-A host has had `restart` and `reset`, which did not help. One edit adds `drain_host` before them and `power_cycle` after them. Once that is live, the host is power-cycled with no drain, although a person cancelled the drain that awaited approval, or a budget blocks it. Neither policy has a power cycle without a drain.
+**How it showed.** In mid-episode, one edit put a drain before the steps that were taken and a power cycle after them. The host was power-cycled though a person had cancelled the drain. 0.8.0 did not do that.
 
-**Promise.** A step that is added in mid-episode is taken too, and a ladder halts if a person cancelled a step or a drain is not wholly in force (docs/ladders.md).
+**Cause.** Since the fix of 2043 a step keeps its place through edits, and `Standings.halt` found faults only in steps that had been taken.
 
-**Cause.** `Standings.halt` (gate/arbiter/targets.py:342) finds faults only in steps that have a trial. An earlier lasting step that was never taken has none, and nor has one that was cancelled while pending. The checker's `Trials._is_halted` has the same gap.
+**Fix.** `Standings._skipped` holds the ladder until each added step has not helped. A person's drain stands in for an added one. The checker has the same rule.
 
-**Runs.** 2 of 2 with the cancel and 1 of 1 with the budget, on real processes. With the cancel, there is no power cycle on 0.8.0, or if the fault begins after the edit.
+**Test.** `tests/runbooks/test_undos_and_retries.py`, and `tests/check/test_halts.py` for the checker.
 
-**Test.** `tests/known_bugs/test_undos_and_retries.py`, as an expected failure.
+**Cost.** Not timed. A ladder in mid-episode waits while an added step is in shadow mode. Its page stands meanwhile.

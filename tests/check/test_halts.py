@@ -4,11 +4,12 @@ from functools import partial
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.gate import records
 from galewatch.lab.check import api
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import Condition, Kind, Policy, Premise, Signal, Threshold
+from galewatch.lab.check.policy import Budget, Condition, Kind, Policy, Premise, Signal, Threshold
 from tests.check.rehearsed import Recorded
 from tests.check.scene import INVENTORY
 from tests.check.test_runbooks import replaced
@@ -27,9 +28,9 @@ POLICY = Policy(
 
 
 class Host(Recorded):
-    def __init__(self, *results):
+    def __init__(self, *results, policy=POLICY):
         self.results = list(results)
-        super().__init__(POLICY, INVENTORY, Random(1))
+        super().__init__(policy, INVENTORY, Random(1))
 
     def _outcome(self):
         return self.results.pop(0) if self.results else "done"
@@ -67,6 +68,18 @@ def evacuated():
     return Host().reads(12, worn=2.0).reads(30, down=0.0, worn=2.0)
 
 
+def added():
+    host, step = Host().reads(40), partial(Kind, "host", [Premise("down", "firing")], settles_s=2)
+    more = {
+        "save": step(),
+        "drain": replace(POLICY.actions["drain"], after="save"),
+        "fence": step(after="reset"),
+    }
+    host.edit(replace(POLICY, actions=POLICY.actions | more))
+    host.lift(records.SetMode("fence", "live"))
+    return host.reads(30)
+
+
 @pytest.mark.parametrize(
     ("story", "rule", "answer", "check"),
     [
@@ -74,6 +87,7 @@ def evacuated():
         (undone, "targets.Standings.halt", "", "IN_TURN"),
         (partial(stopped, "done"), "lifecycle.Lifecycle._was_only_held", False, "OUTCOME"),
         (partial(stopped, "failed"), "aftermath.ladders.Ladders.why_it_ends", None, "NO_BETTER_PAGES"),
+        (added, "targets.Standings._skipped", "", "IN_TURN"),
         (evacuated, "effects.Effects.other_cause", None, "OTHER_CAUSE"),
     ],
 )
@@ -82,3 +96,20 @@ def test_the_checker_objects_only_once_the_rule_is_gone(story, rule, answer, che
     with replaced(rule, answer):
         wrong = story()
     assert check in judge(wrong.record()).broken
+
+
+def test_the_checker_lets_only_a_person_retry_a_failure_in_its_place_in_a_timed_budget():
+    def retried():
+        daily = Budget(action="evacuate", per="fleet", share=0, at_least=1, within_s=86400)
+        host = Host("failed", policy=replace(POLICY, rules={"daily": daily})).reads(12, 0.0, 2.0)
+        for _ in range(2):
+            host.request("evacuate", "h7")
+            host.reads(12, 0.0, 2.0)
+        return host
+
+    right = retried()
+    assert [act.state for act in right.actions.values()] == ["failed", "done"]
+    assert judge(right.record()).violations == []
+    with replaced("commons.commons.Commons._repeats_for_s", None):
+        wrong = retried()
+    assert "COMPATIBLE" in judge(wrong.record()).broken

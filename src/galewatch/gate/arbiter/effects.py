@@ -11,13 +11,15 @@ Invariants:
 from msgspec.structs import replace
 
 from galewatch.actuators import kubernetes
-from galewatch.evidence.conditions.conditions import CLEAR
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING
 from galewatch.evidence.premises import AGENT
+from galewatch.evidence.symptom import premises_of
 from galewatch.gate.arbiter.cases import Cases, Idle
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Block
 from galewatch.gate.arbiter.targets import Force, Targets, TargetState
 from galewatch.gate.levels import Persistence
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.timers import NEVER
 from galewatch.policy.items import Item
 from galewatch.policy.verbs import switch_of
 from galewatch.policy.world import Need, Needs
@@ -88,20 +90,46 @@ class Effects:
                 return Block(OTHER_CAUSE, f"{force.by}'s {kind} is in force on {target}")
             if name in others and kind == own and self._lasts(Need(kind, target), force):
                 return Block(OTHER_CAUSE, f"the symptom of another {kind} on {target} ({force.action}) lasts")
-            if self._keeps_the_host_out(own, kind, force):
-                reason = f"{kind} took {target} out of service, and its symptom has not gone"
+            if self._keeps_the_host_out(own, Need(kind, target), force):
+                reason = f"{kind} ({force.action}) took {target} out of service, and its symptom has not gone"
                 return _paging(need, reason)
+        if item and self._another_item_ails(Need(own, target), item):
+            return _paging(need, f"the symptom of {own} on {target} lasts on another series")
         return self._other_symptom(need, {one.kind(name) for name, one in others.items()}, is_shadow)
 
     def _lasts(self, need: Need, force: Force) -> bool:
         return self._cases[need].level.of(force.item).shows is not CLEAR
 
-    def _keeps_the_host_out(self, own: str, kind: str, force: Force) -> bool:
+    def _another_item_ails(self, need: Need, item: Item) -> bool:
+        """Whether one calls for the same effect, though a rule or a person may keep it from its action."""
+        if not switch_of(need.kind, self._kinds.policy.actions[need.kind]):
+            return False
+        level = self._cases[need].level
+        named = set(level.named)
+        return any(
+            one.shows is FIRING or (other in named and one.shows is not CLEAR and one.left_at == NEVER)
+            for other, one in level.items.items()
+            if other != item
+        )
+
+    def _keeps_the_host_out(self, own: str, other: Need, force: Force) -> bool:
         """An action with no undo, such as a reboot, does so while it is in force: until its symptom has gone.
         One that failed stays in force however well the host is, and so shows nothing."""
-        taking_out = self._kinds.taking_out
+        return {own, other.kind} <= self._kinds.taking_out and not (
+            other.kind in self._kinds.lasting or force.half_done or self._is_hidden_by_the_drain(other, force)
+        )
+
+    def _is_hidden_by_the_drain(self, need: Need, force: Force) -> bool:
+        """A drain moves or stops a host's instances, so none can show a recovery until the host is back."""
+        policy, level = self._kinds.policy, self._cases[need].level.of(force.item)
         return (
-            own in taking_out and kind in taking_out and not (kind in self._kinds.lasting or force.half_done)
+            level.is_silent
+            and level.shows is not FIRING
+            and all(
+                policy.signals[policy.conditions[member].signal].of == "instance"
+                for premise in premises_of(policy.actions[need.kind], policy)
+                for member in policy.members(premise.condition)
+            )
         )
 
     def _other_symptom(self, need: Need, in_force: set[str], is_shadow: bool) -> Block | None:

@@ -105,7 +105,10 @@ class Lifecycle:
             raise AssertionError(f"{act.id} would start while {state.unfinished.id} is unfinished")
         is_step = by == AGENT and act.kind in self._outline.steps
         step = step_after(declared.after, act.kind, act.item, state.trials) if is_step else None
-        past = [*state.past, Past(act.kind, act.params, is_shadow, clock.now, item=act.item, step=step)]
+        own = Past(
+            act.kind, act.params, is_shadow, clock.now, item=act.item, step=step, by_person=by != AGENT
+        )
+        past = [*state.past, own]
         if len(past) > COUNT_MAX and len(alike := [one for one in past if one.kind == act.kind]) > COUNT_MAX:
             past.remove(alike[0])  # No rule counts further.
         if is_shadow:
@@ -137,7 +140,8 @@ class Lifecycle:
             state = replace(state, departures=tuple(kept))
         effect = "none" if state.has_left else effect
         if ending != "cancelled" and not state.has_left:
-            past.append(replace(own, finished=clock.now, refused=refused, step=None))
+            failure = act.id if ending == "failed" else ""
+            past.append(replace(own, finished=clock.now, refused=refused, step=None, failure=failure))
         in_force, rollback = dict(state.in_force), self._rollback_of(act)
         declared = self._outline.policy.actions.get(act.kind)
         name = (declared.undoes or act.kind if declared else act.kind) + act.item

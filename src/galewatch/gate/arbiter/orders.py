@@ -182,12 +182,18 @@ class Orders:
         act = self._targets.live.get(order.action)
         if act and _may_never_end(act):
             note = f"resolved by {order.author}{_because(order)}"
-            return self._lifecycle.end(act, order.state, "all" if order.state == "done" else "none", note)
+            self._lifecycle.end(act, order.state, "all" if order.state == "done" else "none", note)
+            return self._targets.put(
+                act.key, self._targets[act.key].resolved(act.id, order.state == "failed")
+            )
         if not act and self._targets.forget_departure(order.action):
             return None
         for key, state in () if act else self._targets.states.items():
             for name, force in state.in_force.items():
-                lasts = force.kind(name) in self._outline.undos
+                # A drain with no undo is in force once it is finished, and over if it is resolved when whole.
+                lasts = force.kind(name) in (
+                    self._outline.lasting if force.half_done else self._outline.undos
+                )
                 is_of_undo = bool(force.half_undone) and force.half_undone == order.action
                 is_open = force.half_done or force.half_undone or not lasts
                 if is_of_undo or (force.action == order.action and is_open):
@@ -205,6 +211,7 @@ class Orders:
                         state = state.rolled_back(rollback)
                     if order.state == "failed":
                         state = _untried(state, number_of(order.action))
+                    state = state.resolved(order.action, order.state == "failed")
                     return self._targets.put(
                         key, replace(state, in_force=in_force, settled_at=self._clock.position)
                     )

@@ -61,11 +61,17 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     item: Item = WHOLE
     step: Step | None = None
     """While it is unfinished. Its trial then takes this over."""
+    by_person: bool = False
+    """A person's request began it."""
+    failure: str = ""
+    """Its id, if it failed and nobody has resolved it."""
+    left_nothing: bool = False
+    """A person resolved it as `failed`."""
 
     @property
     def deed(self) -> str:
         """Empty if it did not run."""
-        return "" if self.shadow or self.refused else deed_of(self.kind, self.params)
+        return "" if self.shadow or self.refused or self.left_nothing else deed_of(self.kind, self.params)
 
     @property
     def dated(self) -> Moment:
@@ -226,6 +232,25 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         """Each after its kind."""
         return [(force.kind(name), force) for name, force in self.in_force.items()]
 
+    def deeds(self) -> list[tuple[str, Past]]:
+        """Its past, each after its deed. A failure has none once a person's retry has taken its place."""
+        found, is_retried = [], dict[str, bool]()
+        for one in reversed(self.past):
+            deed = one.deed
+            found.append(("" if one.failure and is_retried.get(deed) else deed, one))
+            is_retried[deed] = one.by_person
+        return found[::-1]
+
+    def resolved(self, action: str, left_nothing: bool) -> "TargetState":
+        """Its past, once a person has said what became of an action that failed."""
+        past = tuple(
+            msgspec.structs.replace(one, failure="", left_nothing=left_nothing)
+            if one.failure == action
+            else one
+            for one in self.past
+        )
+        return msgspec.structs.replace(self, past=past)
+
     def is_under(self, kind: str) -> bool:
         in_force = self.in_force
         return kind in in_force or (
@@ -348,7 +373,30 @@ class Standings:
             if one.step and not one.shadow and one.kind in before and overlap(trial.item, one.item):
                 before.add(one.step.after)
                 faults.setdefault(one.kind, []).append(self._fault(state, one))
-        return next((f"{kind} {its[0]}" for kind, its in faults.items() if all(its)), "")
+        fault = next((f"{kind} {its[0]}" for kind, its in faults.items() if all(its)), "")
+        return fault or self._skipped(state, trial)
+
+    def _skipped(self, state: TargetState, trial: Trial) -> str:
+        """An edit may have put a step before those that were taken. The rest then wait until it has not
+        helped either, unless the agent has no such step to take because its effect is there already."""
+        followed = {one.step.after for one in state.trials if one.step}
+        for kind in self._kinds.policy.steps_before(trial.kind):
+            if kind in followed:
+                continue
+            outcomes = [
+                one.outcome
+                for one in state.trials
+                if one.step and one.kind == kind and not one.shadow and overlap(trial.item, one.item)
+            ]
+            if outcomes and "did_not_help" not in outcomes:
+                return f"{kind} comes first, and may have been enough"
+            is_there = kind in self._kinds.lasting and any(
+                its == kind and force.is_whole and not force.shadow and overlap(trial.item, force.item)
+                for its, force in state.forces()
+            )
+            if not (outcomes or is_there):
+                return f"{kind} comes first, and has not been taken"
+        return ""
 
     def _fault(self, state: TargetState, trial: Trial) -> str:
         """The steps after a drain count on the host being drained, and likewise for any lasting kind."""

@@ -6,6 +6,7 @@ from galewatch.evidence.conditions.conditions import FIRING
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.aftermath.trials import no_better
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.effects import OTHER_CAUSE
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.targets import Force, Targets, TargetState, Undone
@@ -58,6 +59,7 @@ class Aftercare:
             self._targets.put(key, replace(state, in_force=in_force, past=tuple(past)))
         causes: list[Cause] = []
         if in_force:
+            self._wake_undos(target, in_force)
             causes, page_at = self._unknowns(target, in_force)
             causes, wake_at = causes + self._bypassed(target, in_force), min(wake_at, page_at)
         if state.undone and (undone := self._still_undone(key)):
@@ -80,6 +82,13 @@ class Aftercare:
             if time >= due_at:
                 causes.append(no_better(Need(kind, target), f"{kind} of {target} did not help"))
         return causes, wake_at
+
+    def _wake_undos(self, target: str, in_force: dict[str, Force]) -> None:
+        """One that waits for another symptom depends on other levels than its own."""
+        for name, force in in_force.items():
+            undo = self._outline.undos.get(force.kind(name))
+            if undo and self._cases[need := Need(undo, target)].blocker == OTHER_CAUSE:
+                self._cases.due.add(need)
 
     def _has_a_trial(self, state: TargetState, kind: str, item: Item, force: Force | None) -> bool:
         """Whether its trial pages for it. A step may be in force with no episode."""

@@ -63,9 +63,9 @@ class Expiry:
         state, of = self._targets[key], split_key(key)[0]
         earlier = (replace(one, rack=rack) if one.rack is None else one for one in state.spent)
         later = (
-            Spent(timed.name, past.kind, past.dated, rack, past.finished is None, past.deed)
+            Spent(timed.name, past.kind, past.dated, rack, past.finished is None, deed)
             for timed in self._timed
-            for past in state.past
+            for deed, past in state.deeds()
             if timed.of == of and past.kind in timed.kinds and past.kind in kinds and not past.shadow
         )
         return tuple(dict.fromkeys([*earlier, *later]))
@@ -98,10 +98,10 @@ class Expiry:
                     windows[window] = None
                     counting.add(one)
                     lefts_s.append(left_s)
-            for past in state.past:
+            for deed, past in state.deeds():
                 left_s = self._left_s(past.dated, within_s, past.finished is None)
                 if past.kind in kinds and left_s >= 0:
-                    places[past.deed, past.dated] = window = Window(name, past.shadow)
+                    places[deed, past.dated] = window = Window(name, past.shadow)
                     windows[window] = None
                     lefts_s.append(left_s)
             windows |= dict.fromkeys(_repeats(places))

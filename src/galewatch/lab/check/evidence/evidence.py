@@ -451,6 +451,10 @@ class Evidence:
             | State.UNKNOWN * (not (must_fire or must_clear))
         )
 
+    def has_no_series(self, kind: Kind, subject: Subject) -> bool:
+        """Whether nothing could show its symptom, as when that is about the instances of an empty host."""
+        return not any(self._folds(kind, premise.condition, subject) for premise in kind.symptom)
+
     def has_left(self, kind: Kind, subject: Subject) -> bool:
         """Whether an item has no instance left to be judged on."""
         return isinstance(kind, Narrowed) and not self._folds(kind, kind.own_condition, subject)

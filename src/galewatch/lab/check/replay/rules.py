@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from galewatch.lab.check.api import Action, Retract
 from galewatch.lab.check.fleet import Epoch, Subject, ready_hosts
@@ -48,6 +48,10 @@ class Taken:
     """It started and failed, and nobody has resolved it."""
     refused: bool = False
     """Its target declined it."""
+    is_requested: bool = False
+    """An operator's request began it."""
+    effect: Literal["all", "some", "none"] = "all"
+    """One that failed has had some, until a person resolves it."""
     half_undone: str = ""
     """The id of an undo that started and failed."""
     bypassed: bool = False
@@ -165,7 +169,8 @@ class Ledger:
                 case Exclusive():
                     why = self._exclusive(rule, kind, subject)
                 case Budget():
-                    again = (subject, kind, params) in self._runs(rule, time)
+                    run = subject, kind, params
+                    again = run in self._runs(rule, time) and not (by_operator and self._last_failed(*run))
                     if (
                         why := self._budget(rule, subject, time, again)
                         if kind in self._sharing_budget(rule)
@@ -260,9 +265,22 @@ class Ledger:
 
     def _runs(self, rule: Budget, time: float) -> list[tuple[Subject, str, Params]]:
         """What a budget with `within_s` counts. Each repeat of an earlier one takes another place."""
-        recent = self._recent(rule, time) if rule.within_s else ()
-        ran = (taken for taken in recent if not taken.refused)
-        return [(taken.subject, taken.action.kind, taken.action.params) for taken in ran]
+        alike: dict[object, list[Taken]] = defaultdict(list)
+        for taken in self._recent(rule, time) if rule.within_s else ():
+            if taken.effect != "none":
+                its = alike[
+                    taken.subject, taken.orphaned, taken.action.kind, frozenset(taken.action.params.items())
+                ]
+                if taken.is_requested and its and its[-1].effect == "some":
+                    its.pop()  # A person's retry stands in for the failure.
+                its.append(taken)
+        return [
+            (each.subject, each.action.kind, each.action.params) for its in alike.values() for each in its
+        ]
+
+    def _last_failed(self, subject: Subject, kind: str, params: Params) -> bool:
+        alike = (t for t in self.of[subject].counted if (t.action.kind, t.action.params) == (kind, params))
+        return [taken.effect for taken in alike if taken.effect != "none"][-1:] == ["some"]
 
     def _sharing_budget(self, rule: Budget) -> set[str]:
         """The kinds that `keep` rules name count against one another's budgets."""

@@ -42,6 +42,10 @@ def noticed_by(log: Log, outages: Outages, start: float, time: float) -> int:
     return log.round_end(log.first_at(end if end < outages.log_time_right_until else math.inf))
 
 
+def _is_whole(holder: Taken) -> bool:
+    return not (holder.failed or holder.half_undone or holder.bypassed)
+
+
 @dataclass(eq=False)
 class _Trial:
     taken: Taken
@@ -347,6 +351,26 @@ class Trials:
                 return True
         return not self._stands(trial)
 
+    def _skips_a_step(self, trial: _Trial, surely: bool) -> bool:
+        """Whether an edit has put a step before it that is still owed. With `surely`, whether it may be."""
+        policy, taken = self._world.policy, trial.taken
+        steps = policy.ladder_of(taken.action.kind)
+        passed = {each.declared.after for each in self._of[taken.subject] if each.is_step}
+        for step in set(steps[: steps.index(taken.action.kind)]) - passed:
+            if tries := [each for each in self._steps(taken.subject, [step], taken.remedy) if each.is_step]:
+                judged = (each for each in tries if (each.is_judged if surely else each.may_be_judged))
+                is_met = any(each.reported == "did_not_help" for each in judged)
+                is_met |= not surely and not all(each.is_agents for each in tries)  # No outcome is shown.
+            elif policy.undo_of(step) or policy.shuts_off(step):
+                holders = self._world.ledger.holders_of(step, taken.subject.id)
+                is_met = any(_is_whole(each) and taken.remedy.overlaps(each.remedy) for each in holders)
+            else:  # An edit may have made a step of an action that was taken before.
+                counted = self._world.ledger.of[taken.subject].counted
+                is_met = not surely and any(each.action.kind == step for each in counted)
+            if not is_met:
+                return True
+        return False
+
     def _stands(self, trial: _Trial) -> bool:
         policy, taken = self._world.policy, trial.taken
         if trial.is_rejected or not (
@@ -354,7 +378,7 @@ class Trials:
         ):
             return not trial.is_rejected
         holder = self._world.ledger.holding[taken.remedy].get(taken.subject.id)
-        return holder is not None and not (holder.failed or holder.half_undone or holder.bypassed)
+        return holder is not None and _is_whole(holder)
 
     def objection(self, remedy: Remedy, subject: Subject, surely: bool) -> str | None:
         """Why the agent may not take it yet, or again. With `surely`, why it need not."""
@@ -372,6 +396,7 @@ class Trials:
             trial.is_judged and not trial.may_be_over if surely else trial.may_be_judged
             for trial in self._steps(subject, [before], remedy)
             if trial.reported == "did_not_help" and not self._is_halted(trial)
+            if not self._skips_a_step(trial, surely)
         ):
             return None
         return f"no {before} has been found not to help in this episode, or the ladder has halted"

@@ -41,6 +41,7 @@ class World:
         self.ledger.commits[kind].append(taken)
         self.ledger.holding[taken.remedy].setdefault(subject.id, taken)
         if taken.by_operator:
+            taken.is_requested = True
             self.release(taken.remedy, subject)
             self.adopt(taken.remedy, subject)
 
@@ -63,6 +64,10 @@ class World:
         )
         standing.unfinished.remove(taken)
         taken.ended = time
+        if outcome in ("failed", "overruled"):
+            taken.effect = "some"
+        elif outcome == "refused" and (taken.refused or not taken.orphaned):
+            taken.effect = "none"
         if taken.orphaned:
             if outcome not in ("done", "failed"):
                 ledger.departed.pop(taken, None)
@@ -121,6 +126,7 @@ class World:
                 return taken.subject
         for holders in self.ledger.holding.values():
             for taken in holders.values():
+                self._settle_effect(taken, action, state)
                 if taken.half_undone == action:
                     taken.half_undone = ""
                     if state == "done":
@@ -132,6 +138,14 @@ class World:
                         del holders[taken.subject.id]
                     return taken.subject
         return None
+
+    def _settle_effect(self, holder: Taken, action: str, state: str) -> None:
+        """Only the latest try can be resolved, or a failed undo."""
+        failures = [each for each in self.ledger.of[holder.subject].counted if each.effect == "some"]
+        tries = [each.action.id for each in failures if holder.failed and each.remedy == holder.remedy]
+        for each in failures:
+            if each.action.id == action and action in (holder.half_undone, *tries[-1:]):
+                each.effect = "all" if state == "done" else "none"
 
     def veto(self, taken: Taken, is_wished: bool) -> None:
         """A rollback's veto is about its deploy, so there is none if another deploy has come since."""
@@ -317,6 +331,21 @@ class World:
         if undone and self.policy.shuts_off(undone):
             yield from self._other_kinds(remedy.kind, undone, subject, controls)
             yield from self._other_actions(remedy.of_kind(undone), subject)
+            if remedy.item and self.policy.has_one_effect(undone):
+                yield from self._other_items(remedy.of_kind(undone), subject)
+
+    def _other_items(self, undone: Remedy, subject: Subject) -> Iterator[Conflict]:
+        """The series that show its kind's symptom, and have no action in force."""
+        held = {each.remedy for each in self.ledger.holders_of(undone.kind, subject.id)}
+        for remedy in self.remedies(subject):
+            kind = self.policy.kind_of(remedy)
+            if remedy.kind != undone.kind or remedy in held or self.evidence.has_left(kind, subject):
+                continue
+            if (symptom := self.evidence.symptom(kind, subject)) != State.CLEAR:
+                yield Conflict("other_cause", None, f"{remedy.item} is not well", symptom == State.FIRING)
+        if self.evidence.symptom(whole := self.policy.actions[undone.kind], subject) & State.FIRING:
+            binding = self.evidence.fires_unlabelled(whole, subject)
+            yield Conflict("other_cause", None, "another series fires", binding)
 
     def _other_actions(self, undone: Remedy, subject: Subject) -> Iterator[Conflict]:
         """Those for other items of its kind, and those that took the host out and have no undo."""
@@ -329,9 +358,17 @@ class World:
                     yield Conflict("other_cause", None, f"{each.action.id} is still needed", binding)
         for name in policy.kinds_on("host") if policy.takes_out(undone.kind) else ():
             for each in ledger.holders_of(name, subject.id):
-                if policy.takes_out(name) and not (policy.shuts_off(name) or each.failed):
+                is_moot = each.failed or self.evidence.has_no_series(policy.actions[name], subject)
+                if policy.takes_out(name) and not (policy.shuts_off(name) or is_moot):
                     why = f"{each.action.id} keeps it out"
-                    yield Conflict("other_cause", OtherCause(), why, each not in ledger.maybe_over)
+                    binding = each not in ledger.maybe_over and not self._instances_may_have_stopped(each)
+                    yield Conflict("other_cause", OtherCause(), why, binding)
+
+    def _instances_may_have_stopped(self, taken: Taken) -> bool:
+        """Whether only instances could show its symptom, and they may have fallen silent."""
+        kind = self.policy.kind_of(taken.remedy)
+        sorts = {self.policy.signals[each.signal].of for each in self.policy.conditions_of(*kind.symptom)}
+        return sorts == {"instance"} and bool(self.evidence.symptom(kind, taken.subject) & State.UNKNOWN)
 
     def _other_kinds(
         self, undo: str, undone: str, subject: Subject, controls: Controls
