@@ -42,6 +42,17 @@ def test_only_a_person_retries_a_failure_in_the_place_that_it_has():
     assert (rig.last_act().state, rig.request("drain", "h1").rule) == ("done", "daily")
 
 
+def test_rollbacks_of_one_version_that_keeps_coming_back_take_one_place():
+    rig = Rig()
+    first, second = sorted(rig.gate.world.targets["service"])[:2]
+    for service in [first, second] * 3:  # The default budget has four places.
+        rig.wait(70)
+        rig.bad_deploy(service, "v2")
+        rig.do("rollback_deploy", service)
+        rig.errors(service, 0)
+    assert [act.state for act in rig.acts.values()] == ["done"] * 6
+
+
 def test_a_step_that_left_nothing_is_taken_again_in_the_place_that_it_has():
     rig = one_a_day(*ladder("drain", "reboot"))
     act = running(rig, "drain")

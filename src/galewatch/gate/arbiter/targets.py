@@ -24,7 +24,7 @@ from galewatch.policy.items import (
     overlap,
     params_of,
 )
-from galewatch.policy.schema import Params
+from galewatch.policy.schema import Params, Policy
 from galewatch.policy.world import Need, Needs, split_key
 
 ROLLBACKS_KEPT = 8
@@ -232,11 +232,13 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         """Each after its kind."""
         return [(force.kind(name), force) for name, force in self.in_force.items()]
 
-    def deeds(self) -> list[tuple[str, Past]]:
-        """Its past, each after its deed. A failure has none once a person's retry has taken its place."""
+    def deeds(self, policy: Policy) -> list[tuple[str, Past]]:
+        """Its past, each after its deed. A failure has none once a person's retry has taken its place.
+        Nor has a rollback: each reverts another deploy, even between the same two versions."""
         found, is_retried = [], dict[str, bool]()
         for one in reversed(self.past):
-            deed = one.deed
+            declared = policy.actions.get(one.kind)
+            deed = "" if declared and declared.reverts_deploy_within_s else one.deed
             found.append(("" if one.failure and is_retried.get(deed) else deed, one))
             is_retried[deed] = one.by_person
         return found[::-1]

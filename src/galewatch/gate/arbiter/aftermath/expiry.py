@@ -65,7 +65,7 @@ class Expiry:
         later = (
             Spent(timed.name, past.kind, past.dated, rack, past.finished is None, deed)
             for timed in self._timed
-            for deed, past in state.deeds()
+            for deed, past in state.deeds(self._outline.policy)
             if timed.of == of and past.kind in timed.kinds and past.kind in kinds and not past.shadow
         )
         return tuple(dict.fromkeys([*earlier, *later]))
@@ -98,7 +98,7 @@ class Expiry:
                     windows[window] = None
                     counting.add(one)
                     lefts_s.append(left_s)
-            for deed, past in state.deeds():
+            for deed, past in state.deeds(self._outline.policy):
                 left_s = self._left_s(past.dated, within_s, past.finished is None)
                 if past.kind in kinds and left_s >= 0:
                     places[deed, past.dated] = window = Window(name, past.shadow)

@@ -166,7 +166,7 @@ class Commons:
         if not rule.within_s or ask.params is None:
             return None
         state, deed = self._targets[self._outline.key_of(ask.need)], deed_of(ask.need.kind, ask.params)
-        alike = [one for one in state.past if one.deed == deed]
+        alike = [one for its, one in state.deeds(self._outline.policy) if its == deed]
         if ask.by_person and alike and alike[-1].failure:
             return None  # It takes over that one's place. The agent's retries do not, or they would not end.
         dates = [one.dated for one in alike]

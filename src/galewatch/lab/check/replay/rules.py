@@ -264,10 +264,12 @@ class Ledger:
         return used - bool(again and not is_repeat) < limit
 
     def _runs(self, rule: Budget, time: float) -> list[tuple[Subject, str, Params]]:
-        """What a budget with `within_s` counts. Each repeat of an earlier one takes another place."""
+        """What a budget with `within_s` counts. Each repeat of an earlier one takes another place.
+        A rollback is of another deploy, and so repeats none."""
         alike: dict[object, list[Taken]] = defaultdict(list)
         for taken in self._recent(rule, time) if rule.within_s else ():
-            if taken.effect != "none":
+            kind = self.epoch.policy.actions.get(taken.action.kind)
+            if taken.effect != "none" and not (kind and kind.reverts_deploy_within_s):
                 its = alike[
                     taken.subject, taken.orphaned, taken.action.kind, frozenset(taken.action.params.items())
                 ]
