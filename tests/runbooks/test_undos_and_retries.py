@@ -47,9 +47,9 @@ def test_rollbacks_of_one_version_that_keeps_coming_back_take_one_place():
     first, second = sorted(rig.gate.world.targets["service"])[:2]
     for service in [first, second] * 3:  # The default budget has four places.
         rig.wait(70)
-        rig.bad_deploy(service, "v2")
-        rig.do("rollback_deploy", service)
-        rig.errors(service, 0)
+        rig.send("deploy", None, service=service, text="v2")
+        assert rig.request("rollback_deploy", service).action
+        rig.finish()
     assert [act.state for act in rig.acts.values()] == ["done"] * 6
 
 
