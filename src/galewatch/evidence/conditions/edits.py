@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.forerunners import forerunners_of, with_debts
+from galewatch.evidence.conditions.strictness import blur_between
 from galewatch.evidence.conditions.tables import (
     METER,
     BySignal,
@@ -24,12 +25,17 @@ from galewatch.evidence.conditions.tables import (
     new_table,
     rules_for,
 )
+from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.native import layouts
-from galewatch.native.layouts import CLEAR, DEPTH, FIRES, NEITHER, OWES, UNKNOWN, Records
+from galewatch.native.layouts import CLEAR, DEPTH, FIRES, FORGOTTEN, MIXED, NEITHER, OWES, UNKNOWN, Records
 from galewatch.native.library import Floats, Integers
 from galewatch.native.table import Table
-from galewatch.policy.schema import Target
+from galewatch.policy.schema import Subject, Target
 from galewatch.policy.world import World
+
+_STRETCH = np.dtype(
+    [("dates", f"V{layouts.STRETCH.size - 4}"), ("count", "<u2"), ("leads", "u1"), ("state", "u1")]
+)
 
 
 def carry_tables(old: Tables, world: World, position: int, time: float) -> Tables:
@@ -68,7 +74,8 @@ def carry_tables(old: Tables, world: World, position: int, time: float) -> Table
                     _listen_to_the_heard(old.any_of(signal), table)
                 elif earlier:
                     source = earlier[own] if own else old.any_of(signal)
-                    _work_out(source, table, np.arange(len(source.first)), own is not None, position)
+                    slots, of = np.arange(len(source.first)), policy.signals[signal].of
+                    _work_out(source, table, of, slots, own is not None, position)
                     carried |= {own} if own else set()
             for other in forerunners:
                 if other not in carried:
@@ -124,7 +131,7 @@ def _follow_overrides(
         choices = choices_of(world, name, slots)
         if len(changed := np.sort(slots[choices != table.choices[slots]])):
             table.choices[slots] = choices
-            _work_out(table, table, changed, True, position)
+            _work_out(table, table, subject, changed, True, position)
             yield from world.series[signal][changed].tolist()
 
 
@@ -154,14 +161,18 @@ def _listen_to_the_heard(old: Table, new: Table) -> None:
     new.load(rows, slots[:0], new.records(slots[:0]))
 
 
-def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, position: int) -> None:
+def _work_out(
+    old: Table, new: Table, of: Subject, slots: Integers, is_its_successor: bool, position: int
+) -> None:
     """Gives some slots of a table the samples that an old one has, and machines that have seen only those.
     The two may be the same table."""
     rows, remembered = old.copy_rows(slots), old.remembered(slots)
     was, old_limits, records = old.machines(rows), _limits(old, rows), old.records(remembered)
-    rows = layouts.converted(rows, new.row_type)
+    old_choices, rows = _choices(old, rows), layouts.converted(rows, new.row_type)
     if len(new.rules) > 1:
         rows["choice"] = new.choices[rows["slot"]]
+    if new.has_trace and of in ("service", "instance"):  # Versions are judged by these.
+        _blur_traces(rows, old, old_choices, new, is_its_successor)
     if new.rule.out_of:
         rows["bad"] = 0
     values, limits = rows["value"], _limits(new, rows)
@@ -200,6 +211,28 @@ def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, p
     new.load(rows, remembered, records)
     unsettled = ~is_clear | (rows["flags"] & (layouts.ENDED | layouts.DOUBTED) != 0) | np.isnan(values[:, -1])
     new.refresh(np.unique(rows["slot"][unsettled]).astype(np.int64), position)
+
+
+def _choices(table: Table, rows: Records) -> Integers:
+    return rows["choice"].astype(np.int64) if len(table.rules) > 1 else np.zeros(len(rows), np.int64)
+
+
+def _blur_traces(
+    rows: Records, old: Table, old_choices: Integers, new: Table, is_its_successor: bool
+) -> None:
+    """Forgets what each row's past under its old rule does not tell of its new one."""
+    stretches = rows["trace"].view(_STRETCH)
+    is_sampled = (origin_of(rows["variant"]) != Origin.ALERT)[:, None] & (stretches["count"] > 0)
+    pairs = old_choices * len(new.rules) + _choices(new, rows)
+    for pair in np.unique(pairs).tolist():
+        was, now = divmod(pair, len(new.rules))
+        blur = blur_between(old.rules[was], new.rules[now], is_its_successor)
+        known = np.array(
+            [[blur.of(leads, state) for state in range(FORGOTTEN + 1)] for leads in range(MIXED + 1)]
+        )
+        its = is_sampled & (pairs == pair)[:, None]
+        leads, states = stretches["leads"], stretches["state"]
+        leads[its], states[its] = known[leads[its], states[its]].T
 
 
 def _has_recovered(machines: Records) -> NDArray[np.bool_]:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.deploys.ledger import BLANK, Echo, Ledger, Lingering, Rollout, Stay
 from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares, Standard, bounded, longest
+from galewatch.evidence.deploys.unasked import Unasked
 from galewatch.evidence.deploys.unlisted import Unlisted
 from galewatch.evidence.rations import Rations
 from galewatch.policy.partitions import partition_of
@@ -106,7 +107,15 @@ class Histories:
         names = {name: [name] if name in now else [one for one in now if one not in was] for name in was}
         conditions = before.policy.conditions, world.policy.conditions
         kept = was.keys() & now.keys()
-        is_same = was == now and all(conditions[0][name] == conditions[1][name] for name in kept)
+        signals = {name: conditions[0][name].signal for name in kept}
+        same_alerts = {
+            name
+            for name, its in signals.items()
+            if its == conditions[1][name].signal and before.policy.signals[its] == world.policy.signals[its]
+        }
+        is_same = was == now and all(
+            name in same_alerts and conditions[0][name] == conditions[1][name] for name in kept
+        )
         same_layout = {name for name in kept if _layout(conditions[0][name]) == _layout(conditions[1][name])}
         if world.deploy_signal == before.deploy_signal and is_same:
             self.by_series, self.ledgers, self._reviews = old.by_series, old.ledgers, old._reviews
@@ -115,23 +124,23 @@ class Histories:
         heirs = _heirs(before.policy, world.policy, names)
         # A new condition may read the same rule as any old one.
         waits = {name: [one for one in now if one == name or one not in was] for name in was}
-        signals = {name: conditions[0][name].signal for name in kept}
-        same_alerts = {
-            name
-            for name, its in signals.items()
-            if its == conditions[1][name].signal and before.policy.signals[its] == world.policy.signals[its]
-        }
+        unasked = Unasked(before.policy, world.policy, was, now, names)
         for series in sorted(old.by_series.keys() | old.ledgers.keys()):
-            if (moved := self.series_of(before.subject_name(series, "service"))) is None:
+            if (moved := self.series_of(service := before.subject_name(series, "service"))) is None:
                 continue
-            if history := old.by_series.get(series):
-                self.by_series[moved] = tuple(
-                    _notice_renamed(_waits_renamed(one, waits), names, heirs, same_alerts) for one in history
-                )
+            history = tuple(
+                _notice_renamed(_waits_renamed(one, waits), names, heirs, same_alerts)
+                for one in old.by_series.get(series, ())
+            )
             ledger = _leftovers_renamed(old.ledgers.get(series, BLANK), waits)
             departed = tuple(_stay_renamed(one, names, same_layout) for one in ledger.departed)
             early = {slot: _renamed(its, names) for slot, its in ledger.early.items()}
-            self.put(moved, replace(ledger, departed=departed, early=early))
+            ledger = replace(ledger, departed=departed, early=early)
+            labels = world.topology.labels_of("service", service)
+            history, ledger = unasked.put_in_doubt(history, ledger, labels)
+            if history:
+                self.by_series[moved] = history
+            self.put(moved, ledger)
 
 
 def _heirs(old: Policy, new: Policy, names: dict[str, list[str]]) -> dict[Standard, list[Standard]]:

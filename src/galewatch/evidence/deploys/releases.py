@@ -382,6 +382,8 @@ class _Walk:
             # Pods that have been failing since before the rollback may never have left this version.
             lingering = self._conditions(verdict, (*verdict.failing, *verdict.doubted), verdict.start)
             is_doubted = is_doubted or is_unproven or bool(lingering) or self._back_by <= self._undone[1].time
+        if failing:  # That ends the doubt, but does not show that it was well on another condition.
+            failing = tuple(dict.fromkeys(failing + may_have_failed))
         # What a rollback undid came after the version that it restored was first deployed.
         return replace(
             new,
