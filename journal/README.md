@@ -221,6 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [Testing clients, discovery and models](testing-clients-and-connectors.md)
 - [One guard for evictions](one-guard-for-evictions.md)
 - [Testing the fixes of ladders, vetoes and budgets](testing-ladders-vetoes-and-budgets.md)
 - [Testing the fixes of logins, aborts, tokens and selectors](testing-logins-aborts-tokens-and-selectors.md)
@@ -807,6 +808,7 @@ Redesigns and checks that came of them:
 | [2063](bug-2063-scale-overrides-people.md) | `scale` started a stopped workload, and blocked the next apply |
 | [2064](bug-2064-throttle-records-old-size.md) | a throttle in a surge recorded a workload's old size |
 | [2071](bug-2071-a-querys-range.md) | a query's range blamed the hotfix |
+| [2072](bug-2072-never-asked-is-not-well.md) | after an edit, "never asked" read as "was well" |
 | [2084](bug-2084-one-death-in-mid-upgrade.md) | one death in mid-upgrade stopped all decisions |
 | [2094](bug-2094-terminating-pod-unmatched.md) | a terminating pod's JSON Lines paged as unmatched |
 | [2121](bug-2121-a-status-that-was-not-written-yet.md) | a Kubernetes test failed now and then |
@@ -818,12 +820,18 @@ Redesigns and checks that came of them:
 | [2206](bug-2206-set-aside-order-applies-later.md) | 2206. An order that was set aside gets 400, and a copy under its key then applies |
 | [2207](bug-2207-unlisted-pods-outrun-the-gates.md) | 2207. Samples of ever new pods, at the brief's rate, make unrelated decisions late |
 | [2208](bug-2208-idle-days-stall-a-replay.md) | `policy test` took minutes over idle days |
+| [2210](bug-2210-a-partial-list-changes-labels.md) | 2210. A partial list of targets changes a host's labels, and so lifts a hold or a `select` |
+| [2211](bug-2211-an-answer-hides-a-long-retry-after.md) | 2211. An answer that follows a long `Retry-After` hides that a machine is silenced |
+| [2212](bug-2212-a-replaced-key-is-not-read-after-429.md) | 2212. A model's replaced key is not read while the old one gets 429 |
+| [2213](bug-2213-accept-removes-more-than-its-loss.md) | 2213. `inventory accept` removes more than the loss that it names |
+| [2214](bug-2214-a-large-loss-leaves-services-confirmed.md) | 2214. Services that are lost in a large loss are not `unconfirmed` |
 | [2220](bug-2220-an-early-start-discards-the-recovered-log.md) | members that start before the recovered log is copied discard it |
 | [2221](bug-2221-a-recovery-repeats-a-scales-undo.md) | after a recovery, a scale is undone twice |
 | [2222](bug-2222-a-retraction-omits-a-renamed-kind.md) | a retraction omits the decisions of a renamed kind |
 | [2223](bug-2223-a-recent-page-stops-the-upgrade-from-0-8-0.md) | a recent page stops the upgrade from 0.8.0 |
 | [2224](bug-2224-an-old-hold-cannot-be-released.md) | a hold from 0.8.0 could not be released |
 | [2225](bug-2225-the-recovered-log-outgrows-the-witness-volume.md) | the chart's recovery has room for only 1 GiB of log |
+| [2241](bug-2241-votes-from-before-a-redeploy.md) | votes from before a redeploy count for an action after it |
 | [2270](bug-2270-or-vector-0-fails-a-query.md) | `or vector(0)` fails a query, and blocks undos |
 | [2271](bug-2271-an-ended-series-makes-a-run.md) | one bad scrape of an ended series still makes a run |
 | [2272](bug-2272-a-series-age-never-fires.md) | a query of a series' age never fires |
@@ -844,3 +852,4 @@ Redesigns and checks that came of them:
 | [2302](bug-2302-emptied-host-is-never-undrained.md) | an emptied host is never undrained |
 | [2303](bug-2303-resolved-drain-halts-its-ladder.md) | a drain with no undo, resolved as done, halts its ladder |
 | [2304](bug-2304-added-drain-is-skipped.md) | a ladder climbs past a drain that an edit added |
+| [2305](bug-2305-repeated-rollbacks-use-up-the-budget.md) | repeated rollbacks of one service used up the budget |
