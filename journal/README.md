@@ -221,6 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [What the fixes of 0.9.0 cost](cost-of-the-fixes-of-0.9.0.md)
 - [Testing clients, discovery and models](testing-clients-and-connectors.md)
 - [One guard for evictions](one-guard-for-evictions.md)
 - [Testing the fixes of ladders, vetoes and budgets](testing-ladders-vetoes-and-budgets.md)

@@ -1,0 +1,18 @@
+# What the fixes of 0.9.0 cost
+
+`galewatch bench leader-killed --duration 36`, with seeds 12101 to 12103, at 40,000 services. The two commits took turns, alone on 32 AMD EPYC cores, at a load average of 4 to 6.
+
+| | 0.8.0, `39ed4a0` | with the first fixes, `fd275d02` |
+|---|---|---|
+| Promises | Kept | Kept |
+| Missed; look-alikes acted on | 0 of 3,445; 0 of 249 | 0 of 3,453; 0 of 249 |
+| Time to decision, p50, s | 1.11, 1.14, 1.07 | 1.09, 1.06, 1.11 |
+| p99, s | 2.78, 2.98, 2.92 | 2.62, 2.71, 2.89 |
+| p99 on fast series, s | 3.08, 2.89, 3.30 | 2.50, 4.94, 4.57 |
+| Acknowledgement, p99, ms | 113, 134, 126 | 102, 189, 142 |
+| Longest gap, s | 0.35, 0.34, 0.35 | 0.32, 0.35, 0.37 |
+| Cores | 3.90, 4.13, 3.02 | 3.52, 3.22, 3.93 |
+| Memory, MB | 945, 915, 912 | 957, 928, 952 |
+| Gauge, ms | 57, 53, 55 | 66, 72, 79 |
+
+Two runs had a longer tail on fast series, which was not traced. This load sends no remote write and no queries, so it does not show what [labels in every batch](labels-in-every-batch.md) cost.
