@@ -221,6 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [Testing the fixes of evictions, scales, rates and corrected clocks](testing-evictions-scales-and-rates.md)
 - [What the fixes of 0.9.0 cost](cost-of-the-fixes-of-0.9.0.md)
 - [Testing clients, discovery and models](testing-clients-and-connectors.md)
 - [One guard for evictions](one-guard-for-evictions.md)
@@ -854,3 +855,8 @@ Redesigns and checks that came of them:
 | [2303](bug-2303-resolved-drain-halts-its-ladder.md) | a drain with no undo, resolved as done, halts its ladder |
 | [2304](bug-2304-added-drain-is-skipped.md) | a ladder climbs past a drain that an edit added |
 | [2305](bug-2305-repeated-rollbacks-use-up-the-budget.md) | repeated rollbacks of one service used up the budget |
+| [2320](bug-2320-two-scales-are-not-undone.md) | two scales, undone in their own order, leave a workload larger |
+| [2321](bug-2321-agent-restarts-twice.md) | an agent that restarts twice gets its healthy host drained |
+| [2322](bug-2322-waiting-delete-pod.md) | a `delete_pod` on a one-pod workload blocks its rollback and its scale |
+| [2323](bug-2323-one-image-passes-for-a-pool.md) | different programs of one image pass for a pool |
+| [2324](bug-2324-drain-and-delete-pod-deadlock.md) | a drain and a `delete_pod` wait for each other |

@@ -8,3 +8,8 @@ Two kinds each add 2 replicas: 3, 5, 7. The first one's undo gives 5. The second
 An undo could lower the counts of the steps that came after its own.
 
 On real processes it failed twice. 0.8.0 ends at 3, and so does the reverse order. Test: `tests/known_bugs/test_stacked_scales.py`.
+**Fix.** An undo moves back the labels of the steps that were made on top of its own.
+
+**Test.** `tests/actuators/kubernetes/test_stacked_scales.py`.
+
+**Cost.** None.

@@ -1,20 +1,9 @@
 """A `delete_pod` that waits for another ready pod."""
 
-from galewatch.actuators.base import Outcome
 from tests.actuators.kubernetes.fake import FakeServer
 from tests.actuators.kubernetes.scene import action
 from tests.actuators.kubernetes.test_own_objects import delete
 from tests.known_bugs.test_what_fixes_left import still_open
-
-
-@still_open("bug 2322: it waits for a peer that never comes, and so blocks its service's other actions")
-def test_2322_a_delete_pod_of_a_workload_that_wants_one_pod_ends():
-    server = FakeServer("a")
-    server.add_set("db", "a")
-    reply = server.ask("execute", attempt := delete())
-    if reply.outcome == Outcome.RUNNING:
-        reply = server.ask("settle", attempt)
-    assert reply.outcome != Outcome.RUNNING
 
 
 @still_open("bug 2324: neither relies on the other's pod, and they take no turns")

@@ -102,7 +102,11 @@ static inline enum step step_of(const struct table *t, struct row *row, const st
     if (is_new_start(counter, newest, start)) {
         // A sender that passes on another's total, such as the kernel's, gives it a new start whenever it restarts itself.
         const bool is_old = newest->ts - counter->start > 2 * larger(t->rule.window_s, t->rule.unknown_after_s);
-        return is_old && newest->value <= value && value < 2 * newest->value ? UNTOLD : RESET;
+        // A total that was mostly there at the oldest mark was not seen to be counted under this start either.
+        const struct mark *oldest = newest;
+        while (oldest > marks_of(t, row) && oldest[-1].ts) oldest--;
+        const bool was_there = oldest < newest && 2 * oldest->value > newest->value;
+        return (is_old || was_there) && newest->value <= value && value < 2 * newest->value ? UNTOLD : RESET;
     }
     if (start < counter->start && ts - row->ended <= OVERLAP_S) return STALE;
     if (value >= newest->value) return RISEN;

@@ -190,3 +190,10 @@ def test_a_throttle_lends_nothing_for_pods_that_a_status_has_yet_to_count(server
 
 def test_a_throttle_records_the_pods_that_got_in_before_it_was_enforced(server):
     assert tended_with(server, 3)["metadata"]["annotations"]["galewatch.io/sizes"] == "db=3"
+
+
+def test_a_delete_pod_of_a_workload_that_wants_one_pod_ends():
+    server = FakeServer("a")
+    server.add_set("db", "a")
+    reply = server.ask("execute", delete())
+    assert reply.outcome == Outcome.REFUSED and not server.evicted

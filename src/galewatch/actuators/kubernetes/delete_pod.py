@@ -6,7 +6,7 @@ name to later ones. So `edit` takes only a pod that is older than the decision, 
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
 from galewatch.actuators.kubernetes.api import Object
-from galewatch.actuators.kubernetes.change import Declined, checked, is_overdue, labels
+from galewatch.actuators.kubernetes.change import Declined, checked, is_overdue, is_serving, labels
 from galewatch.actuators.kubernetes.eviction import Guard
 from galewatch.actuators.kubernetes.owners import EVICTING_LABEL, Peers
 from galewatch.actuators.kubernetes.workloads import WorkloadChange
@@ -37,6 +37,9 @@ class DeletePod(WorkloadChange):
             raise Declined(f"{name} is on {node or 'no node'}, and not on {host!r}")
         if not self.attempt.by_person and (why := await peers.protection(family)):
             raise Declined(f"{name} {why}")
+        # No other pod is on its way, and a wait would hold up the service's other actions.
+        if target["spec"].get("replicas") == 1 and is_serving(pod) and not await peers.peer_in(family):
+            raise Declined(f"{name} is its workload's last ready pod")
         labels(target)[EVICTING_LABEL] = pod["metadata"]["uid"]
         return Reply(Outcome.RUNNING)
 

@@ -62,6 +62,7 @@ class Scale(WorkloadChange):
         old, least = spec[field], max(1, spec.get("minReplicas", 1))
         if attempt.undoes:
             by = self._left_to_undo(target, old, by)
+            _shift_later_steps(target, _step_label(attempt.undoes), by)
             labels(target)[_step_label(attempt.undoes)] = UNDONE
             if not by:
                 return Reply(Outcome.DONE, f"{field} is {old}, and nothing is left to undo")
@@ -110,6 +111,18 @@ class Scale(WorkloadChange):
             for one in await self.api.items(self._scalers)
             if {"kind": workload["kind"], "name": self.name}.items() <= one["spec"]["scaleTargetRef"].items()
         ]
+
+
+def _shift_later_steps(target: Object, undone: str, by: int) -> None:
+    """Steps that were made on top of an undone one now begin that much further back."""
+    steps = {
+        name: (int(found[1]), int(found[2]))
+        for name, step in labels(target).items()
+        if name.startswith(STEP_LABEL) and (found := re.fullmatch(r"(\d+)\.(\d+)", step))
+    }
+    for name, (before, after) in steps.items() if undone in steps else ():
+        if name != undone and (before - steps[undone][1]) * by <= 0:
+            labels(target)[name] = f"{before + by}.{max(0, after + by)}"
 
 
 def _step_label(kind: str) -> str:

@@ -4,10 +4,8 @@ from dataclasses import replace
 
 from tests.actuators.kubernetes.fake import FakeServer
 from tests.actuators.kubernetes.test_own_objects import replicas, scale
-from tests.known_bugs.test_what_fixes_left import still_open
 
 
-@still_open("bug 2320: the first undo passes for a person's having taken back the second step")
 def test_2320_two_scales_that_are_undone_in_their_own_order_leave_the_first_count():
     server = FakeServer("a", "b")
     server.add_set("db", "a", "b")
