@@ -1,0 +1,32 @@
+"""The simulator's `retention` scope audits a leader on a timer, even while it cannot run."""
+
+import asyncio
+
+from galewatch.lab.simulation.audit import _check_round
+from galewatch.lab.simulation.log_stage import Driver
+from galewatch.lab.simulation.nemesis import Nemesis
+from galewatch.lab.simulation.run import Scope, simulate
+from galewatch.lab.simulation.timeline import Broken
+from tests.known_bugs.staging import given, with_control
+
+
+@with_control("pause_s", 0, 0.2, "1143: the timer finds that a round stayed open")
+def test_1143_a_leader_may_be_paused_just_before_it_ends_a_round(pause_s, monkeypatch):
+    work, paused = Driver._work, []
+
+    def pause_once_if_a_tick_is_due(driver):
+        try:
+            if driver._member.leads and not paused:
+                _check_round(driver._host, driver._member)
+        except Broken:
+            paused.append(driver)
+            driver._process.pause(pause_s)
+            driver._process.call_later(pause_s, work, driver)
+        else:
+            work(driver)
+
+    monkeypatch.setattr(Driver, "_work", pause_once_if_a_tick_is_due)
+    monkeypatch.setattr(Nemesis, "storm", lambda _: asyncio.sleep(5))
+    failure = simulate(Scope.RETENTION, 0).failure
+    given(paused and (failure is None or "a round stayed open" in failure))
+    assert failure is None
