@@ -1,6 +1,6 @@
 # Bug 2320: two scales, undone in their own order, leave a workload larger
 
-Open, and new since 0.8.0. Found by a model-run tester.
+It came from a fix, and was in no release. Found by a model-run tester.
 
 Two kinds each add 2 replicas: 3, 5, 7. The first one's undo gives 5. The second one's is `done` with "nothing is left to undo", and nothing pages.
 

@@ -1,6 +1,6 @@
 # Bug 2321: an agent that restarts twice gets its healthy host drained
 
-Open, and new since 0.8.0. Found by a model-run tester.
+It came from a fix, and was in no release. Found by a model-run tester.
 
 An agent passes on a total that is not its own, under its own start time. OpenTelemetry's Python SDK does that for an observable counter.
 If it restarts within 240 s of its last start, at the default settings, `step_of` in `native/meters.h` takes that for a reset and adds the whole total to the rate.

@@ -1,6 +1,6 @@
 # Bug 2322: a `delete_pod` on a one-pod workload blocks its rollback and its scale
 
-Open, and new since 0.8.0. Found by a model-run tester.
+It came from a fix, and was in no release. Found by a model-run tester.
 
 The eviction guard keeps a workload's last ready pod, and `DeletePod.advance` waits for another. If the workload wants one pod, none comes.
 A service has one unfinished action at most. So a bad version's rollback is `blocked`, as is the `scale` that would end the wait, even a person's. It pages after 60 s.
