@@ -839,6 +839,7 @@ Redesigns and checks that came of them:
 | [2272](bug-2272-a-series-age-never-fires.md) | a query of a series' age never fires |
 | [2273](bug-2273-backdated-samples-never-count.md) | a query of backdated samples never fires |
 | [2274](bug-2274-a-parser-panic-ends-gateways.md) | an impossible duration in a query ends gateways again and again |
+| [2275](bug-2275-a-range-over-rare-samples.md) | a range over rare samples gives no reading |
 | [2280](bug-2280-a-password-changed-at-the-target-first.md) | after a change of password, a stop does not reach a running command |
 | [2281](bug-2281-an-old-matcher-that-no-longer-compiles.md) | a matcher that 0.8.0 accepted keeps the upgraded cluster down |
 | [2282](bug-2282-lists-that-pass-for-one-value.md) | some lists still select what they were meant to exclude |
@@ -855,6 +856,7 @@ Redesigns and checks that came of them:
 | [2303](bug-2303-resolved-drain-halts-its-ladder.md) | a drain with no undo, resolved as done, halts its ladder |
 | [2304](bug-2304-added-drain-is-skipped.md) | a ladder climbs past a drain that an edit added |
 | [2305](bug-2305-repeated-rollbacks-use-up-the-budget.md) | repeated rollbacks of one service used up the budget |
+| [2306](bug-2306-a-firing-guard-refunds-the-budget.md) | a guard written with `is: firing` refunds the budget |
 | [2320](bug-2320-two-scales-are-not-undone.md) | two scales, undone in their own order, leave a workload larger |
 | [2321](bug-2321-agent-restarts-twice.md) | an agent that restarts twice gets its healthy host drained |
 | [2322](bug-2322-waiting-delete-pod.md) | a `delete_pod` on a one-pod workload blocks its rollback and its scale |
