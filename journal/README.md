@@ -221,6 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [Testing the second round of fixes](testing-second-round-of-fixes.md)
 - [Testing the fixes of evictions, scales, rates and corrected clocks](testing-evictions-scales-and-rates.md)
 - [What the fixes of 0.9.0 cost](cost-of-the-fixes-of-0.9.0.md)
 - [Testing clients, discovery and models](testing-clients-and-connectors.md)
@@ -862,3 +863,5 @@ Redesigns and checks that came of them:
 | [2322](bug-2322-waiting-delete-pod.md) | a `delete_pod` on a one-pod workload blocks its rollback and its scale |
 | [2323](bug-2323-one-image-passes-for-a-pool.md) | different programs of one image pass for a pool |
 | [2324](bug-2324-drain-and-delete-pod-deadlock.md) | a drain and a `delete_pod` wait for each other |
+| [2330](bug-2330-a-dead-host-is-undrained.md) | a host that never came back from its reboot is undrained |
+| [2331](bug-2331-an-ended-series-passes-for-a-constant.md) | with `or vector(0)`, one bad scrape makes a run |
