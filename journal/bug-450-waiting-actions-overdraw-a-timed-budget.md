@@ -13,4 +13,4 @@ That also holds for a target that left meanwhile (`Spent.is_unfinished`), and fo
 
 **Cost.** A place comes back later by as long as the action took. One that is `unknown` keeps its place until it is resolved. `Spent` has one more field, with a default. Not timed: the gate does the same work.
 
-**Left as it is.** A timed budget counts targets, as documented. One that is counted can have the action again, which renews its place. Only `rate` and `hold_down` limit that.
+**Repeats.** A model-run tester later got over 20 reboots in 25 s under a budget of two an hour, since a counted target could have the action again. Each repeat with the same parameters now takes another place. That was not timed, and it caused bugs 2301 and 2305, which are fixed.
