@@ -56,7 +56,9 @@ def test_additions_and_versions_pass_while_a_loss_is_held_and_it_ends_when_they_
     versions = {name: service.version for name, service in logged.services.items()}
     assert versions == {f"s{n}": "v1" for n in range(10)} | {"s0": "v2", "s50": "v2"}
 
-    kept = {name: replace(service, unlisted=True) for name, service in logged.services.items()}
+    kept = {
+        name: replace(service, unlisted=True, unconfirmed=True) for name, service in logged.services.items()
+    }
     assert admit(guard, Table(), logged, 1).services == kept
     assert admit(guard, fleet(range(10)), logged, 2).services == fleet(range(10)).services
     assert guard.held is None
@@ -137,7 +139,7 @@ def test_an_acceptance_is_refused_unless_it_can_mean_only_the_present_loss(then,
 
 def test_an_acceptance_needs_a_name_if_0_7_0_may_have_paged_another_loss():
     held(earlier := Guard(), range(28))
-    sizes, unlisted_since, _ = msgspec.msgpack.decode(earlier.notes)
+    sizes, unlisted_since, *_ = msgspec.msgpack.decode(earlier.notes)
     for notes in [sizes, unlisted_since], sizes:  # As 0.7.0 and 0.6.0 wrote them.
         present = held(guard := Guard(msgspec.msgpack.encode(notes)), range(5))
         with pytest.raises(InvalidInput, match="nothing was removed"):

@@ -47,8 +47,10 @@ class Following:
     def monotonic(self):
         return self.now
 
-    def fail_over(self):
-        self.source, self.guard = UrlSource(lambda: URL("http://prometheus/api/v1/targets")), Guard()
+    def fail_over(self, has_notes=False):
+        """The notes are lost when the source is set again."""
+        self.guard = Guard(self.guard.notes if has_notes else b"")
+        self.source = UrlSource(lambda: URL("http://prometheus/api/v1/targets"), self.guard.job_sizes)
 
     def read(self, targets, after_s=5):
         self.now += after_s
@@ -86,7 +88,7 @@ def test_gaps_restarts_and_failovers_add_no_risk_and_leave_no_trace(following, s
 
     for _ in range(30):
         if rng.random() < 0.2:
-            following.fail_over()
+            following.fail_over(has_notes=True)
         late = rng.sample(["node", "app", "disks", "pods"], rng.randrange(3))
         lost, unknown = rng.choice([0, 0.1, 0.6]), rng.choice([0, 0.5, 1])
         listed = [one for one in fleet if one["labels"]["job"] not in late and rng.random() >= lost]
@@ -257,7 +259,7 @@ def test_late_jobs_take_nothing_from_the_inventory_and_probes_revive_nothing(fol
 
     for _ in range(60):
         if rng.random() < 0.2:
-            following.fail_over()
+            following.fail_over(has_notes=True)
         late = rng.sample(jobs, rng.choice([0, 1, 2, 4, 12]))
         listed = [one for one in fleet if one["labels"]["job"] not in late]
         now = following.read(listed)

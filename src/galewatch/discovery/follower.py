@@ -17,8 +17,8 @@ import msgspec
 
 from galewatch.discovery import node_conditions
 from galewatch.discovery.api import Acceptance
-from galewatch.discovery.guard import Guard, Subject, missing_from
-from galewatch.discovery.source import Deploy, Found, Source, SourceFailed
+from galewatch.discovery.guard import Guard, missing_from
+from galewatch.discovery.source import Deploy, Found, Source, SourceFailed, Subject
 from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import Event
@@ -82,12 +82,16 @@ class Follower:
         self._is_unguarded = True
         """The source has given a list that the guard has yet to pass, and the log to take."""
         self._reported_at, self._reported = -math.inf, (self.guard.peak, self.guard.losses)
+        self._reported_sizes = self.guard.job_sizes
         self._changes, self._conditions = 0, node_conditions.NodeConditions()
         self._writing = asyncio.Lock()
         self._accepted: dict[Acceptance, str] = {}
 
-    async def run(self, open_source: Callable[[], Source], configured_version: Callable[[], int]) -> NoReturn:
-        source = await asyncio.to_thread(open_source)  # Its imports may be slow, and peers want an answer.
+    async def run(
+        self, open_source: Callable[[dict[str, int] | None], Source], configured_version: Callable[[], int]
+    ) -> NoReturn:
+        # Its imports may be slow, and peers want an answer.
+        source = await asyncio.to_thread(open_source, self.guard.job_sizes)
         try:
             while True:
                 try:
@@ -107,9 +111,10 @@ class Follower:
                     raise Unavailable("the inventory's source is not being followed just now")
                 loss = self.guard.check_acceptance(acceptance.loss)
                 logged, self._logged = self._logged, None
-                await self._write(logged, logged.fleet.patch_to(self._found.fleet), {}, acceptance.author)
+                patch = logged.fleet.patch_to(self.guard.without_loss(self._found.fleet, logged.fleet))
+                await self._write(logged, patch, {}, acceptance.author)
                 self._logged = logged
-                self.guard.forget()
+                self.guard.note_acceptance()
                 self._accepted = {acceptance: loss}
                 await self._report()
             return self._accepted[acceptance]
@@ -138,7 +143,7 @@ class Follower:
             if found.node_conditions and node_conditions.are_read_by(logged.policy):
                 due = self._conditions.due(found.node_conditions, time.time(), found.nodes_confirmed_at)
                 await self._send(logged, due)
-            if (
+            if self.guard.job_sizes != self._reported_sizes or (
                 self._reported_at < found.answered_at
                 and time.monotonic() - self._reported_at >= REPORT_EVERY_S
             ):
@@ -181,6 +186,7 @@ class Follower:
         intervals_s = self._found.fleet.scrape_intervals_s if self._found else {}
         await self._gates.append(records.SourceRead(self.session, self.guard.notes, intervals_s))
         self._reported_at, self._reported = time.monotonic(), (self.guard.peak, self.guard.losses)
+        self._reported_sizes = self.guard.job_sizes
 
     async def _packed_world(self) -> bytes:
         return await self._gates.ask_any(api.WORLD, (await self._log.barrier()).index, PATIENCE_S)

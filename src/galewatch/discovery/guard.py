@@ -17,7 +17,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from galewatch.discovery.source import ALIASES_MAX, UNLISTED_S
+from galewatch.discovery.source import ALIASES_MAX, UNLISTED_S, Subject
 from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Inventory, Service, hosts_of
@@ -33,8 +33,6 @@ MISSING_S = 60.0
 LOSS_NAME_CHARACTERS = 10
 _UNNAMED = "unnamed"
 """Stands for a loss that an earlier release may have paged."""
-
-Subject = tuple[Target, str]
 
 
 class Size(NamedTuple):
@@ -52,6 +50,7 @@ class _Notes(NamedTuple):
     unlisted_since: dict[Subject, float]
     losses: tuple[str, ...] | None = None
     """None in the notes of 0.7.0 and earlier, which named no loss."""
+    job_sizes: dict[str, int] | None = None
 
 
 class Guard:
@@ -70,10 +69,14 @@ class Guard:
         losses = saved.losses if isinstance(saved, _Notes) else None
         self.losses = losses if losses is not None else (_UNNAMED,) if self._sizes else ()
         """The names of the first two losses that it has ever held back."""
+        self.job_sizes = saved.job_sizes if isinstance(saved, _Notes) else None
+        """Those of the last list, by which the next follower can tell that its first is partial."""
+        self._kept_ids: dict[str, str] = {}
+        """For the new name of each host that is acted on: the id that it keeps."""
 
     @property
     def notes(self) -> bytes:
-        saved = _Notes(self._sizes, self._unlisted_since, self.losses)
+        saved = _Notes(self._sizes, self._unlisted_since, self.losses, self.job_sizes)
         return msgspec.msgpack.encode(saved) if any(saved) else b""
 
     @property
@@ -87,10 +90,10 @@ class Guard:
 
     def admit(self, found: Table, logged: Table, acted_on: Collection[Subject], now: float) -> Table:
         """The inventory to log. `acted_on` includes those under a hold, and `now` is Unix time."""
-        is_inferred = found.is_inferred
+        is_inferred, self.job_sizes = found.is_inferred, found.job_sizes
         renamed = _renamed(found, logged) if is_inferred else {}
-        if ids := {new: old for old, new in renamed.items() if ("host", old) in acted_on}:
-            found = _with_ids(found, ids)
+        self._kept_ids = {new: old for old, new in renamed.items() if ("host", old) in acted_on}
+        found = _with_ids(found, self._kept_ids)
         missing, waits_s = missing_from(found, logged), dict[Subject, float]()
         passed = {one: self._unlisted_since[one] for one in missing if one in self._unlisted_since}
         self.held = self._suspect_loss(counted := _without(passed, logged), found, now)
@@ -108,12 +111,18 @@ class Guard:
         if self.held:
             return _with_instances_kept(_with_kept(missing, found, logged), logged, found.vouched_for)
         kept = [one for one, since in self._missing_since.items() if now - since < waits_s[one]]
-        if not kept:
-            return found
-        admitted = _with_kept(kept, found, logged)
-        for name in admitted.services.keys() - found.services.keys() if is_inferred else ():
-            admitted.services[name] = replace(admitted.services[name], unconfirmed=True)
-        return admitted
+        return _with_kept(kept, found, logged) if kept else found
+
+    def without_loss(self, found: Table, logged: Table) -> Table:
+        """The inventory to log if the held loss is accepted. `found` is the list that was last admitted.
+
+        What the list lacked before that loss is no part of it, and stays for the rest of its ten minutes.
+        """
+        found, kept = _with_ids(found, self._kept_ids), self._unlisted_since
+        hosts = found.hosts.keys() | {name for of, name in kept if of == "host"}
+        old = logged.inventory()
+        left = Table(replace(old, services=[_only_on(hosts, one) for one in old.services]))
+        return _with_kept([one for one in missing_from(found, logged) if one in kept], found, left)
 
     def check_acceptance(self, name: str | None) -> str:
         """Returns the loss in words, if it is the one that the sender saw. Raises `InvalidInput` if not.
@@ -133,8 +142,11 @@ class Guard:
     def advice(self) -> str:
         return f"If they are really gone, run `galewatch inventory accept {self.loss_name}`."
 
+    def note_acceptance(self) -> None:
+        self.held, self._sizes, self._missing_since = None, {}, dict(self._unlisted_since)
+
     def forget(self) -> None:
-        """The losses so far were real: a person accepted them, or the source announced each."""
+        """The losses so far were real, since the source announced each."""
         self.held, self._sizes, self._missing_since, self._unlisted_since = None, {}, {}, {}
 
     def _suspect_loss(self, logged: Table, new: Table, now: float) -> str | None:
@@ -187,6 +199,8 @@ def _renamed(found: Table, logged: Table) -> dict[str, str]:
 
 def _with_ids(found: Table, ids: dict[str, str]) -> Table:
     """Gives hosts other ids. Their names become aliases."""
+    if not ids:
+        return found
 
     def called(hosts: Iterable[str]) -> tuple[str, ...]:
         return tuple(sorted(ids.get(host, host) for host in hosts))
@@ -204,6 +218,16 @@ def _with_ids(found: Table, ids: dict[str, str]) -> Table:
             service, hosts=called(service.hosts), gone=called(service.gone), instances=instances
         )
     return Table(new)
+
+
+def _only_on(hosts: Container[str], service: Service) -> Service:
+    return replace(
+        service,
+        hosts=tuple(host for host in service.hosts if host in hosts),
+        gone=tuple(host for host in service.gone if host in hosts),
+        aliases={alias: host for alias, host in service.aliases.items() if host in hosts},
+        instances=service.instances and tuple(one for one in service.instances if one.host in hosts),
+    )
 
 
 def _largest(sizes: Iterable[Size]) -> Size:
@@ -230,7 +254,10 @@ def _surviving(old: Table, new: Table) -> Size:
 
 
 def _with_kept(kept: list[Subject], found: Table, logged: Table) -> Table:
-    """A service keeps its hosts and its tenant. What is kept gives up the aliases that others now have."""
+    """A service keeps its hosts and its tenant, and is unconfirmed, since nobody sees its instances any more.
+
+    What is kept gives up the aliases that others now have.
+    """
     services = [logged.whole_service(name) for of, name in kept if of == "service"]
     hosts = {name for of, name in kept if of == "host"}.union(*(service.hosts for service in services))
     tenants = {name for of, name in kept if of == "tenant"}.union(service.tenant for service in services)
@@ -244,7 +271,9 @@ def _with_kept(kept: list[Subject], found: Table, logged: Table) -> Table:
         replace(logged.tenants[name], unlisted=True) for name in sorted(tenants - found.tenants.keys())
     )
     taken = _instance_aliases(new)
-    new.services.extend(replace(_without_aliases(service, taken), unlisted=True) for service in services)
+    new.services.extend(
+        replace(_without_aliases(service, taken), unlisted=True, unconfirmed=True) for service in services
+    )
     return Table(new)
 
 
@@ -261,7 +290,14 @@ def _with_instances_kept(found: Table, logged: Table, vouched_for: set[str]) -> 
 def _widened(new: Service, old: Service, lost: int) -> Service:
     """The loss may be real, so the rule on the last instance must guard those that the source does list."""
     if not new.hosts:
-        return replace(new, hosts=old.hosts, aliases=old.aliases, gone=old.gone, instances=old.instances)
+        return replace(
+            new,
+            hosts=old.hosts,
+            aliases=old.aliases,
+            gone=old.gone,
+            instances=old.instances,
+            unconfirmed=True,
+        )
     if new.instances is None:
         gone = sorted(set(old.hosts).difference(new.hosts))[:lost]
         return replace(new, hosts=(*new.hosts, *gone), gone=(*new.gone, *gone))

@@ -6,14 +6,14 @@
     has only failing targets, or a probe    is not ready
     lacks it                                stays, as not ready, until the list shows it to be gone
 
-If that leaves none ready, the list may be at fault. Those that were ready stay so, and the service is
-*unconfirmed*: the gate then keeps all its hosts, and pages for its deploy. So no guess made here can cost a
-service its last host, or hide a bad deploy.
+If that leaves none ready, the list may be at fault. Those that were ready stay so, but no other becomes so,
+and the service is *unconfirmed*: the gate then keeps all its hosts, and pages for its deploy. So no guess
+made here can cost a service its last host, or hide a bad deploy.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
 from typing import NamedTuple
 
 from galewatch.discovery.source import UNLISTED_S
@@ -41,21 +41,29 @@ class Listing:
 
     def __init__(self, placed: Placed, names: Labels, has_pods: bool) -> None:
         self.hosts: dict[str, str] = {}
+        self.has_pods = has_pods
         self.own, self.probes = defaultdict[str, list[Target]](list), defaultdict[str, list[Target]](list)
         for host, target in placed:
-            labels = target.labels
-            if pod := first(names.pod, labels):
-                name = "/".join(filter(None, [first(names.namespace, labels), pod]))
-            elif has_pods and target.is_probe:
-                continue
-            else:
-                name = (has_pods and first(names.address, labels)) or host
-            self.hosts[name] = min(host, self.hosts.get(name, host))
-            (self.probes if target.is_probe else self.own)[name].append(target)
+            if name := instance_of(target, host, names, has_pods):
+                self.hosts[name] = min(host, self.hosts.get(name, host))
+                (self.probes if target.is_probe else self.own)[name].append(target)
+
+
+def instance_of(target: Target, host: str, names: Labels, has_pods: bool) -> str | None:
+    """The id of a target's instance. A probe that names no pod is of none, if its service has pods."""
+    labels = target.labels
+    if pod := first(names.pod, labels):
+        return "/".join(filter(None, [first(names.namespace, labels), pod]))
+    if has_pods and target.is_probe:
+        return None
+    return (has_pods and first(names.address, labels)) or host
 
 
 class Roll:
-    """A service's instances after one list. `is_awaited` notes a gap, and says if it is still short."""
+    """A service's instances after one list. `is_awaited` notes a gap, and says if it is still short.
+
+    `short_jobs` are those that lack targets which only an earlier follower saw.
+    """
 
     def __init__(
         self,
@@ -63,8 +71,10 @@ class Roll:
         logged: Mapping[str, Instance],
         before: Mapping[str, Seen],
         is_awaited: Callable[[Hashable, float], bool],
+        short_jobs: Collection[str],
         now: float,
     ) -> None:
+        self._short_jobs = short_jobs
         hosts = self._hosts = listing.hosts
         self._logged = {name: one for name, one in logged.items() if hosts.get(name, one.host) == one.host}
         self._were_ready = {name: one.ready for name, one in self._logged.items()}
@@ -79,7 +89,7 @@ class Roll:
         """For the next list's `before`, once `instances` has been called."""
 
     def instances(self, keeps_lacking: bool, was_confirmed: bool) -> tuple[tuple[Instance, ...], bool]:
-        """And whether the ready ones are only a guess."""
+        """And whether it is unconfirmed: none is seen to serve, but some may."""
         targets, hosts, lacking = self._targets, dict(self._hosts), self._lacking() if keeps_lacking else []
         ready = ready_among(targets, self._were_ready) or {one.id for one in lacking if one.ready}
         ready = ready or set(targets or hosts)
@@ -94,7 +104,8 @@ class Roll:
             for name, its in targets.items()
             if all(one.discovered_labels.pod_ready == "false" for one in its)
         }
-        instances = tuple(Instance(name, hosts[name], ready=name in ready) for name in sorted(hosts))
+        served = {name for name in ready if confirmed or self._were_ready.get(name)}
+        instances = tuple(Instance(name, hosts[name], ready=name in served) for name in sorted(hosts))
         return instances, bool(ready) and not confirmed
 
     def _is_confirmed(self, name: str, was_confirmed: bool) -> bool:
@@ -125,10 +136,11 @@ class Roll:
         answered = {one.job for one in scraped}
         in_kubernetes = any(one.discovered_labels.pod_ready for one in scraped)
         # A new follower knows no old job. Instances that come just as these go are of theirs.
+        # Failing that, it is among the jobs that have shrunk.
         came = {job for name in targets.keys() - logged.keys() for job in self.seen[name].jobs}
         are_succeeded, lacking = self._successors() >= len(missing), []
         for name in missing:
-            jobs = (self._before.get(name) or Seen(came)).jobs or came
+            jobs = (self._before.get(name) or Seen(came)).jobs or came or set(self._short_jobs)
             self.seen[name] = Seen(jobs)
             is_shown_gone = (in_kubernetes and jobs <= answered) or (
                 (are_succeeded or set() < jobs <= answered)

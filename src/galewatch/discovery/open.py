@@ -30,14 +30,17 @@ def check_source(setting: str) -> None:
         raise InvalidInput(f"the inventory's source {path} is not a file")
 
 
-def open_source(setting: str, url: Callable[[], URL]) -> Source:
-    """It connects to nothing until it is read. `url` gives an HTTP source's, with its credentials."""
+def open_source(setting: str, url: Callable[[], URL], job_sizes: dict[str, int] | None = None) -> Source:
+    """It connects to nothing until it is read. `url` gives an HTTP source's, with its credentials.
+
+    `job_sizes` are those that the follower before found, if the source is a Prometheus.
+    """
     if kubernetes := _kubernetes_in(setting):
         # Its client library takes a second to import and 60 MB to hold, which only the follower pays.
         from galewatch.discovery.kubernetes.source import KubernetesSource
 
         return KubernetesSource(*kubernetes)
-    return FileSource(path) if (path := _file_in(setting)) else UrlSource(url)
+    return FileSource(path) if (path := _file_in(setting)) else UrlSource(url, job_sizes)
 
 
 async def read_once(address: str, policy: Policy) -> Inventory:

@@ -4,26 +4,23 @@ A target's labels are on every series scraped from it. They are read as telemetr
 
 A list is often partial: each job's service discovery answers by itself, a restart forgets every target's
 health, and a drain moves targets away. So the list changes only what it *says*. What it merely lacks (a
-label, a name, a target's health) is unknown, and stays as the inventory has it. The inventory is the only
-memory that outlives a follower. A new one cannot tell how long something has been lacking, and waits anew.
+label, a name, a target's health) is unknown, and stays as the inventory has it: see `absences.py`. A new
+follower cannot tell how long something has been lacking, and waits anew.
 """
 
+import math
 import operator
 import re
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Mapping
+from functools import partial
 
 from msgspec.structs import replace
 
 from galewatch.actuators.kubernetes import is_protected
-from galewatch.discovery.instances import Listing, Placed, Roll, Seen, ready_among
-from galewatch.discovery.source import (
-    ALIASES_MAX,
-    DEFAULT,
-    SYSTEM_NAMESPACES_PREFIX,
-    UNLISTED_S,
-    agreed_labels,
-)
+from galewatch.discovery.absences import Absences, Sighting, Witnesses
+from galewatch.discovery.instances import Listing, Placed, Roll, Seen, instance_of, ready_among
+from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S, Subject
 from galewatch.discovery.table import Table
 from galewatch.discovery.targets import Target, intervals_of, parse_targets
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
@@ -34,10 +31,9 @@ from galewatch.policy.schema import Labels
 class Memory:
     """What one list leaves for the reading of the next."""
 
-    def __init__(self) -> None:
+    def __init__(self, absences: Absences | None = None) -> None:
+        self.absences = absences or Absences()
         self.lacking_since: dict[Hashable, float] = {}
-        self.said_by: dict[Hashable, set[str]] = {}
-        """For a subject's label: the targets that last had it."""
         self.instances: dict[str, dict[str, Seen]] = {}
         """By service."""
         self.intervals_s: dict[str, float] = {}
@@ -59,7 +55,8 @@ def inventory_of(
 class _Reading:
     def __init__(self, logged: Table, names: Labels, before: Memory, now: float) -> None:
         self._logged, self._names, self._now = logged, names, now
-        self._before, self.after = before, Memory()
+        self._before, self.after = before, Memory(before.absences)
+        self._absences = before.absences
         self._directory = Directory()
         self._subjects = Subjects(names, self._directory)
 
@@ -68,8 +65,11 @@ class _Reading:
         directory.update(self._aliases_of_hosts(targets), {})
         on_host = defaultdict[str, list[Target]](list)
         by_name = defaultdict[str, defaultdict[str, Placed]](lambda: defaultdict(list))
-        for target in targets:
-            host = directory.host(target.named_host(names) or first(names.address, target.labels) or "")
+        everywhere = [
+            (directory.host(one.named_host(names) or first(names.address, one.labels) or ""), one)
+            for one in targets
+        ]
+        for host, target in everywhere:
             if host in directory.hosts:
                 on_host[host].append(target)
                 if name := self._subjects.take("service", dict(target.labels))[0]:
@@ -88,7 +88,9 @@ class _Reading:
                 by_id[name if is_plain else whole] += placed
                 if is_plain and namespace:
                     home[name] = namespace
-        services = [self._service(name, by_id[name], home.get(name)) for name in sorted(by_id)]
+        listings = {name: self._listing(name, placed) for name, placed in by_id.items()}
+        self._note_sightings(everywhere, by_id, listings)
+        services = [self._service(name, listings[name], home.get(name)) for name in sorted(by_id)]
         for name in (self._before.instances.keys() & self._logged.services.keys()) - by_id.keys():
             self.after.instances[name] = {
                 id_: Seen(one.jobs) for id_, one in self._before.instances[name].items()
@@ -96,6 +98,31 @@ class _Reading:
         unlisted = {host for service in services for host in service.hosts} - on_host.keys()
         hosts = [*self._hosts(on_host), *map(self._unlisted_host, sorted(unlisted))]
         return Inventory(hosts, self._tenants(targets, services), services)
+
+    def _note_sightings(
+        self, everywhere: Placed, by_service: Mapping[str, Placed], listings: Mapping[str, Listing]
+    ) -> None:
+        names, sightings = self._names, []
+        service_of = {id(target): name for name, placed in by_service.items() for _, target in placed}
+        logged = {
+            name: self._logged.instances.get(name) or {one.id for one in self._logged_instances(name)}
+            for name in by_service
+        }
+        for host, target in everywhere:
+            subjects: tuple[Subject, ...] = ("host", host), ("tenant", self._tenant_of(target))
+            instance, came_at = None, -math.inf
+            if service := service_of.get(id(target)):
+                subjects += (("service", service),)
+                instance = instance_of(target, host, names, listings[service].has_pods)
+                if instance and logged[service] and instance not in logged[service]:
+                    came_at = self._now
+            sightings.append(Sighting(target.key(names), target, subjects, instance, came_at))
+        self._absences.take(
+            sightings, lambda one: ("host", self._called(one[1])) if one[0] == "host" else one, self._now
+        )
+
+    def _tenant_of(self, target: Target) -> str:
+        return self._subjects.take("tenant", dict(target.labels))[2] or ""
 
     def note_intervals(self, listed: dict[str, float]) -> None:
         """A job that this server lacks for now may still be scraped by its twin."""
@@ -136,15 +163,28 @@ class _Reading:
         logged.update(self._logged.hosts)  # One that was known by its address may have been given a name.
         scraped = {host: [one for one in its if not one.is_probe] for host, its in on_host.items()}
         ready = ready_among(scraped, {name: logged[name].ready for name in on_host if name in logged})
-        hosts = []
-        for name, targets in sorted(on_host.items()):
-            was = logged.get(name) or Host(name, DEFAULT)
-            own = [one for one in targets if one.is_hosts_own(self._names)]
-            rack = self._label(("host", name), ["rack"], targets, was.rack, DEFAULT)
-            protected = self._protected(("host", name), own, was.protected, False)
-            aliases = tuple(self._directory.hosts[name])
-            hosts.append(Host(name, rack, aliases, name in ready, protected, labels=_agreed(targets)))
-        return hosts
+        return [self._host(name, on_host[name], logged.get(name), name in ready) for name in sorted(on_host)]
+
+    def _host(self, name: str, targets: list[Target], was: Host | None, is_ready: bool) -> Host:
+        def protection(its: list[Target]) -> bool | None:
+            return _protection([one for one in its if one.is_hosts_own(self._names)])
+
+        witnesses, protected = self._absences.of(("host", name)), protection(targets)
+        if was and was.protected and not protected:
+            is_spoken_for = any(one.is_hosts_own(self._names) for one in targets)
+            protected = witnesses.settle(protection, True) or not is_spoken_for
+        if was and is_ready != was.ready:
+            has_only_probes = all(one.is_probe for one in targets)
+            if witnesses.settle(partial(_serve, was.ready), was.ready, has_only_probes) == was.ready:
+                is_ready = was.ready
+        return Host(
+            name,
+            _settled_label(witnesses, ["rack"], was.rack if was else None, DEFAULT),
+            tuple(self._directory.hosts[name]),
+            is_ready,
+            bool(protected),
+            labels=witnesses.labels(was.labels if was else None),
+        )
 
     def _unlisted_host(self, name: str) -> Host:
         """That of an instance which is kept."""
@@ -154,10 +194,7 @@ class _Reading:
 
     def _tenants(self, targets: list[Target], services: list[Service]) -> list[Tenant]:
         names, logged = self._names, self._logged.tenants
-        by_tenant = defaultdict[str, list[Target]](list)
-        for target in targets:
-            by_tenant[self._subjects.take("tenant", dict(target.labels))[2] or ""].append(target)
-        tenants = by_tenant.keys() - {""}
+        tenants = set(map(self._tenant_of, targets)) - {""}
         pairs = {(first(names.tenant, one.labels), first(names.namespace, one.labels)) for one in targets}
         by_label = {tenant for tenant, namespace in pairs if namespace and tenant != namespace}
         used = {service.tenant for service in services}
@@ -167,7 +204,9 @@ class _Reading:
                 name,
                 name in by_label,
                 name.startswith(SYSTEM_NAMESPACES_PREFIX),
-                labels=_agreed(by_tenant[name]),
+                labels=self._absences.of(("tenant", name)).labels(
+                    logged[name].labels if name in logged else None
+                ),
             )
             for name in sorted(tenants | used)
         ]
@@ -194,49 +233,55 @@ class _Reading:
                 return fitting
         return set(candidates)
 
-    def _service(self, name: str, placed: Placed, namespace: str | None) -> Service:
-        names, subject, targets = self._names, ("service", name), [target for _, target in placed]
-        was = self._logged.services.get(name)
-        tenant = self._label(
-            subject, names.tenant + names.namespace, targets, was.tenant if was else None, DEFAULT
+    def _listing(self, name: str, placed: Placed) -> Listing:
+        names = self._names
+        has_pods = any(first(names.pod, one.labels) or one.discovered_labels.pods_node for _, one in placed)
+        has_pods |= name in self._logged.instances and all(one.is_probe for _, one in placed)
+        return Listing(placed, names, has_pods)
+
+    def _service(self, name: str, listing: Listing, namespace: str | None) -> Service:
+        names, was = self._names, self._logged.services.get(name)
+        instances, unconfirmed = self._instances(name, listing, not (was and was.unconfirmed))
+        self._absences.forget_replaced(name, {one.id for one in instances})
+        witnesses = self._absences.of(("service", name))
+        tenant = _settled_label(
+            witnesses, names.tenant + names.namespace, was.tenant if was else None, DEFAULT
         )
-        group = was.group if was and was.group != was.tenant else None
-        is_system = tenant.startswith(SYSTEM_NAMESPACES_PREFIX)
-        # A label with no digit, such as `canary` or `blue`, is a role.
-        versioned = [one for one in targets if re.search(r"\d", one.labels.get("version", ""))]
-        service = Service(
+        group = was and (tenant if was.group == was.tenant else was.group)
+        version, protected = _version(witnesses.targets), _protection(witnesses.targets)
+        if was and was.version and version:
+            # New instances explain a new version, even to a follower that began in mid-rollout.
+            version = witnesses.settle(_version, was.version, not witnesses.arrivals())
+        if was and was.protected:
+            protected = witnesses.settle(_protection, True)
+        return Service(
             name,
-            self._label(subject, ["group"], targets, group, tenant),
+            _settled_label(witnesses, ["group"], group or None, tenant),
             tenant,
-            (),
-            _commonest(["version"], versioned) or (was.version if was else ""),
-            protected=self._protected(subject, targets, bool(was and was.protected), is_system),
+            hosts_of(instances),
+            version or (was.version if was else ""),
+            instances=instances if listing.has_pods else None,
+            gone=() if listing.has_pods else hosts_of(one for one in instances if not one.ready),
+            protected=tenant.startswith(SYSTEM_NAMESPACES_PREFIX) if protected is None else protected,
             version_by_label=True,
             namespace=namespace or (was.namespace if was else None),
-            labels=_agreed(targets),
+            unconfirmed=unconfirmed,
+            labels=witnesses.labels(was.labels if was else None),
         )
-        return self._with_instances(service, placed, was_confirmed=not (was and was.unconfirmed))
 
-    def _with_instances(self, service: Service, placed: Placed, was_confirmed: bool) -> Service:
-        name, names, had_pods = service.id, self._names, service.id in self._logged.instances
-        has_pods = any(first(names.pod, one.labels) or one.discovered_labels.pods_node for _, one in placed)
-        has_pods |= had_pods and all(one.is_probe for _, one in placed)
+    def _instances(
+        self, name: str, listing: Listing, was_confirmed: bool
+    ) -> tuple[tuple[Instance, ...], bool]:
         roll = Roll(
-            Listing(placed, names, has_pods),
+            listing,
             {one.id: one for one in self._logged_instances(name)},
             self._before.instances.get(name, {}),
             lambda what, for_s: self._is_awaited((name, what), for_s),
+            self._absences.short_jobs,
             self._now,
         )
-        instances, is_guess = roll.instances(has_pods == had_pods, was_confirmed)
         self.after.instances[name] = roll.seen
-        return replace(
-            service,
-            hosts=hosts_of(instances),
-            instances=instances if has_pods else None,
-            gone=() if has_pods else hosts_of(one for one in instances if not one.ready),
-            unconfirmed=is_guess,
-        )
+        return roll.instances(listing.has_pods == (name in self._logged.instances), was_confirmed)
 
     def _logged_instances(self, service: str) -> Iterable[Instance]:
         """On their hosts as those are called now."""
@@ -252,39 +297,36 @@ class _Reading:
         """What the list calls a host of the inventory."""
         return self._directory.host_called.get(host, host)
 
-    def _label(
-        self, subject: Hashable, keys: list[str], targets: list[Target], was: str | None, default: str
-    ) -> str:
-        is_kept = self._is_kept((subject, *keys), keys, targets, was not in (None, default))
-        return (was if is_kept else _commonest(keys, targets)) or default
-
-    def _protected(self, subject: Hashable, targets: list[Target], was: bool, by_default: bool) -> bool:
-        said = {one.labels["protected"] for one in targets if one.labels.get("protected")}
-        is_kept = self._is_kept((subject, "protected"), ["protected"], targets, was)
-        return any(map(is_protected, said)) if said else is_kept or by_default
-
-    def _is_kept(self, label: Hashable, keys: list[str], targets: list[Target], had_it: bool) -> bool:
-        """Whether a label that the subject had stands, though none of its listed targets has it."""
-        if saying := {self._key(one) for one in targets if first(keys, one.labels)}:
-            self.after.said_by[label] = saying
-            return False
-        said_by = self._before.said_by.get(label, set())
-        if not had_it or any(self._key(one) in said_by for one in targets):
-            return False
-        self.after.said_by[label] = said_by
-        return not targets or self._is_awaited(label)
-
-    def _key(self, target: Target) -> str:
-        return f"{target.job} {first(self._names.address, target.labels)}"
-
     def _is_awaited(self, what: Hashable, for_s: float = UNLISTED_S) -> bool:
         """Notes that the list lacks something, and says whether that is still taken for a passing gap."""
         since = self.after.lacking_since[what] = self._before.lacking_since.get(what, self._now)
         return self._now - since < for_s
 
 
-def _agreed(targets: Iterable[Target]) -> dict[str, str]:
-    return agreed_labels(target.labels for target in targets)
+def _settled_label(witnesses: Witnesses, keys: list[str], was: str | None, default: str) -> str:
+    """A rack, group or tenant. `was` is None for a subject that is new."""
+    listed = _commonest(keys, witnesses.targets) or default
+    if was in (None, listed):
+        return listed
+    return witnesses.settle(partial(_commonest, keys), was) or default
+
+
+def _protection(targets: list[Target]) -> bool | None:
+    said = {one.labels["protected"] for one in targets if one.labels.get("protected")}
+    return any(map(is_protected, said)) if said else None
+
+
+def _serve(did: bool, targets: list[Target]) -> bool:
+    """Whether a host's targets show it to be ready. Probes say nothing, so one with no other counts."""
+    healths = [did if one.serves is None else one.serves for one in targets if not one.is_probe]
+    return not healths or any(healths)
+
+
+def _version(targets: list[Target]) -> str | None:
+    """A label with no digit, such as `canary` or `blue`, is a role."""
+    return _commonest(
+        ["version"], [one for one in targets if re.search(r"\d", one.labels.get("version", ""))]
+    )
 
 
 def _commonest(keys: list[str], targets: Iterable[Target]) -> str | None:

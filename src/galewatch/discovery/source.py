@@ -10,7 +10,7 @@ import msgspec
 from galewatch.discovery.node_conditions import Statuses
 from galewatch.discovery.table import Changed, Table
 from galewatch.policy.inventory import LABELS_MAX, TEXT_MAX
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Policy, Target
 
 DEFAULT = "default"
 """The rack, group or tenant of whatever has no label for it."""
@@ -21,6 +21,8 @@ BUSY_WAIT_MAX_S = 60.0
 """A source that asks to be left alone for longer is asked again after this."""
 UNLISTED_S = 600.0
 """What a list of targets lacks is taken to be unknown for so long, and then to be gone."""
+
+Subject = tuple[Target, str]
 
 
 class SourceFailed(Exception):
@@ -65,6 +67,17 @@ def agreed_labels(each: Iterable[Mapping[str, str]]) -> dict[str, str]:
         if 0 < len(name) <= TEXT_MAX and len(value) <= TEXT_MAX
     )
     return dict(islice(fitting, LABELS_MAX))
+
+
+def standing_label(values: set[str | None], was: str | None) -> str | None:
+    """A subject's label, from its value on each object or target. None stands for having no such label.
+
+    It comes when all agree, and stays while any has it and none disagrees. So a newcomer that says nothing
+    of a label lifts no hold.
+    """
+    if len(values) == 1:
+        return next(iter(values))
+    return was if values == {was, None} else None
 
 
 class Source(Protocol):

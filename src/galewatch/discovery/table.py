@@ -50,6 +50,8 @@ class Table:
         """It is made from scrape targets, so a subject that has none just now may still exist."""
         self.scrape_intervals_s: dict[str, float] = {}
         """Of those targets, by job."""
+        self.job_sizes: dict[str, int] | None = None
+        """How many of those targets each job has, with those that the list lacks for now."""
         if inventory:
             self.apply(Patch(inventory.hosts, inventory.tenants, inventory.services))
 

@@ -66,6 +66,13 @@ class Target(msgspec.Struct, rename="camel", gc=False):
     def is_probe(self) -> bool:
         return bool(_PROBE_URL.search(self.scrape_url) or _PROBE_JOB.search(self.job))
 
+    def key(self, names: Labels) -> tuple[str | None, ...]:
+        """What tells it from other targets, and stays when its other labels are edited."""
+        subject = (
+            first(keys, self.labels) for keys in (names.address, names.namespace, names.pod, names.service)
+        )
+        return self.job, self.scrape_url, *subject
+
     def named_host(self, names: Labels) -> str | None:
         found = self.discovered_labels
         return (

@@ -21,7 +21,7 @@ from galewatch.discovery.kubernetes.pods import Instances, Pod
 from galewatch.discovery.kubernetes.progress import Progress
 from galewatch.discovery.kubernetes.pushes import Pushes
 from galewatch.discovery.kubernetes.release import Census, Release, Revision, Spec
-from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found, agreed_labels
+from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found, agreed_labels, standing_label
 from galewatch.discovery.table import Changed, Table
 from galewatch.ingest.subjects import first
 from galewatch.policy.inventory import Rollout, Service, Tenant
@@ -72,6 +72,8 @@ class Fleet:
         # What they have touched since the last `find`.
         self._changed = Changed()
         self._touched_namespaces: set[str] = set()
+        self._taken_off: set[tuple[str, str]] = set()
+        """A tenant, and a label that one of its namespaces has lost."""
         self._relisted = True
         # What was made of them.
         self._table = Table()
@@ -135,9 +137,10 @@ class Fleet:
             self._nodes.put(found)
         else:
             protected = is_protected(labels.get(PROTECTED_LABEL), key.startswith(SYSTEM_NAMESPACES_PREFIX))
-            if (
-                namespace := _Namespace(first(self._keys.tenant, labels) or key, protected, labels)
-            ) != self._namespaces.get(key):
+            namespace = _Namespace(first(self._keys.tenant, labels) or key, protected, labels)
+            if namespace != (was := self._namespaces.get(key)):
+                if was:
+                    self._taken_off.update((was.tenant, name) for name in was.labels.keys() - labels.keys())
                 self._namespaces[key] = namespace
                 self._touched_namespaces.add(key)
 
@@ -211,7 +214,7 @@ class Fleet:
         ):
             del self._deleted_at[oldest]
         self._work_out_hosts()
-        self._work_out_tenants()
+        self._work_out_tenants(logged)
         for _, name in self._budgets.work_out():
             self._touch(name)
         deploys = {
@@ -231,7 +234,7 @@ class Fleet:
                 for key, pod in self._pods_on.get(name, {}).items():
                     self._touch(pod.workload[1], key)
 
-    def _work_out_tenants(self) -> None:
+    def _work_out_tenants(self, logged: Table) -> None:
         if not self._touched_namespaces:
             return
         protected = {one.tenant for one in self._namespaces.values() if one.protected}
@@ -240,13 +243,30 @@ class Fleet:
             labels_of[one.tenant].append(one.labels)
         self._changed.tenants = labels_of.keys() | self._table.tenants.keys()
         self._table.tenants = {
-            name: Tenant(name, bool(self._keys.tenant), name in protected, labels=agreed_labels(labels))
+            name: Tenant(
+                name,
+                bool(self._keys.tenant),
+                name in protected,
+                labels=self._tenants_labels(labels, logged.tenants.get(name)),
+            )
             for name, labels in labels_of.items()
         }
         for _, name in self._workloads:
             if name.partition("/")[0] in self._touched_namespaces:
                 self._touch(name)
-        self._touched_namespaces = set()
+        self._touched_namespaces, self._taken_off = set(), set()
+
+    def _tenants_labels(self, of_namespaces: list[dict[str, str]], was: Tenant | None) -> dict[str, str]:
+        agreed = agreed_labels(of_namespaces)
+        if was is None:
+            return agreed
+        standing = {
+            name: value
+            for name, value in was.labels.items()
+            if (was.id, name) not in self._taken_off
+            and standing_label({one.get(name) for one in of_namespaces}, value) == value
+        }
+        return agreed_labels([agreed | standing])
 
     def _work_out(self, name: str, logged: Table, now: float) -> Deploy | None:
         namespace = self._namespaces.get(name.partition("/")[0])
