@@ -2,10 +2,20 @@
 
 **Found by** a model-run tester, after the fix of bug 2041.
 
-**How it shows.** A reboot needs `faulty` and `node_up` to fire. Once the first node is down, a second is rebooted under a budget of one, although the first is still faulty. With `node_down` and `is: clear`, the budget holds.
+**How it showed.** A reboot needs `faulty` and `node_up` to fire. Once the first node was down, a second was rebooted under a budget of one, although the first was still faulty.
 
-**Cause.** `evidence/symptom.py` takes every `firing` premise for part of the symptom, which has gone once any of them is false. Nothing in a policy tells such a guard from a second symptom.
+**Cause.** A symptom had gone once any of its `firing` premises was false. Nothing in a policy tells such a guard from a second symptom.
 
-**Fix.** None yet. If all had to clear, a remedy that ends one of two symptoms would keep its place for ever.
+**Fix.** A symptom comes when all its premises fire, and goes when all are clear. Until then the action keeps its place, a veto stands, and `no better` pages. Rollbacks keep the old rule, since their own deploy ends their symptom and their vetoes. The checker has its own copy of the rule, and allows either one where the symptom may never have come.
 
-**Test.** An expected failure, in `tests/known_bugs/test_firing_guards.py`.
+Three other rules were thought through, and not built:
+
+| Rule | Why not |
+|---|---|
+| The premise that began last is the symptom | A guard such as "the host is idle" begins last, and a reboot ends it. |
+| A premise that fires on most of the fleet is a guard | In a bad kernel's rollout so does the symptom, and a shard sees only its part of the fleet. |
+| All must be clear, whether or not the symptom ever came | Every healthy target whose guard fires would keep a watch, and be looked at each minute. |
+
+**Test.** The last three of `tests/gate/actions/test_guards.py`, one of them seeded.
+
+**Cost.** With a guard that goes on firing after a true recovery, the place comes back only on `resolve`, and the page says that the action did not help. The changelog says to rewrite it with `is: clear`. Kinds with one `firing` premise do the same work as before, so nothing was timed.

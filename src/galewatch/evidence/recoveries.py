@@ -21,7 +21,7 @@ Span = tuple[float, float]
 
 
 def has_recovered_since(found: Premises, since: float, retractions: Iterable[Retraction]) -> bool:
-    """Whether a premise of the symptom was false on all its series at once, each by a run from `since` on.
+    """Whether the symptom was false on all its series at once, each by a run from `since` on.
 
     A trace still holds retracted samples, so only those after a series' last retraction count.
     """
@@ -29,10 +29,11 @@ def has_recovered_since(found: Premises, since: float, retractions: Iterable[Ret
     for retraction in retractions:
         for series in found.seen.own_series(retraction.series):
             retracted_to[series] = max(retracted_to.get(series, -math.inf), retraction.last_time)
-    return any(_was_false(census, found, since, retracted_to) for census in symptom.censuses(found))
+    each = [_when_false(census, found, since, retracted_to) for census in symptom.censuses(found)]
+    return bool(reduce(_overlaps, each)) if symptom.must_all_clear(found.action) else any(each)
 
 
-def _was_false(census: Census, found: Premises, since: float, retracted_to: dict[int, float]) -> bool:
+def _when_false(census: Census, found: Premises, since: float, retracted_to: dict[int, float]) -> list[Span]:
     tables, opposite = found.seen.tables, CLEAR if census.premise.state == "firing" else FIRING
     seen, spans = found.seen, []
     for subject in census.instances:
@@ -47,13 +48,13 @@ def _was_false(census: Census, found: Premises, since: float, retracted_to: dict
                 or (trace.variant, trace.pod) in found.variants[census.premise.condition]
             ]
             if not own:
-                return False
+                return []
             rule, start = table.rule_at(slot), max(since, math.nextafter(retracted, math.inf))
             run = (
                 (rule.clears_samples, rule.clears_for_s) if opposite == CLEAR else (rule.samples, rule.for_s)
             )
             spans += [list(_proven_spans(trace, opposite, *run, start)) for trace in own]
-    return bool(spans and reduce(_overlaps, spans))
+    return reduce(_overlaps, spans) if spans else []
 
 
 def _proven_spans(trace: Trace, state: int, samples: int, for_s: float, start: float) -> Iterator[Span]:

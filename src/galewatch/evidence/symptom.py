@@ -2,6 +2,9 @@
 
 A kind's *symptom* is the premises that call for it. The others are *guards*, such as "not during a backup".
 A false guard keeps an action from being decided or started, and says nothing of the symptom.
+
+A symptom of several `firing` premises comes when all of them fire, and goes when all are clear. The end of
+one shows nothing: it may say only that the node is up, which a reboot ends whether or not it helps.
 """
 
 import math
@@ -39,12 +42,20 @@ def censuses(found: Premises) -> list[Census]:
     return [census for census in every if census.premise in premises]
 
 
-def has_gone(found: Premises, since: float | None = None) -> bool:
-    """Whether one of its premises is known to be false on every instance, so not by one that flaps.
+def must_all_clear(action: Action) -> bool:
+    """Whether its symptom outlasts any one premise. A rollback's is ended by a deploy, and an undo's by any
+    sign of the fault."""
+    is_plain = not (action.undoes or action.reverts_deploy_within_s)
+    return is_plain and sum(one.state == "firing" for one in action.when) > 1
 
-    With `since`, each must show that by a whole run from then on.
+
+def has_gone(found: Premises, since: float | None = None, had_come: bool = True) -> bool:
+    """Whether its premises are known to be false on every instance, so not by one that flaps.
+
+    With `since`, each must show that by a whole run from then on. One false premise is enough to keep away a
+    symptom that has not come.
     """
-    return any(
+    return (all if had_come and must_all_clear(found.action) else any)(
         not (census.agreeing or census.unknown) and (not since or _has_runs(census, found, since))
         for census in censuses(found)
     )

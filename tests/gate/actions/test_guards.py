@@ -1,5 +1,7 @@
 """A premise that only guards an action says nothing of its symptom."""
 
+import random
+
 import pytest
 
 from galewatch.gate import records
@@ -99,3 +101,51 @@ def test_an_undos_guard_ends_no_veto_of_the_undo():
     busy(rig, 1)
     busy(rig, 0)
     assert rig.vote("unfix", "h1")[-1] == "operator"
+
+
+BOTH_FIRE = POLICY.replace(b"busy, is: clear", b"busy, is: firing")
+
+
+def decided_on_both(more):
+    rig = Rig(BOTH_FIRE + more)
+    busy(rig, 1)
+    rig.fail("h1")
+    rig.do("fix", "h1")
+    return rig
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_place_comes_back_once_all_conditions_that_fired_are_clear_together(seed):
+    rng, rig, is_faulty, is_busy = random.Random(seed), decided_on_both(BUDGET), True, True
+    while is_faulty or is_busy:
+        busy(rig, 1, "h11")
+        rig.fail("h11")
+        assert "act" not in rig.vote("fix", "h11")
+        is_faulty, is_busy = (not is_faulty, is_busy) if rng.random() < 0.5 else (is_faulty, not is_busy)
+        (rig.fail if is_faulty else rig.heal)("h1")
+        busy(rig, int(is_busy))
+    assert rig.vote("fix", "h11")[-1] == "act"
+
+
+def test_a_place_that_one_of_two_conditions_keeps_taken_is_paged():
+    rig = decided_on_both(BUDGET)
+    for _ in range(4):
+        busy(rig, 0)
+        rig.fail("h1")
+        rig.wait(20)
+    assert "no better fix" in rig.pages
+
+
+def test_one_of_two_conditions_ends_no_veto():
+    rig = decided_on_both(UNDO)
+    rig.request("unfix", "h1")
+    rig.finish()
+    busy(rig, 0)
+    busy(rig, 1)
+    rig.fail("h1")
+    assert rig.vote("fix", "h1")[-1] == "operator"
+    busy(rig, 0)
+    rig.heal("h1")
+    busy(rig, 1)
+    rig.fail("h1")
+    assert rig.vote("fix", "h1")[-1] == "act"

@@ -9,6 +9,7 @@ from collections.abc import Container
 
 from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
+from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.premises import Premises
 from galewatch.native.layouts import DEPTH, FIRES
 from galewatch.native.table import Table
@@ -22,17 +23,19 @@ SERIES_EXAMINED_MAX = 32
 
 def shown(found: Premises, has_gone: bool) -> State:
     """The state of the symptom, on instances of all versions."""
-    state = FIRING
-    for census in symptom.censuses(found):
-        too_few = share_of(census.premise.on_more_than, census.total)
-        if census.agreeing + census.unknown <= too_few:
-            # A series starts clear, which shows no recovery. A rollback's deploy does end its symptom.
-            is_reset = found.notices and census.total
-            if has_gone or is_reset or any(map(census.was_heard, census.instances)):
-                return CLEAR
-        if census.agreeing <= too_few:
-            state = UNKNOWN
-    return state
+    each = [_shown_by(census, found, has_gone) for census in symptom.censuses(found)]
+    lasts_with_any = not has_gone and symptom.must_all_clear(found.action)
+    return (max if lasts_with_any else min)(each, key=(CLEAR, UNKNOWN, FIRING).index)
+
+
+def _shown_by(census: Census, found: Premises, has_gone: bool) -> State:
+    too_few = share_of(census.premise.on_more_than, census.total)
+    if census.agreeing + census.unknown <= too_few:
+        # A series starts clear, which shows no recovery. A rollback's deploy does end its symptom.
+        is_reset = found.notices and census.total
+        if has_gone or is_reset or any(map(census.was_heard, census.instances)):
+            return CLEAR
+    return UNKNOWN if census.agreeing <= too_few else FIRING
 
 
 def next_look(found: Premises, fired_at: float, ailed_ts: float) -> float:

@@ -64,7 +64,8 @@ def item_levels(
                     _of_one_that_left(whole, items, item, recalled), successors=successors[unit]
                 )
             continue
-        level = QUIET if not whole.action.undoes and items.is_well(item) else _level(items.of(item))
+        may_last = whole.action.undoes or (not was.has_gone and symptom.must_all_clear(whole.action))
+        level = QUIET if not may_last and items.is_well(item) else _level(items.of(item), was)
         was_away = was.is_blind or was.left_at < NEVER
         if was_away and level is QUIET and not symptom.has_gone(items.of(item), LONG_AGO):
             level = _UNPROVEN
@@ -104,9 +105,10 @@ def _successors(items: Items, item: Item, recalled: Recalled) -> tuple[Successor
     return tuple(found)
 
 
-def _level(found: Premises) -> Level:
+def _level(found: Premises, was: Level = QUIET) -> Level:
     symptoms = found.symptoms()
-    has_gone = symptoms is None and symptom.has_gone(found) and not symptom.is_unobserved(found)
+    seems_gone = symptoms is None and symptom.has_gone(found, had_come=not was.has_gone)
+    has_gone = seems_gone and not symptom.is_unobserved(found)
     shows = CLEAR if found.action.undoes else ailments.shown(found, has_gone)
     fired = [one.fired_ts for its in found.censuses[0].instances.values() for one in its]
     return Level(

@@ -152,7 +152,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         symptoms = item_levels.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
-        seems_gone = symptoms is None and symptom.has_gone(found)
+        seems_gone = symptoms is None and symptom.has_gone(found, had_come=not self.told.has_gone)
         has_gone = seems_gone and (self.told.has_gone or not symptom.is_unobserved(found))
         if not seems_gone:
             self.absent_since = NEVER

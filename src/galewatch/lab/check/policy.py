@@ -176,6 +176,12 @@ class Kind(_Declared, frozen=True):
     def symptom(self) -> list[Premise]:
         return [premise for premise in self.when if premise.state == "firing"] or self.when
 
+    @property
+    def has_joint_symptom(self) -> bool:
+        """Whether, once several premises have fired, it lasts as long as any of them."""
+        firing = [premise for premise in self.when if premise.state == "firing"]
+        return len(firing) > 1 and self.undoes is None and self.reverts_deploy_within_s is None
+
     def is_alike(self, right: Params, given: Params) -> bool:
         def is_close(name: str) -> bool:
             one, other = right[name], given[name]

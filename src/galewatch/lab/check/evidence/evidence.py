@@ -35,6 +35,11 @@ def _is(fold: Fold, state: State, surely: bool) -> bool:
     return fold.possible == state if surely else bool(fold.possible & state)
 
 
+def _symptom_key(kind: Kind, subject: Subject) -> tuple[object, ...]:
+    item = kind.item if isinstance(kind, Narrowed) else ()
+    return subject, item, *((premise.condition, premise.on_more_than) for premise in kind.symptom)
+
+
 def _has_shown_it(fold: Fold) -> bool:
     return fold.has_run_since(0, surely=False) and fold.has_run_since_a_reset()
 
@@ -61,6 +66,8 @@ class Evidence:
         """Of those that have left, and keep facts."""
         self.deploys = Deploys(log, lambda: self.epoch, lambda number: self.history(number)[0])
         self._waiting: dict[Subject, list[Notice]] = defaultdict(list)
+        self._come: set[tuple[object, ...]] = set()
+        """The joint symptoms that surely stand."""
 
     # What happens
 
@@ -434,22 +441,40 @@ class Evidence:
 
     def symptom(self, kind: Kind, subject: Subject) -> int:
         """The states that it may be in, on instances of all versions."""
-        may_fire, must_fire, may_clear, must_clear = True, True, False, False
+        may_fire, must_fire, may_clear, must_clear = [], [], [], []
         for premise in kind.symptom:
             folds, wanted = self._folds(kind, premise.condition, subject), STATES[premise.state]
             too_few = share_of(premise.on_more_than, len(folds))
             opposite = State.CLEAR if wanted is State.FIRING else State.FIRING
-            may_fire &= sum(_is(fold, wanted, surely=False) for fold in folds) > too_few
-            must_fire &= sum(_is(fold, wanted, surely=True) for fold in folds) > too_few
-            may_clear |= sum(not _is(fold, opposite, surely=False) for fold in folds) <= too_few
+            may_fire.append(sum(_is(fold, wanted, surely=False) for fold in folds) > too_few)
+            must_fire.append(sum(_is(fold, wanted, surely=True) for fold in folds) > too_few)
+            may_clear.append(sum(not _is(fold, opposite, surely=False) for fold in folds) <= too_few)
             # A series that is new, or that only a deploy has cleared, need not pass for a recovery.
             shown = [fold for fold in folds if _is(fold, opposite, surely=True) and _has_shown_it(fold)]
-            must_clear |= bool(shown) and len(folds) - len(shown) <= too_few
-        return (
-            State.FIRING * may_fire
-            | State.CLEAR * may_clear
-            | State.UNKNOWN * (not (must_fire or must_clear))
-        )
+            must_clear.append(bool(shown) and len(folds) - len(shown) <= too_few)
+        states = 0
+        for lasts in self._lasts_with_any(kind, subject):
+            fires, clears = (any, all) if lasts else (all, any)
+            states |= (
+                State.FIRING * fires(may_fire)
+                | State.CLEAR * clears(may_clear)
+                | State.UNKNOWN * (not (fires(must_fire) or clears(must_clear)))
+            )
+        return states
+
+    def follow_symptom(self, kind: Kind, subject: Subject) -> None:
+        """Notes whether a joint symptom has surely come, and has not gone since."""
+        if kind.has_joint_symptom:
+            if self.lacking(kind, subject, surely=True) is None:
+                self._come.add(_symptom_key(kind, subject))
+            elif len(list(self._false_on_all(kind, subject, surely=False))) == len(kind.symptom):
+                self._come.discard(_symptom_key(kind, subject))
+
+    def _lasts_with_any(self, kind: Kind, subject: Subject) -> list[bool]:
+        """Whether one premise that still fires keeps the symptom going. Both, if it may not have come."""
+        if not kind.has_joint_symptom:
+            return [False]
+        return [True] if _symptom_key(kind, subject) in self._come else [False, True]
 
     def has_no_series(self, kind: Kind, subject: Subject) -> bool:
         """Whether nothing could show its symptom, as when that is about the instances of an empty host."""
@@ -491,15 +516,19 @@ class Evidence:
         ]
 
     def is_gone(self, kind: Kind, subject: Subject, surely: bool) -> bool:
-        """Whether a premise that is no guard is false on all of its series. An unknown one is not."""
-        return any(True for _ in self._false_on_all(kind, subject, surely))
+        """Whether enough premises that are no guards are false on all their series. An unknown one is not."""
+        ended = len(list(self._false_on_all(kind, subject, surely)))
+        return ended >= self._ends_needed(kind, subject, surely)
 
     def has_recovered(self, kind: Kind, subject: Subject) -> bool:
         """Whether samples show that it is gone. A deploy's reset shows nothing."""
-        return any(
+        return sum(
             all(fold.has_run_since_a_reset() for fold in folds)
             for folds in self._false_on_all(kind, subject, surely=True)
-        )
+        ) >= self._ends_needed(kind, subject, surely=True)
+
+    def _ends_needed(self, kind: Kind, subject: Subject, surely: bool) -> int:
+        return len(kind.symptom) if (any if surely else all)(self._lasts_with_any(kind, subject)) else 1
 
     def without_guards(self, kind: Kind) -> list[Premise]:
         """The premises that call for it. What calls for an undo is the end of its action's symptom."""

@@ -151,6 +151,7 @@ class Needs:
         self._follow_labels(subject, time, controls)
         for remedy, case in cases.items():
             name, kind = remedy.kind, world.policy.kind_of(remedy)
+            world.evidence.follow_symptom(kind, subject)
             self._follow_episode(case, world.evidence.onsets(kind, subject), position)
             if (
                 case.episode
