@@ -1816,9 +1816,8 @@ def end_of_a_test_went_unheard_while_its_host_was_unlisted(scene):
 
 
 @breaks(Check.HELD, "are stopped")
-def bare_resume_lifted_a_second_stop(scene):
-    for stopped in True, False, True:
-        scene.order(Stop(stopped))
+def bare_resume_lifted_a_stop(scene):
+    scene.order(Stop(True))
     scene.append("stop", stopped=False, prefix=scene.head, saw="nothing")
     scene.act("throttle_tenant", "t", operator=True)
 

@@ -308,11 +308,12 @@ def test_a_gate_that_blames_it_for_healthy_ones_is_caught():
     assert "ONLY_LOOK_ALIKES" in judge(story.record()).broken
 
 
-def test_another_time_for_approvals_lets_a_lift_go_without_a_prefix():
+def test_another_time_for_approvals_needs_no_prefix_and_a_lift_does():
     story = Story()
-    for expires_s in 5, 60:
-        story.order(records.SetMode("drain_host", "approve", expires_s))
-    story.order(records.SetMode("drain_host", "live", prefix=story.position, saw="nothing"))
+    for mode, expires_s, error in ("approve", 5, None), ("approve", 60, None), ("live", 60, "stale"):
+        bare = records.SetMode("drain_host", mode, expires_s, prefix=story.position, saw="nothing")
+        assert story.order(bare).error == error
+    story.order(records.SetMode("drain_host", "live", prefix=story.position))
     story.hardware(20, 10)
     assert story.taken() == [("drain_host", "h7")]
 

@@ -1,5 +1,7 @@
 """An order that lifts a switch names what its sender saw, and lifts nothing that came after that."""
 
+import random
+
 import pytest
 
 from galewatch.gate import records
@@ -20,10 +22,51 @@ def bare(rig):
 
 
 @each_switch
-@pytest.mark.parametrize("wait_s", [0, 86_400])
-def test_only_a_switchs_first_order_can_be_lifted_with_no_prefix(rig, order, wait_s):
+def test_a_lift_with_no_prefix_may_be_older_than_another_persons_first_order(rig, order):
     rig.record(order(True, author="ann"))
-    assert rig.record(order(False, **bare(rig))).error is None
+    assert rig.record(order(False, author="script", **bare(rig))).error == "stale"
+
+
+@pytest.mark.parametrize(("switch", "error"), [("stop", "stale"), ("mode", "stale"), ("hold", None)])
+def test_only_the_senders_own_first_hold_can_be_lifted_with_no_prefix(rig, switch, error):
+    rig.record(SWITCHES[switch](True, author="ann"))
+    assert rig.record(SWITCHES[switch](False, author="ann", **bare(rig))).error == error
+
+
+def test_a_resume_with_no_prefix_may_be_from_before_a_recovery(rig):
+    assert rig.record(records.Stop(False, **bare(rig))).error is None
+    rig.record(records.NewGeneration(7, "it was recovered"))
+    assert rig.record(records.Stop(False, **bare(rig))).error == "stale"
+
+
+@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("switch", ["stop", "mode"])
+def test_a_restraint_ends_only_by_a_lift_that_was_given_after_it(rig, switch, seed):
+    rng, order, on_their_way, placed = random.Random(seed), SWITCHES[switch], [], None
+    for step in range(40):
+        signed = {"author": rng.choice(["ann", "bob"]), "key": str(step)}
+        match rng.choice(["place", "send", "send", "arrive", "arrive", "restart"]):
+            case "place":
+                rig.record(order(True, **signed))
+                placed = step
+            case "send":
+                on_their_way.append((step, rng.choice([None, rig.head]), signed))
+            case "arrive" if on_their_way:
+                given, prefix, signed = on_their_way.pop(rng.randrange(len(on_their_way)))
+                rig.record(order(False, **signed, **({"prefix": prefix} if prefix else bare(rig))))
+                if prefix and placed is not None and given > placed:
+                    placed = None
+            case "restart":
+                rig.gate = Gate(rig.gate.checkpoint())
+        now = rig.gate.memory.controls
+        assert bool(now.stop or now.mode("drain_host") == "shadow") == (placed is not None)
+
+
+@each_switch
+@pytest.mark.parametrize("wait_s", [0, 86_400])
+def test_a_refused_lift_is_told_the_prefix_and_may_keep_its_key(rig, order, wait_s):
+    rig.record(order(True, author="ann"))
+    assert rig.record(order(False, prefix=rig.head)).error is None
     rig.wait(wait_s)
     rig.record(order(True, author="ann"))
     set_at, rig.gate = rig.head, Gate(rig.gate.checkpoint())
@@ -33,12 +76,12 @@ def test_only_a_switchs_first_order_can_be_lifted_with_no_prefix(rig, order, wai
     assert rig.record(order(False, key="k", **bare(rig))) == refused
 
 
-@each_switch
 @pytest.mark.parametrize(("reason", "error"), [("first", None), ("second", "stale")])
-def test_a_different_order_on_top_of_another_needs_a_prefix_too(rig, order, reason, error):
+def test_a_different_hold_on_top_of_another_needs_a_prefix_too(rig, reason, error):
+    order = SWITCHES["hold"]
     for one in "first", reason:
         rig.record(order(True, author="ann", reason=one))
-    assert rig.record(order(False, **bare(rig))).error == error
+    assert rig.record(order(False, author="ann", **bare(rig))).error == error
 
 
 def test_a_bare_live_needs_a_prefix_after_a_shadow_that_tightened_another_persons_approve(rig):
@@ -49,7 +92,7 @@ def test_a_bare_live_needs_a_prefix_after_a_shadow_that_tightened_another_person
 
 
 def test_a_mode_that_lifts_nothing_needs_no_prefix(rig):
-    for mode in "shadow", "live", "approve":
+    for mode in "live", "approve", "approve":
         assert rig.record(records.SetMode("drain_host", mode, **bare(rig))).error is None
 
 

@@ -1,7 +1,8 @@
 """What operators have set: the stop switch, holds, each kind's mode, and the cluster's settings.
 
 The stop, each hold and each mode is a *switch*. An order that lifts one may arrive late, so it names what its
-sender saw, as a prefix of the log, and is refused if the switch was set after that.
+sender saw, as a prefix of the log, and is refused if the switch was set after that. One that names
+nothing may be older than anything, so it lifts no stop, no mode and no other person's hold.
 
 Invariant: each author's hold, and each veto of each item, is a record of its own. Only the same author's same
 order replaces one.
@@ -32,7 +33,7 @@ from galewatch.gate.state.clock import LAG_S_MAX, Clock, Moment
 from galewatch.policy.schema import Target
 
 REUSED_MAX = 4096
-"""Once so many switches have been reused, all are taken to have been."""
+"""Once so many holds' names have been reused, all are taken to have been."""
 UNAPPROVED = "nobody approved it in time"
 _FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
 
@@ -104,8 +105,8 @@ class Controls(msgspec.Struct):
     """Where the latest policies were accepted, so that a decision can be read under its own."""
     founded_with: dict[SettingName, str] = {}
     reused: dict[str, None] = {}
-    """The switches on which an order has been lifted, or replaced by a different one, by their names in
-    `set_at`. A request to lift one of these may have been meant for that earlier order."""
+    """Each `Hold.name` under which a hold has been lifted, or joined by a different one. A release of one of
+    these may have been meant for that earlier hold."""
     ended_vetoes: dict[str, tuple[EndedVeto, ...]] = {}
     """By `Hold.name`, the oldest first."""
     set_aside_at: tuple[float, ...] = ()
@@ -161,10 +162,11 @@ class Controls(msgspec.Struct):
         return [of for of in get_args(Target) if any(self.placed_on(of, target, k) for k in (None, *kinds))]
 
     def set_stop(self, order: Stop, position: int) -> None:
-        self._switch("stop", self.stop, order if order.stopped else None, position)
-        self.stop = order if order.stopped else None
-        if not order.stopped:
-            self.resumed_at = position
+        if order.stopped:
+            self.stop, self.set_at["stop"] = order, position
+        else:
+            self.stop, self.resumed_at = None, position
+            self.set_at.pop("stop", None)
 
     def place(self, new: Placed) -> None:
         before = self.holds.get(name := new.hold.name, ())
@@ -219,19 +221,7 @@ class Controls(msgspec.Struct):
             self.ended_vetoes.pop(name, None)
 
     def set_mode(self, order: SetMode, position: int) -> None:
-        old = self._restraint(order)
-        is_lift = isinstance(old, SetMode) and _FREEDOM[order.mode] > _FREEDOM[old.mode]
-        self._switch(mode_name(order.kind), old, None if is_lift else order, position)
         self.modes[order.kind], self.set_at[mode_name(order.kind)] = order, position
-
-    def _switch(self, name: str, old: Switch | None, new: Switch | None, position: int) -> None:
-        """`new` is None if the old order is lifted."""
-        if old and (new is None or _are_different_wishes(old, new)):
-            self._note_reused(name)
-        if new:
-            self.set_at[name] = position
-        else:
-            self.set_at.pop(name, None)
 
     def _note_reused(self, name: str) -> None:
         if len(self.reused) < REUSED_MAX:
@@ -264,15 +254,23 @@ class Controls(msgspec.Struct):
             return f"the cluster was recovered or restored after position {prefix}"
         if prefix < self.prefix_of(name):
             return f"someone set this after position {prefix}"
-        is_reused = name in self.reused or len(self.reused) >= REUSED_MAX
-        if order.saw == "nothing" and is_reused and self._restraint(order):
-            return "with no prefix, this may have been meant for an earlier order"
+        if order.saw == "nothing" and self._needs_prefix(order):
+            return "with no prefix, this may have been sent before what it would lift"
         # A recovered log grows past the positions that it lost, so a number alone may be of either history.
         awaits_resume = self.resumed_at < self.generation_at
         is_old = prefix != self.prefix_of(name) and clock.age_s(prefix) > LAG_S_MAX
         if order.saw == "prefix" and awaits_resume and is_old:
             return f"the cluster was recovered or restored, and prefix {prefix} may be from before that"
         return None
+
+    def _needs_prefix(self, order: Stop | Hold | SetMode) -> bool:
+        if not self._restraint(order):
+            return False
+        if isinstance(order, SetMode):
+            return _FREEDOM[order.mode] > _FREEDOM[self.modes[order.kind].mode]
+        if isinstance(order, Stop) or order.name in self.reused or len(self.reused) >= REUSED_MAX:
+            return True
+        return any(one.hold.author not in (order.author, AGENT) for one in self.holds[order.name])
 
     def _restraint(self, order: Stop | Hold | SetMode) -> Switch | None:
         """The order in force on the same switch, if it holds the agent back."""

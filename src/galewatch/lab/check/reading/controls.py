@@ -114,7 +114,7 @@ class Orders:
         self.refused_at: dict[str, int] = {}
         """Where the target first refused each action. One ends later if another executor was settling it."""
         self._reused: set[object] = set()
-        """The switches that have borne more than one restriction. A lift must then say which it means."""
+        """Whatever has borne more than one hold. A release must then say which it means."""
         self.generation_at = 0
         """Where the last generation began."""
         self._awaits_resume = False
@@ -235,9 +235,9 @@ class Orders:
             return
         if loosens and before:
             self.lifts.append((before.order, order))
-        if before and _restricts(before.order):
+        if before and isinstance(order, Hold):
             is_by_two_people = before.order.reason and order.reason not in ("", before.order.reason)
-            if is_by_two_people or (loosens and not _keeps_mode(before.order, order)):
+            if is_by_two_people or loosens:
                 self._reused.add(switch)
         self.all.append(Ordered(position, order))
         if isinstance(logged, Hold) and logged.held:
@@ -265,7 +265,11 @@ class Orders:
         if lift.prefix < max(self.generation_at, before.position if before else 0):
             return True
         if lift.saw == "nothing":
-            return before is not None and _restricts(before.order) and switch in self._reused
+            if before is None or not _restricts(before.order):
+                return False
+            if isinstance(lift, Hold):
+                return switch in self._reused or set(self._holders[switch_of(lift)]) != {lift.author}
+            return not _keeps_mode(before.order, lift)
         # An earlier generation's position can pass for one of this, but hardly for a recent one.
         return (
             lift.saw == "prefix"
