@@ -7,6 +7,11 @@ An earlier attempt's 409 is read, but a void attempt gets 409 in any case. So no
 
 **Wrong guess.** We first took the test to be impatient, and tried three versions that waited longer. No stop came in 75 s, and a further order ran, since its fence had passed the lost one. So the storm is unchanged.
 
-**Fix.** None. `/settle` would have to say why an attempt failed, which changes what every target must answer.
+**Fix.** An answer to `settle` may add `"fenced": true`, which the gate heeds as it does the 409. The runner and the mock target remember the refusal and say so.
+An unchanged webhook that follows the manual calls the attempt `void`, and its 409 to the next attempt stops the cluster. The mock had said `failed`, which means that the attempt started.
 
-**Test.** `tests/known_bugs/test_unread_refusal.py` gives a gate those records, and is expected to fail. The seed shows it only with [the tuning that was left out](tuning-left-out.md).
+**What is left.** A webhook that says `failed` without `fenced` cannot be told from one whose action did fail. Stopping for that would stop the cluster whenever an executor dies during a failing action.
+
+**Tests.** The storm `refusal_goes_unread` is the unchanged storm with every 409 dropped, so it needs no lucky seed. It failed until the mock said why. `tests/executor/test_conflicts.py` kills the caller, and `tests/runner/test_fenced.py` has the runner's part.
+
+**Cost.** The runner stores a row for each attempt that it fences off. Not timed.

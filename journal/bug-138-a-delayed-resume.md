@@ -15,4 +15,14 @@ and still let a late request through. A redirect that supplies the `prefix` woul
 
 **Cost.** A script that stops and resumes twice must send a prefix. The gate keeps the names of 4,096 such switches, and past that wants a prefix for all.
 
-**What is left.** A bare request that was sent before a switch's first order, or before a repeat of that same order, lifts it. Nothing tells it from a new one.
+## The first stop
+
+A model-run tester of 0.8.0 held a bare `resume` back until a person's first stop, which it lifted. A drain followed.
+
+**Fix.** No gateway can date such a request, so it now lifts no stop, not even a recovery's, no mode, and no hold of another person. The checker has the same rule.
+
+**Tests.** `test_a_restraint_ends_only_by_a_lift_that_was_given_after_it` delivers lifts in a seeded, random order.
+
+**Cost.** A script that uses plain HTTP needs one more request, for the head. The command line, the console and the Python client made it already. Nothing was timed.
+
+**What is left.** A bare `release` still lifts the first hold on a target, if the same token or the agent placed it. Refusing that too takes one line, and would break every script that holds a host and releases it.

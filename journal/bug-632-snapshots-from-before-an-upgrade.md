@@ -8,4 +8,4 @@
 
 **Test.** `tests/gate/upgrade/test_orders_and_fences_after_an_upgrade.py`.
 
-**Cost.** A webhook that answers 409 for reasons of its own stops the cluster from the upgrade on, where it would have from the first full restart. Only a change to the contract could tell the two apart, and webhooks written to the present one would then hide a loss. `tests/known_bugs/test_what_fixes_left.py` has the expected failure.
+**Cost.** A webhook that answers 409 for reasons of its own stops the cluster from the upgrade on, where it would have from the first full restart. That has [its own entry](bug-632-a-webhooks-own-409.md).

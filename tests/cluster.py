@@ -85,7 +85,7 @@ class Cluster(LocalCluster):
             raise
 
     def json(self, method, path, body=None, **options):
-        """The answer to a request that must succeed. A resume or a mode names the head, as a client's does."""
+        """For a request that must succeed. A resume or a mode names the head, as a client's does."""
         if path == "/v1/resume" or (path == "/v1/mode" and body["mode"] != "shadow"):
             body = {"prefix": self.json("GET", "/v1/head", on=options.get("on"))["position"]} | (body or {})
         status, text = self.ask(method, path, body, **options)

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.actuators.test_webhook import ask, respond
 from tests.evidence.stage import Stage
 from tests.evidence.test_debts import scrape
 from tests.evidence.test_successors import BAD, GOOD
@@ -20,9 +19,3 @@ def test_494_an_exporter_that_restarts_during_a_backlog_is_followed():
     for ago_s in range(290, 0, -10):
         scrape(stage, {GOOD: 0}, gap_s=0, ago_s=ago_s)
     assert scrape(stage, {GOOD: 0}, times=5, gap_s=10) == "clear"
-
-
-@still_open("bug 632: the contract has no way to tell a refused fence from any other 409")
-def test_632_a_webhooks_own_conflict_is_not_taken_for_a_refused_fence():
-    reply, _ = ask("execute", respond(409, b"another deploy is in progress"))
-    assert not reply.is_fenced

@@ -283,6 +283,18 @@ async def snapshots_are_put_back(stage, nemesis):
     await asyncio.sleep(20)
 
 
+async def refusal_goes_unread(stage, nemesis):
+    """The same, but nobody gets the target's 409. Only a question to `settle` can show the loss."""
+    start = MockTarget._start
+
+    def start_and_drop_refusal(*given):
+        status, runs_until = start(*given)
+        return 0 if status == 409 else status, runs_until
+
+    with mock.patch.object(MockTarget, "_start", start_and_drop_refusal):
+        await snapshots_are_put_back(stage, nemesis)
+
+
 def _alone(drill):
     """One of the changes or disasters that a run would otherwise have to draw."""
 
@@ -347,9 +359,11 @@ STORMS = {
     backup_falls_behind: Scope.SYSTEM,
     backup_misses_an_attempt: Scope.SYSTEM,
     snapshots_are_put_back: Scope.SYSTEM,
+    refusal_goes_unread: Scope.SYSTEM,
     follower_wakes_late: Scope.DISCOVERY,
 }
-QUIET = {snapshots_are_put_back, backup_falls_behind, backup_misses_an_attempt, one_gate_alone_decides}
+PUT_BACK = {snapshots_are_put_back, refusal_goes_unread}
+QUIET = {*PUT_BACK, backup_falls_behind, backup_misses_an_attempt, one_gate_alone_decides}
 """The clients make no trouble of their own, so that the storm alone says what is decided."""
 
 
@@ -369,7 +383,7 @@ def simulate_aimed(aimed, seed):
     with (
         mock.patch.object(Nemesis, "storm", storm),
         quiet if aimed in QUIET else nullcontext(),
-        no_quirks if aimed is snapshots_are_put_back else nullcontext(),
+        no_quirks if aimed in PUT_BACK else nullcontext(),
     ):
         return simulate(STORMS[aimed], seed)
 

@@ -10,7 +10,7 @@ import enum
 import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Literal, Protocol
 
 BLOCKED = "blocked: "
 """Begins the note of a running attempt that something holds up. A minute of the same note pages."""
@@ -96,6 +96,11 @@ class Outcome(enum.StrEnum):
     CANNOT_SETTLE = "cannot_settle"  # The target has no way to say what became of an attempt.
 
 
+Conflict = Literal["fence", "other", "unclear", "presumed"]
+"""Why a target did not run an attempt. It stated that this was for its `fence`, or for some `other` cause. Or
+it gave a reason in its own words, which is `unclear`. Otherwise a low fence is `presumed` of any 409."""
+
+
 @dataclass(frozen=True, slots=True)
 class Reply:
     outcome: Outcome
@@ -109,6 +114,7 @@ class Reply:
     """With `VOID`: how far back the target's record goes. It says nothing of an older attempt."""
     is_denied: bool = False
     """The target did not accept the login."""
+    conflict: Conflict = "presumed"
 
 
 class Actuator(Protocol):

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import math
+import re
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Literal
@@ -10,7 +11,16 @@ from typing import Any, Literal
 import msgspec
 from yarl import URL
 
-from galewatch.actuators.base import Attempt, Outcome, Permit, Reply, Standing, Started, unconditionally
+from galewatch.actuators.base import (
+    Attempt,
+    Conflict,
+    Outcome,
+    Permit,
+    Reply,
+    Standing,
+    Started,
+    unconditionally,
+)
 from galewatch.actuators.http import Answer, Caller, NoAnswer
 from galewatch.errors import InvalidInput
 
@@ -22,12 +32,21 @@ EXPIRES_HEADER, EXPIRES_AFTER_S = "Galewatch-Expires", 10
 _FORBIDDEN, _FENCED = 403, 409
 _CALLER_REJECTED = 401, 407
 _BUSY = 408, 425, 429
+_NAMES_FENCE = re.compile(r"fenc|stale", re.IGNORECASE)
+_GIVES_NO_REASON = re.compile(r'"\w{1,40}"\s?:|conflict|error|null|true|false|[\W\d_]', re.IGNORECASE)
+"""JSON's keys and punctuation, and the stock words of web frameworks."""
+_REASON_BYTES_MAX = 4096
+
+
+class _Refusal(msgspec.Struct):
+    fenced: bool
 
 
 class _Settlement(msgspec.Struct):
     state: Literal["done", "running", "failed", "overruled", "void", "unknown"]
     note: object = None
     remembers_s: float = math.inf
+    fenced: object = None
 
 
 class Webhook:
@@ -58,7 +77,8 @@ class Webhook:
             # A target that streams its progress sends its 200 first, and is done when the body ends.
             return Reply(Outcome.DONE if answer.status == 200 and not answer.hung else Outcome.RUNNING)
         if answer.status == _FENCED:
-            return dataclasses.replace(_quoting(Outcome.REFUSED, answer), is_fenced=True)
+            refusal = _quoting(Outcome.REFUSED, answer)
+            return dataclasses.replace(refusal, is_fenced=True, conflict=_conflict_in(answer.body))
         if answer.status in _CALLER_REJECTED + _BUSY:
             return _quoting(Outcome.DEFERRED, answer)
         return _quoting(Outcome.REFUSED if 400 <= answer.status < 500 else Outcome.LOST, answer)
@@ -114,7 +134,9 @@ class Webhook:
                 told = msgspec.json.decode(answer.body, type=_Settlement)
                 note = answer.redact(told.note) if isinstance(told.note, str) else ""
                 if told.state != "unknown":
-                    return Reply(Outcome(told.state), note, remembers_s=told.remembers_s)
+                    reply = Reply(Outcome(told.state), note, remembers_s=told.remembers_s)
+                    is_fenced_off = told.fenced is True and told.state in ("void", "failed")
+                    return dataclasses.replace(reply, conflict="fence") if is_fenced_off else reply
                 if note:
                     return Reply(Outcome.CANNOT_SETTLE, note)
         # A redirect or a login page will be the same next time, so a person must look.
@@ -136,6 +158,15 @@ class Webhook:
             raise
         self._connects = True
         return dataclasses.replace(answer, url=url, path_is_secret=True)  # The route is no secret.
+
+
+def _conflict_in(body: bytes) -> Conflict:
+    """A webhook need not send `fenced`, and one that gives no reason may well mean the fence."""
+    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return "fence" if msgspec.json.decode(body, type=_Refusal).fenced else "other"
+    text = body[:_REASON_BYTES_MAX].decode(errors="replace").lstrip()
+    gives_reason = not text.startswith("<") and _GIVES_NO_REASON.sub("", text)  # HTML is a stock page.
+    return "unclear" if gives_reason and not _NAMES_FENCE.search(text) else "presumed"
 
 
 def _quoting(outcome: Outcome, answer: Answer) -> Reply:

@@ -352,8 +352,9 @@ class Executor:
             if outcome in (Outcome.FAILED, Outcome.CANNOT_SETTLE):
                 outcome = Outcome.REFUSED
             note = job.deferred
-        told = _TOLD.get(outcome)
-        return Result(job.act.id, attempt, self._claimant(job), told, note, reply.is_fenced) if told else None
+        if not (told := _TOLD.get(outcome)):
+            return None
+        return Result(job.act.id, attempt, self._claimant(job), told, note, reply.is_fenced, reply.conflict)
 
     def _claim(self, job: Job, now: float, *, to_settle: bool = False) -> Claim:
         act, job.due = job.act, now + RESEND_S

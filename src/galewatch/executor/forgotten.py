@@ -47,7 +47,7 @@ async def report_refusal(log: LogClient, act: Act) -> None:
         cause = (
             f"the target refused the fence of {act.kind} of {act.target}, so it has had an action that the"
             " log has lost, as when snapshots are put back. If it answered 409 for a reason of its own,"
-            " nothing is lost: have it use another status for that"
+            ' nothing is lost: have it add `"fenced": false` to such answers'
         )
         with contextlib.suppress(Unavailable):
             await log.begin_generation(act.ends_generation, cause, above=given_at(act.fence))

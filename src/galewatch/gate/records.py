@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from galewatch.actuators.base import Conflict
 from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
 from galewatch.evidence.causes import Culprit
@@ -171,6 +172,7 @@ class Result(Tagged, frozen=True):
     """The target's own words."""
     is_fenced: bool = False
     """It was refused for its fence, or because the target had voided or already had that attempt."""
+    conflict: Conflict = "presumed"
 
 
 class Reverted(Tagged, frozen=True):

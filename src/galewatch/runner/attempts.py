@@ -34,10 +34,17 @@ WRITE_AGAIN_S = 1.0
 class Answer(NamedTuple):
     status: HTTPStatus
     text: str
+    is_fenced: bool = False
 
 
 _NEW = Answer(HTTPStatus.ACCEPTED, "started")
 _REPEATED = Answer(HTTPStatus.ACCEPTED, "this attempt has been started before")
+_LOW_FENCE = "its fence is below the target's highest"
+"""Begins the stored note of an attempt that is void for that reason."""
+
+
+def is_fenced_off(record: Record) -> bool:
+    return record.state == "void" and record.note.startswith(_LOW_FENCE)
 
 
 @dataclass
@@ -95,9 +102,12 @@ class Attempts:
         if objection and (record is None or record.state == "void"):
             return objection
         if record and record.state == "void":
-            return Answer(HTTPStatus.CONFLICT, "this attempt is void")
+            return Answer(HTTPStatus.CONFLICT, record.note or "this attempt is void", is_fenced_off(record))
         if request.fence < highest:
-            return Answer(HTTPStatus.CONFLICT, f"its fence is below the target's highest, {highest}")
+            cause = f"{_LOW_FENCE}, {highest}"
+            if record is None:  # Its caller may die before it reads this, so whoever settles it is told too.
+                self._store.update(key, self._store.add(key, "void")._replace(note=cause))
+            return Answer(HTTPStatus.CONFLICT, cause, is_fenced=True)
         if record:
             return _REPEATED
         # An attempt follows the end of the one before, so with that one on record only a clock is wrong.

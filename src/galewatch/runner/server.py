@@ -20,7 +20,7 @@ from aiohttp.typedefs import Handler
 
 from galewatch.actuators.webhook import EXPIRES_AFTER_S, EXPIRES_HEADER
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.runner.attempts import COMMANDS_MAX, Attempts
+from galewatch.runner.attempts import COMMANDS_MAX, Attempts, is_fenced_off
 from galewatch.runner.commands import Command, Name, Request, Whole, read_commands
 from galewatch.runner.store import Key, Store
 from galewatch.wire.http import RequestHandler
@@ -136,13 +136,16 @@ class _Server:
         sent_by = float(expires) + 1 - EXPIRES_AFTER_S if expires.isdecimal() else time.time()
         seems_older = time.time() - sent_by > self._store.age_s
         answer = await self._attempts.execute(msgspec.json.decode(body, type=Request), body, seems_older)
+        if answer.status is HTTPStatus.CONFLICT:
+            return web.json_response({"note": answer.text, "fenced": answer.is_fenced}, status=answer.status)
         return web.Response(status=answer.status, text=answer.text)
 
     async def _settle(self, request: web.Request) -> web.Response:
         asked = msgspec.json.decode(await request.read(), type=_Question)
         record = await self._attempts.settle(Key(asked.id, asked.attempt), abort=asked.abort is not None)
         age = {"remembers_s": self._store.age_s} if record.state == "void" else {}
-        return web.json_response({"state": record.state, "note": record.note} | age)
+        why = {"fenced": True} if is_fenced_off(record) else {}
+        return web.json_response({"state": record.state, "note": record.note} | age | why)
 
 
 def _password_in(request: web.Request) -> bytes:

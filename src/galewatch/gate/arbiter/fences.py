@@ -8,16 +8,23 @@ cluster or generation starts its ranks from the clock, and so above all that a t
 """
 
 from itertools import islice
+from typing import get_args
 
 from galewatch.actuators.fence import RANK_MIN, fence_of, given_at, rank_of
+from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.memory import Memory
+from galewatch.policy.schema import Target
+from galewatch.policy.world import target_key
 
 RANKS_SINCE = 1_700_000_000
 """Counted from here, a Unix second is a rank that fits a signed 64-bit fence."""
 RANK_BY_CLOCK_MAX = (1 << 31) - (1 << 24)
 TARGETS_MAX = 100_000
 """Beyond this, the longest idle is forgotten, and every rank is kept above what it had."""
+CALL_ARRIVES_IN_S = 10.0
+"""An executor settles a call that it has not heard back from by then. If that is void, it is tried again."""
+_TYPES: tuple[Target, ...] = get_args(Target)
 
 
 def _rank_at(second: int) -> int:
@@ -25,7 +32,11 @@ def _rank_at(second: int) -> int:
 
 
 class Fences:
-    """Ranks go by the target's name alone, as a webhook's fences do: a host and a tenant may share one."""
+    """Ranks go by the target's name alone, as a webhook's fences do: a host and a tenant may share one.
+
+    Such *namesakes* must not fence each other off. So their calls go out in turn (`awaits_namesake`), and an
+    action that a namesake has overtaken gets a new fence for its next attempt.
+    """
 
     def __init__(self, memory: Memory) -> None:
         self._totals, self._clock, self._controls = memory.totals, memory.clock, memory.controls
@@ -39,11 +50,13 @@ class Fences:
         return fence_of(self._last_rank(target) + 1, self._clock.time)
 
     def take(self, act: Act) -> int:
-        """The final fence of an action whose first attempt is being claimed.
+        """The fence of an attempt that is being claimed.
 
         If the log has been away since the commit, a lost history may have sent the action under its fence.
         """
         totals, fence = self._totals, act.fence
+        if act.attempt > 1 and totals.ranks.get(act.target, 0) <= rank_of(fence):
+            return fence
         if rank_of(fence) <= self._last_rank(act.target) or given_at(fence) <= totals.away_from:
             fence = self.next_for(act.target)
         totals.ranks.pop(act.target, None)
@@ -58,6 +71,20 @@ class Fences:
         """Its target has not heard of it."""
         if self._is_newest(act):
             self._totals.ranks[act.target] -= 1
+
+    def keep(self, act: Act) -> None:
+        """Undoes `give_back`, since the target may bear its fence after all."""
+        if rank_of(act.fence) > self._last_rank(act.target):
+            self._totals.ranks[act.target] = rank_of(act.fence)
+
+    def awaits_namesake(self, act: Act, targets: Targets) -> bool:
+        """Whether a call about another target of this name may still be on its way."""
+        for of in _TYPES:
+            other = targets[target_key(of, act.target)].unfinished
+            is_on_its_way = other and other.state == "claimed" and not other.started
+            if other and is_on_its_way and self._clock.time < other.claimed_at + CALL_ARRIVES_IN_S:
+                return True
+        return False
 
     def refusal_shows_loss(self, act: Act) -> bool:
         """Whether a target that refuses this fence has had a higher one from entries that the log has lost.

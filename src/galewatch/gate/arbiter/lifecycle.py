@@ -16,7 +16,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from galewatch.actuators.base import BLOCKED
+from galewatch.actuators.base import BLOCKED, Conflict
 from galewatch.actuators.credentials import address_of, place_of
 from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
@@ -48,6 +48,10 @@ BLOCKED_PAGE_S = 60.0
 NOTE_CHARACTERS_MAX = 1000
 OVERDUE = "it has passed its deadline"
 SYMPTOM_GONE = "its symptom has gone"
+MAY_BE_FENCED = (
+    "its actuator's 409 did not say if the fence was too low. If the cluster was put back from snapshots,"
+    ' stop it. If not, release this hold, and have the actuator add `"fenced": false` to such answers'
+)
 
 Effect = Literal["none", "some", "all"]
 """How much of an action that has ended took effect."""
@@ -133,6 +137,8 @@ class Lifecycle:
     ) -> None:
         clock, state, is_shadow = self._clock, self._targets[key := act.key], ending == "shadow"
         *past, own = state.past
+        if act.releases and (act.abort or self._controls.stop):
+            self._fences.keep(act)  # An abort that no entry tells of may have left it at the target.
         if own.step and (refused or overruled):
             own = replace(own, step=own.step._replace(halt=REFUSED if refused else "was overruled"))
         if effect == "none":
@@ -424,14 +430,14 @@ class Lifecycle:
                 reason = block.reason
             if reason:
                 self.end(act, "cancelled", "none", reason)
-            else:
+            elif not self._fences.awaits_namesake(act, self._targets):  # Otherwise the claim is sent again.
                 is_first = act.attempt == 1 and not act.releases
                 claimed = replace(
                     act,
                     state="claimed",
                     claimant=claim.incarnation,
                     actuator=claim.actuator,
-                    fence=self._fences.take(act) if act.attempt == 1 else act.fence,
+                    fence=self._fences.take(act),
                     waiting_since=self._clock.time if is_first else act.waiting_since,
                     claimed_at=self._clock.time,
                     claimed_position=self._clock.position,
@@ -471,19 +477,27 @@ class Lifecycle:
         if result.outcome == "started" and act.state == "unknown":
             act = replace(act, state="claimed", never_ran=None)  # The target answers after all.
         act = replace(act, reported_position=self._clock.position)
-        if result.is_fenced and act.state == "claimed" and not (act.settling or act.started):
-            self._fenced_off(act)
+        is_fenced_off = result.conflict == "fence" and not (act.started or act.may_hide_attempts)
+        if is_fenced_off and self._fences.refusal_shows_loss(act):
+            self._end_generation(act)
+        elif result.is_fenced and act.state == "claimed" and not (act.settling or act.started):
+            self._turned_away(act, result.conflict)
         else:
             self._learn(act, result.outcome)
 
-    def _fenced_off(self, act: Act) -> None:
+    def _turned_away(self, act: Act, conflict: Conflict) -> None:
         """The target answered as it does to a low fence or a void attempt, and nobody is settling it."""
+        may_show_loss = conflict != "other" and self._fences.refusal_shows_loss(act)
         if act.abort:  # An abort does not wait for a claim to settle, so one may have voided the attempt.
             self._learn(replace(act, settling=True), "refused")
-        elif self._fences.refusal_shows_loss(act):
-            self._targets.put_act(replace(act, state="unknown", ends_generation=self._controls.generation))
+        elif may_show_loss and conflict != "unclear":
+            self._end_generation(act)
         else:  # A proxy may have sent the call twice, and the 409 says only that the second did not run.
-            self._learn(replace(act, settling=True, is_turned_away=True), "refused")
+            act = replace(act, settling=True, is_turned_away=True, may_show_loss=may_show_loss)
+            self._learn(act, "refused")
+
+    def _end_generation(self, act: Act) -> None:
+        self._targets.put_act(replace(act, state="unknown", ends_generation=self._controls.generation))
 
     def reverted(self, news: Reverted) -> None:
         """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""
@@ -578,6 +592,9 @@ class Lifecycle:
         note = f"aborted, because {act.abort}. {note}".strip() if act.abort and effect == "some" else note
         self.end(act, "failed", effect, note, refused=refused, overruled=overruled)
         summary = f"{act.kind} of {act.target} failed" + _quoted(note)
+        if act.may_show_loss and not act.started and self._outline.knows(act.need):
+            self._vetoes.hold(act.of, act.target, MAY_BE_FENCED)  # The next fence might pass a lost one.
+            summary += f". It is on hold: {MAY_BE_FENCED}"
         self._pages.notify(Cause(f"failed {act.kind} {act.target}", summary, {"action": act.id}))
 
 

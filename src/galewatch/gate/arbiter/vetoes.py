@@ -13,6 +13,7 @@ remembered, and stands again if those samples are retracted.
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import current_release
+from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.outline import Outline
@@ -29,6 +30,7 @@ from galewatch.policy.items import (
     labels_in,
     overlap,
 )
+from galewatch.policy.schema import Target
 from galewatch.policy.world import Need, target_key
 
 ENDED_MAX = 4096
@@ -56,6 +58,10 @@ class Vetoes:
             self._remember(veto, max(taken, default=0.0), 0)
         else:
             self._place(veto, self._clock.time)
+
+    def hold(self, of: Target, target: str, reason: str) -> None:
+        """The agent's own hold on all of a target's actions, which only a person lifts."""
+        self._place(Hold(of, target, True, author=AGENT, reason=reason), self._clock.time)
 
     def hear(self, need: Need, level: Level) -> None:
         """Ends each of the need's vetoes for which this level shows what it was waiting for."""

@@ -81,6 +81,7 @@ class MockTarget:
         self._fences: dict[str, tuple[int, str]] = {}
         self._fates: dict[tuple[str, int], float | Literal["failed", "void"]] = {}
         """A number is the time at which the attempt is done."""
+        self._fenced_out: set[tuple[str, int]] = set()
         app = web.Application()
         app.add_routes([web.post("/execute", self._execute), web.post("/settle", self._settle)])
         app.add_routes([web.get("/rollbacks", self._list_rollbacks)])
@@ -127,6 +128,8 @@ class MockTarget:
         key = order.id, order.attempt
         fence, holder = self._fences.get(order.target, (order.fence, order.id))
         fenced_out = order.fence < fence or (order.fence == fence and order.id != holder)
+        if fenced_out and key not in self._fates:
+            self._fenced_out.add(key)
         if fenced_out or quirk is Quirk.REFUSES or self._fates.get(key) in ("void", "failed"):
             self._fates.setdefault(key, "failed")
             return 422 if quirk is Quirk.REFUSES else 409, None
@@ -149,7 +152,8 @@ class MockTarget:
             state = fate if isinstance(fate, str) else "running" if now < fate else "done"
         status = 200 if self._settles else 404
         write_seen(self._record, "target", [Settle(now, asked.id, asked.attempt, status, state)])
-        return web.json_response({"state": state}, status=status)
+        why = {"fenced": True} if (asked.id, asked.attempt) in self._fenced_out else {}
+        return web.json_response({"state": state} | why, status=status)
 
 
 async def _read(request: web.Request, shape: type[Body]) -> Body:

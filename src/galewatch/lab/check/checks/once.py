@@ -125,13 +125,22 @@ def _check_effects(log: Log, taken: list[Taken], calls: dict[str, list[Execute]]
     """In the order of their commits. The inventory at the later one says whether two actions are rivals."""
     ran: dict[tuple[Subject, int], list[tuple[Execute, float]]] = defaultdict(list)
     fences: dict[Subject, int] = {}
+    named: dict[str, set[Subject]] = defaultdict(set)
+    for one in taken:
+        named[one.subject.id].add(one.subject)
     for one in taken:
         if not (made := calls.get(one.action.id)):
             continue
         used, before = [call.fence for call in made], fences.get(one.subject)
+        # Whoever is called knows only the name, so an action must get above another target's of that name.
+        sent = sorted({(call.attempt, call.fence) for call in made})
+        is_kept = all(
+            old == new or (first < second and old < new and len(named[one.subject.id]) > 1)
+            for (first, old), (second, new) in pairwise(sent)
+        )
         findings.expect(
             Check.FENCE_RISES,
-            len(set(used)) == 1 and (before is None or used[0] > before),
+            is_kept and (before is None or used[0] > before),
             lambda: f"{one.action.id} on {one.subject.id} has the fences {used}, after {before}",
         )
         fences[one.subject] = max(used)
