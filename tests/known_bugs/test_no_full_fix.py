@@ -116,8 +116,8 @@ def test_109_a_stop_outlasts_an_absence_of_the_whole_cluster(is_put_back):
     assert not is_drained(rig, "h5")
 
 
-@bug("2131: old members that meet no new one cannot learn of the recovery")
-def test_2131_only_one_cluster_acts_after_a_recovery():
+@bug("2131: old members that no new one can reach cannot learn of the recovery")
+def test_2131_only_one_cluster_acts_after_a_recovery_across_a_partition():
     old, recovered = Rig(), Rig()
     recovered.record(records.NewGeneration(int(recovered.time), "it was recovered"))
     resume(recovered)

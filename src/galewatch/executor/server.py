@@ -15,6 +15,7 @@ from galewatch.cluster.config import Port, Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.executor.core import Call, Executor
 from galewatch.executor.forgotten import recognise, report_refusal
+from galewatch.executor.former_members import keep_stopping
 from galewatch.executor.health import Health
 from galewatch.executor.paging import Paging
 from galewatch.executor.probes import probe_all
@@ -82,6 +83,8 @@ class ExecutorServer:
                 self._paging.keep_sending(self._tasks),
             ):
                 self._tasks.create_task(job)
+            if self._site.cluster.generation and self._site.machine.holds_log:
+                self._tasks.create_task(keep_stopping(self._site, self._gates))
 
     def _see(self, told: work.Work) -> None:
         self._core.see(told, time.monotonic())

@@ -403,6 +403,8 @@ class NewGeneration(Order, frozen=True, tag="generation"):
     """If given, these replace all that the cluster had."""
     revoke_tokens: bool = False
     """The log's ledger does that."""
+    former_members: list[Machine] = []
+    """Those whose addresses it leaves behind, if they are enough to go on as a cluster of their own."""
 
 
 class Intent(Order, frozen=True):

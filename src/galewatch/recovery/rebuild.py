@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from galewatch.cluster.config import Cluster, token_digest
+from galewatch.cluster.config import Cluster, Machine, token_digest
 from galewatch.cluster.folder import copy_tree, sync, write_cluster, write_file
 from galewatch.errors import Malformed
 from galewatch.gate.history import files
@@ -59,14 +59,21 @@ def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_t
 
 def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> list[Record]:
     cause = f"it was recovered from {len(found.sources)} data folder(s), up to position {found.last.last}"
+    former = _left_behind(found.members, cluster) if found.members else []
     orders: list[Record] = [
-        NewGeneration(cluster.generation, cause, cluster.machines, revoke_tokens=revoke_tokens, author=AUTHOR)
+        NewGeneration(cluster.generation, cause, cluster.machines, revoke_tokens, former, author=AUTHOR)
     ]
     held = operators_grant(token, cluster, found)
     if revoke_tokens or held is None:
         name = held.name if held and held.name != FIRST_TOKEN else f"{FIRST_TOKEN}-{secrets.token_hex(4)}"
         orders.append(Grant(name, token_digest(token), held.roles if held else EVERY_RIGHT, author=AUTHOR))
     return orders
+
+
+def _left_behind(members: Members, cluster: Cluster) -> list[Machine]:
+    taken = {(one.host, one.port) for one in cluster.machines}
+    left = [one for one in members.machines if (one.host, one.port) not in taken]
+    return left if len(left) >= members.majority else []
 
 
 def operators_grant(token: str, cluster: Cluster, found: Salvage) -> Grant | None:

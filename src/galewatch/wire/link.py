@@ -60,8 +60,9 @@ class Link:
     Calls leave in the order that they were made.
     """
 
-    def __init__(self, site: Site, machine: Machine, port: Port) -> None:
-        self.machine = machine
+    def __init__(self, site: Site, machine: Machine, port: Port, is_foreign: bool = False) -> None:
+        """A machine `is_foreign` if it is of another generation, where its name is not our peer's."""
+        self.machine, self._is_foreign = machine, is_foreign
         self.welcome: Welcome | None = None
         """The answer to the last greeting that had one."""
         self._site = site
@@ -205,7 +206,8 @@ class Link:
                 if welcome.name != self.machine.name:
                     return f"{welcome.name} answers at its address"
                 self._connection = connection
-                instances.confirm(welcome.name, welcome.instance, connection)
+                if not self._is_foreign:
+                    instances.confirm(welcome.name, welcome.instance, connection)
                 for topic, message in self._held:
                     connection.send(Notice(topic, message))
             elif welcome.twin:

@@ -225,6 +225,9 @@ class Orders:
             return
         controls.generation, controls.generation_after = order.generation, self._memory.totals.decisions
         controls.generation_at = self._clock.position
+        if order.former_members:
+            controls.former_members = tuple(order.former_members)
+            controls.former_actuators = tuple(controls.actuators)
         for act in sorted(self._targets.live.values(), key=lambda act: act.number):
             self._lifecycle.doubt(act, order.cause)
         self.stop_unasked(f"generation {order.generation}", order.cause)

@@ -15,6 +15,7 @@ from urllib.parse import parse_qs
 import msgspec
 
 from galewatch.actuators import kubernetes
+from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.records import (
@@ -76,6 +77,10 @@ class Controls(msgspec.Struct):
     """How many decisions there were when the generation began."""
     generation_at: int = 0
     """The position at which it began. Whoever saw only an earlier one does not know of the recovery."""
+    former_members: tuple[Machine, ...] = ()
+    """`NewGeneration.former_members` of the latest recovery that had any."""
+    former_actuators: tuple[str, ...] = ()
+    """Those that were set then."""
     resumed_at: int = 0
     """The position at which a stop was last lifted."""
     untagged_generation: int = 0

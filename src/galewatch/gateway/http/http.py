@@ -19,7 +19,7 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
 from galewatch.gateway.intake.intake import Intake
 from galewatch.log.entries import Head
-from galewatch.log.ledger.basis import TOKENS_CHANGED, Basis, Outdated, OutdatedCopy
+from galewatch.log.ledger.basis import Basis, Lack, Outdated, OutdatedCopy
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -129,7 +129,7 @@ async def while_authorized(request: web.Request, append: Callable[[Basis], Await
             await backend.tokens.reach(await backend.log.barrier())
             # After a copy that may have been appended, a 401 would wrongly say that nothing was done.
             is_in_doubt = isinstance(error, OutdatedCopy) and not backend.tokens.find(request[_DIGEST])
-            if is_in_doubt or TOKENS_CHANGED not in str(error) or time.monotonic() > deadline:
+            if is_in_doubt or error.lack is not Lack.TOKENS or time.monotonic() > deadline:
                 raise
             if backend.tokens.basis == basis:  # The change has yet to commit.
                 await asyncio.sleep(COMMIT_S)

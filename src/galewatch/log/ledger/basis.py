@@ -7,6 +7,7 @@ go, and the leader declines it if the log has since had something that they must
 See journal/current-names.md for what the alternatives cost.
 """
 
+import enum
 import math
 
 import msgspec
@@ -19,11 +20,23 @@ from galewatch.log.ledger.tokens import bears_on_tokens
 
 NAMES_AGE_S_MAX = 5.0
 """Of log time. Numbers may miss patches for this long, since the gate reads them by name for twice that."""
-TOKENS_CHANGED = "the tokens have changed"
+
+
+class Lack(enum.StrEnum):
+    """What a basis has missed. A leader sends these words as its reason, so they must stay as they are."""
+
+    GENERATION = "the log has begun a new generation"
+    TOKENS = "the tokens have changed"
+    POLICY = "the policy has changed"
+    INVENTORY = "the inventory changed too long ago"
 
 
 class Outdated(Unavailable):
     """The leader declined a write for its basis. Catch up, and make it anew."""
+
+    @property
+    def lack(self) -> Lack | None:
+        return next((one for one in Lack if one == str(self)), None)
 
 
 class OutdatedCopy(Outdated):
@@ -43,16 +56,16 @@ class Basis(msgspec.Struct, frozen=True, array_like=True):
     def is_ageless(self) -> bool:
         return self.names_time == math.inf
 
-    def lacks(self, latest: Latest, time: float) -> str | None:
+    def lacks(self, latest: Latest, time: float) -> Lack | None:
         """What keeps an entry that rests on this from being appended at that log time."""
         if self.generation != latest.generation:
-            return "the log has begun a new generation"
+            return Lack.GENERATION
         if self.tokens_index < latest.tokens:
-            return TOKENS_CHANGED
+            return Lack.TOKENS
         if self.names_index is not None and self.names_index < latest.policy:
-            return "the policy has changed"
+            return Lack.POLICY
         if self.names_index is not None and self.names_index < latest.edit:
-            return "the inventory changed too long ago" if time - self.names_time > NAMES_AGE_S_MAX else None
+            return Lack.INVENTORY if time - self.names_time > NAMES_AGE_S_MAX else None
         return None
 
 
