@@ -23,6 +23,7 @@ from galewatch.evidence.frames.frame import Rows, pack_frame
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.intake.crowding import Crowding
 from galewatch.gateway.intake.haste import Haste
+from galewatch.gateway.intake.novelty import Novelty
 from galewatch.gateway.intake.pace import Pace
 from galewatch.gateway.intake.shares import Shares
 from galewatch.gateway.intake.statements import Statements, service_without_version
@@ -46,8 +47,12 @@ FRAME_BULK_BYTES_MAX = 1 << 20
 BULK_BYTES_PER_SHARE = 4
 """Texts and labels cost the log's links as samples cost the gates, so they have shares of their own."""
 QUEUED_S_MAX = 0.4
+NEW_PODS_WAIT_S = 1.0
+"""A request with new pods is small for its weight, so it is turned away by how long its queue has waited."""
 STATEMENT_WEIGHT = 100
 """A fact or a deploy notice takes the gate through Python, which costs as much as this many samples."""
+NEW_POD_WEIGHT = 200
+"""Likewise for a series' first sample from a pod that the inventory does not list."""
 STATEMENTS_MAX = 50_000
 """In one request, since nothing is decided while it is folded. A body of up to 4 MiB may have more."""
 ALWAYS_TAKEN_BYTES = 4 << 20
@@ -100,7 +105,7 @@ class Intake:
         self._bell = Bell()
         self._held_bytes = 0
         self.pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
-        self._statements = Statements(backend)
+        self._statements, self._novelty = Statements(backend), Novelty()
         self.crowding, self.haste = Crowding(), Haste(time.monotonic)
         self.events_stored = 0
 
@@ -155,7 +160,11 @@ class Intake:
         now, bulk = time.monotonic(), len(rows.packed_details) + len(rows.label_table)
         bulk += len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
         is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
+        new_pods = self._novelty.new_in(rows)
+        weight += NEW_POD_WEIGHT * len(new_pods)
         is_light = self._shares.take(sender, weight, now)
+        if len(new_pods) and not is_light and self._is_backed_up(now):
+            self._refuse(sender, "too many samples name new pods that the inventory does not list")
         is_modest, answer = is_light and not is_bulky, asyncio.get_running_loop().create_future()
         with self.haste.request(sender) as is_hurried:
             waiting = _Waiting(rows, batch, weight, size, bulk, is_modest, is_hurried, basis, now, answer)
@@ -168,10 +177,14 @@ class Intake:
         if isinstance(verdict, Refused):
             raise Refusal(verdict.code, verdict.message)
         self.events_stored += verdict.count
+        self._novelty.mark(new_pods)
         self._backend.unmatched.count_matched(self._backend.names.index.catalog, rows.series)
         self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
         self._backend.unmatched.suspect_packed(rows.packed_unmatched)
         return verdict
+
+    def _is_backed_up(self, now: float) -> bool:
+        return any(one.others and now - one.others[0].since > NEW_PODS_WAIT_S for one in self._lanes.values())
 
     @contextlib.contextmanager
     def _lane_for(self, waiting: _Waiting, is_bulky: bool) -> Iterator[_Lane]:
