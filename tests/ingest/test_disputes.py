@@ -116,7 +116,8 @@ PROXY, EXPORTER = "job=proxy instance=10.8.0.9:90 namespace=monitoring", "job=ce
         ("hw_errors", "job=node instance=h7 host=h0", "", DISPUTED, DISPUTED),
         ("hw_errors", "job=node instance=h7 node=h0", "", DISPUTED, DISPUTED),
         ("hw_errors", "job=central instance=h0 node=h0", "node=h7", DISPUTED, "h7"),
-        ("hw_errors", "job=ipmi instance=h0:9290", "host=h7", "h7", "h7"),
+        ("hw_errors", "job=ipmi instance=h0:9290", "host=h7", DISPUTED, "h7"),
+        ("hw_errors", "job=gpu instance=h7:9400 host=h0", "", DISPUTED, DISPUTED),
         ("hw_errors", "job=node instance=localhost:9100 host=h7", "", "h7", "h7"),
     ],
 )
