@@ -8,12 +8,16 @@ import pytest
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.ingest.directory import Directory
+from tests.gate.pods import Web
+
+OLD, NEW = "v1-0-0", "v1-0-1"
 
 
 def reviewed(instance, has_directory):
     """The count and the pages, after 20 s of its events. A large fleet's gateway lacks a directory."""
     directory, pages = Directory(), set()
-    for name in "old", "new":
+    (web := Web(instances=[OLD])).update(add=[NEW], remove=[OLD])
+    for name in OLD, NEW:
         directory.update({}, {"web": {name: "h0"}}, {"web": {name: name}})
 
     async def load_directory():
@@ -23,7 +27,8 @@ def reviewed(instance, has_directory):
         pages.add(key)
 
     names = SimpleNamespace(
-        index=SimpleNamespace(are_absent=lambda keys, _: [True] * len(keys)),
+        index=web.index(),
+        cursor=SimpleNamespace(with_aliases=has_directory),
         directory=directory if has_directory else Directory(),
         load_directory=load_directory,
     )
@@ -35,11 +40,12 @@ def reviewed(instance, has_directory):
     return backend.unmatched.events, pages
 
 
-def test_a_pod_that_has_left_is_not_counted():
-    assert reviewed("old", has_directory=True) == (0, set())
+@pytest.mark.parametrize("has_directory", [True, False])
+def test_a_pod_that_has_left_is_not_counted(has_directory):
+    assert reviewed(OLD, has_directory) == (0, set())
 
 
 @pytest.mark.parametrize("has_directory", [True, False])
 def test_only_a_pod_that_was_never_listed_pages(has_directory):
-    assert reviewed("old", has_directory)[1] == set()
+    assert reviewed(OLD, has_directory)[1] == set()
     assert reviewed("typo", has_directory) == (20, {"unmatched error_rate"})

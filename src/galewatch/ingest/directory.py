@@ -104,6 +104,11 @@ class Directory:
         services = [owners] if isinstance(owners, str) else list(owners)
         return {host for one in services if (host := self.services.get(one, _NONE).get(instance))}
 
+    def note_left(self, instances: Iterable[str]) -> None:
+        """For a directory that is told of no services. Each counts as having left when it is first noted."""
+        for name in instances:
+            self._note_leaving(name, name not in self._left_at, is_listed=False)
+
     def is_leaving(self, instance: str | None) -> bool:
         """Whether a service listed it until lately, as an id or an alias."""
         left_at = self._left_at.get(instance or "")

@@ -193,6 +193,10 @@ class SeriesIndex:
         series = self.locate(keys, instances)[0].tolist() if keys else []
         return [one == STRAY and key[0] in self._declared for key, one in zip(keys, series, strict=True)]
 
+    def were_listed(self, keys: list[Key], instances: Sequence[str | None]) -> list[bool]:
+        """For each: whether the catalog has its names, as it does for a while after its subject has left."""
+        return [one != STRAY for one in self._locate(keys, instances)[0].tolist()] if keys else []
+
     # Making rows
 
     @contextlib.contextmanager

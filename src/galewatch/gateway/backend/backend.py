@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from itertools import compress
 from typing import NoReturn
 
 import msgspec
@@ -135,12 +136,16 @@ class Backend:
 
     async def review_unmatched(self, now: float) -> None:
         def are_unknown(keys: list[Key], instances: list[str | None]) -> list[bool]:
-            pairs = zip(self.names.index.are_absent(keys, instances), instances, strict=True)
-            return [is_absent and not self.names.directory.is_leaving(one) for is_absent, one in pairs]
+            names = self.names
+            pairs = list(zip(names.index.are_absent(keys, instances), instances, strict=True))
+            if not names.cursor.with_aliases:  # Only the catalog then shows which pods have left.
+                listed = compress(pairs, names.index.were_listed(keys, instances))
+                names.directory.note_left(one for is_absent, one in listed if is_absent and one)
+            return [is_absent and not names.directory.is_leaving(one) for is_absent, one in pairs]
 
         patience_s = self.settings.policy.unknown_after_s
         for example in self.unmatched.review(are_unknown, now, patience_s):
-            if example.instance:  # A large fleet's gateway may not yet know which pods have just left.
+            if example.instance:  # The catalog may have forgotten a pod that has just left.
                 await self.names.load_directory()
             if not self.names.directory.is_leaving(example.instance):
                 await self.warn(
