@@ -39,3 +39,14 @@ The webhook's part has `tests/gate/actions/test_fences.py`, a test in `test_snap
 **Cost.** Each worker, and the leader if there is an archive, makes two barriers and four small reads a second. The archive gets one small write a minute. Every power cut pages once, and so can a majority's restart if one of them then leads, or a step of three clocks by over 5 s.
 With a dead worker or archive, a leader that has just started holds actions for about 5 s, or 10 s if a sighted entry cannot be read either. An action on a Kubernetes object that bears an earlier one
 costs a barrier and two questions to the gate. These are bounds from the code, and were not timed.
+
+**A second look, for 0.9.0.** `test_no_gate_can_tell_snapshots_that_lost_a_stop_from_a_power_cut` runs the two histories, and finds the same entries and state. So these were weighed, and none was built:
+
+| option | why not |
+|---|---|
+| Stop after every absence | Five machines that die at once are promised to decide again, and after a power cut nobody may be there to resume |
+| Stop unless the shutdown was clean | Snapshots are usually taken after a clean shutdown, so it stops the wrong cluster |
+| Leave each stop at the webhook, as a void attempt | `settle` answers `void` whether or not it knew the id. Only `execute` would tell, and it runs what it does not know |
+| Keep the stop where it was typed | Nothing reads it there before the next action |
+
+The default stays: it pages `away` and acts. An archive or one worker outside the snapshots does notice the loss.

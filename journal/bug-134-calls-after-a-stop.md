@@ -28,6 +28,22 @@ At first it also counted as the executor's one abort, and a test showed that nob
 The list was first put in the HTTP answer. A recorded run then showed that a repeated stop got another answer than its first, which is promised not to happen, so the command now reads the list afterwards.
 The tests are `tests/operations/test_open_attempts.py` and `test_a_stop_voids_the_call_of_a_paused_claimant_within_two_seconds`.
 
+## Bounded in 0.9.0
+
+"No check can close it" is true of checks, but the kernel can act while the process is stopped. The executor now sets a timer for 2 s after its last check, around the write of each `execute`.
+The timer's signal goes to the writing thread, and a handler in C shuts the socket for writing before that thread's next instruction. Others take 6 s to give an action up as `unknown`, so a paused process can no longer send a call that a person has resolved.
+
+| rejected | why |
+|---|---|
+| A second look at the clock, or a handler in Python | The pause may come after the last bytecode before the write |
+| A timer that kills the process | It loses the answers to all its other calls |
+| Shutting the socket both ways | If the pause came just after the write, that loses the answer |
+
+`tests/executor/test_lease.py` stops a process inside the transport's write, with and without the lease.
+
+A call can still follow a stop within those 2 s, and later if the network holds it or the whole machine is paused. The sender then sees just what it sees with no stop, so only the target can refuse it.
+Requests to Kubernetes have no lease. Their attempt's label shuts a late edit out.
+
 ## Test
 
 `tests/executor/test_permits.py`. The test of a call that waited fails if the permit is asked before connecting.

@@ -126,7 +126,7 @@ def test_2131_only_one_cluster_acts_after_a_recovery_across_a_partition():
     assert not is_drained(old, "h5")
 
 
-@with_control("stop_comes", "before", "after", "134: a pause may come between the permit and the write")
+@with_control("stop_comes", "before", "after", "134: a stop may come between the permit and the write")
 def test_134_no_call_leaves_after_a_stop(stop_comes):
     async def permit():
         """To return is to have found no stop. One that comes in a pause just then is seen by a later look."""

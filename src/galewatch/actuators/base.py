@@ -9,13 +9,17 @@ Just before each effect, with nothing left to wait for, an actuator awaits its c
 import enum
 import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
 BLOCKED = "blocked: "
 """Begins the note of a running attempt that something holds up. A minute of the same note pages."""
 
-Permit = Callable[[], Awaitable[None]]
+Lease = Callable[[int], AbstractContextManager[None]]
+"""Entered with a socket's descriptor around a write, it keeps that from leaving long after its permit."""
+
+Permit = Callable[[], Awaitable[Lease | None]]
 """Returns if an effect is allowed at this moment, and raises `Withheld` if not."""
 
 

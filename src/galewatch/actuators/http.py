@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import functools
 import json
 import re
@@ -15,6 +16,7 @@ from urllib.parse import unquote_to_bytes
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
 from aiohttp.client_proto import ResponseHandler
+from aiohttp.http import StreamWriter
 from yarl import URL
 
 from galewatch.actuators.base import Outcome, Permit, Reply, Withheld
@@ -93,12 +95,16 @@ class _PermittedBody(aiohttp.BytesPayload):
     async def write_with_length(self, writer: AbstractStreamWriter, content_length: int | None) -> None:
         self.is_kept_back = True
         try:
-            await self._permit()
+            lease = await self._permit()
         except Withheld as refusal:
             self.refusal = refusal
             raise
-        self.is_kept_back = False
-        await super().write_with_length(writer, content_length)
+        assert isinstance(writer, StreamWriter)
+        socket = lease and writer.transport and writer.transport.get_extra_info("socket")
+        with lease(socket.fileno()) if lease and socket else contextlib.nullcontext():
+            self.is_kept_back = False
+            # This hands the request to the kernel at once, and lets no other task run.
+            await writer.write(self._value, drain=False)
 
 
 class _HeadersFirst(ResponseHandler):

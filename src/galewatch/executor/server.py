@@ -9,7 +9,7 @@ from functools import partial
 from typing import NoReturn
 
 from galewatch.actuators import api as executor_api
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import Lease, Outcome, Reply
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Malformed, Unavailable
@@ -27,6 +27,7 @@ from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Claim, Result, Steps
 from galewatch.log.client import LogClient
+from galewatch.native.deadline import writable_until
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Server
 
@@ -35,6 +36,8 @@ log = logging.getLogger(__name__)
 STEP_EVERY_S = 0.1
 STOPS_EVERY_S = 1.0
 LOSSES_EVERY_S = 0.5
+LEASE_S = 2.0
+"""A call to `execute` leaves within this long of the last check for new orders, or not at all."""
 
 
 async def serve(site: Site) -> None:
@@ -134,9 +137,7 @@ class ExecutorServer:
 
     async def _call(self, call: Call) -> None:
         # Settling can carry an action forward, as it does a drain, so it too needs the permit.
-        attempt = call.attempt
-        objection, host = partial(self._objection, call), str(attempt.params.get("host", ""))
-        permit = partial(self._view.confirm, attempt.target, attempt.id, objection, host)
+        attempt, permit = call.attempt, partial(self._permit, call)
         reply = (
             await self._targets.call(call, permit) if self._core.still_wants(call) else Reply(Outcome.UNSENT)
         )
@@ -145,6 +146,12 @@ class ExecutorServer:
             log.info("%s: %s %s", what, reply.outcome, reply.note)
         self._core.learn(call, reply, time.monotonic())
         self._tell()
+
+    async def _permit(self, call: Call) -> Lease | None:
+        attempt = call.attempt
+        objection, host = partial(self._objection, call), str(attempt.params.get("host", ""))
+        checked = await self._view.confirm(attempt.target, attempt.id, objection, host)
+        return partial(writable_until, checked + LEASE_S) if call.verb == "execute" else None
 
     async def _objection(self, call: Call) -> str | None:
         return None if self._core.still_wants(call) else "the action has been aborted, taken over or ended"

@@ -59,12 +59,12 @@ class View:
 
     async def confirm(
         self, target: str, action: str, objection: Callable[[], Awaitable[str | None]], host: str = ""
-    ) -> None:
+    ) -> float:
         """Raises `Withheld`, unless `objection` finds nothing once the view includes every order so far.
 
         Waiting for the gate takes time, and other gates can acknowledge an order meanwhile. So the last step
         asks the log for its newest stop, and its newest order about this target or action, or about the
-        `host` of the instance that it is for.
+        `host` of the instance that it is for. Returns a time before that step, by `time.monotonic`.
         """
         try:
             for _ in range(CHECK_TRIES):
@@ -74,7 +74,7 @@ class View:
                     raise Withheld(reason)
                 needed = restraints.newest_on(await self._barrier(), target, action, host or target)
                 if needed <= seen and start is self._start and time.monotonic() - asked < CHECK_LIFETIME_S:
-                    return
+                    return asked
         except Unavailable as error:
             raise Withheld(str(error)) from error
         raise Withheld("its checks for new orders took too long")

@@ -137,3 +137,14 @@ def test_the_fences_of_a_target_that_was_forgotten_still_rise(rig, monkeypatch):
     rig.wait(1000)
     assert list(rig.gate.memory.totals.ranks) == ["h15"]
     assert claimed(rig, "undrain_host").fence > first
+
+
+def test_no_gate_can_tell_snapshots_that_lost_a_stop_from_a_power_cut(rig):
+    """So whatever kept the stop would also stop every cluster that has merely restarted."""
+    put_back, time = snapshot(rig), rig.time
+    be_away(rig)
+    after_a_power_cut = list(rig.entries), rig.gate.checkpoint()
+    rig.record(records.Stop(True, author="ann"))
+    rig.time = time
+    put_back()
+    assert (rig.entries, rig.gate.checkpoint()) == after_a_power_cut

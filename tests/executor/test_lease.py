@@ -1,0 +1,65 @@
+"""A caller that is paused after every check of its own, in the write itself."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import pytest
+
+from galewatch.native.deadline import writable_until
+
+CALLER = """
+import functools, os, signal, sys, time, uvloop, yarl
+from aiohttp.http import StreamWriter
+from galewatch.actuators.base import Attempt
+from galewatch.actuators.webhook import Webhook
+from galewatch.native.deadline import writable_until
+
+url, lease_s = yarl.URL(sys.argv[1]), float(sys.argv[2])
+
+def after_a_pause(write):
+    def paused(*given):
+        os.kill(os.getpid(), signal.SIGSTOP)
+        write(*given)
+    return paused
+
+StreamWriter._write = after_a_pause(StreamWriter._write)
+StreamWriter._writelines = after_a_pause(StreamWriter._writelines)
+
+async def permit():
+    return lambda socket: writable_until(time.monotonic() + lease_s, socket)
+
+async def call():
+    webhook = Webhook(lambda: url)
+    await webhook.execute(Attempt("a", 1, 1, "drain_host", "h1", {}), permit)
+    await webhook.close()
+
+uvloop.run(call())
+"""
+
+
+@pytest.mark.parametrize(("lease_s", "received"), [(3, b""), (600, b"POST")])
+def test_a_call_does_not_leave_after_its_lease(lease_s, received):
+    with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as cleanup:
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        caller = cleanup.enter_context(subprocess.Popen([sys.executable, "-c", CALLER, url, str(lease_s)]))
+        cleanup.callback(caller.kill)
+        assert os.WIFSTOPPED(os.waitpid(caller.pid, os.WUNTRACED)[1])
+        time.sleep(3.5)
+        caller.send_signal(signal.SIGCONT)
+        assert cleanup.enter_context(listener.accept()[0]).recv(4) == received
+
+
+def test_a_lease_that_has_run_out_allows_no_write_and_one_that_was_left_shuts_nothing():
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        with writable_until(time.monotonic() + 3, ours.fileno()):
+            pass
+        time.sleep(3.5)
+        assert ours.send(b"x") == 1
+        with pytest.raises(TimeoutError), writable_until(time.monotonic(), ours.fileno()):
+            pass
