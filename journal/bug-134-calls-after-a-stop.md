@@ -43,6 +43,7 @@ The timer's signal goes to the writing thread, and a handler in C shuts the sock
 
 A call can still follow a stop within those 2 s, and later if the network holds it or the whole machine is paused. The sender then sees just what it sees with no stop, so only the target can refuse it.
 Requests to Kubernetes have no lease. Their attempt's label shuts a late edit out.
+The lease takes 8 µs of each call, at a load average of 36. Whole calls were not timed beside 0.8.0.
 
 ## Test
 
