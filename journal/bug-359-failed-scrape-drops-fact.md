@@ -31,5 +31,7 @@ Two senders that each post only a test's start and end no longer end each other'
 
 **Not taken.** To let no successor end a value that holds would leave every plain move during a test to a person, which T16 and bug 171 rule out.
 
-**What is left.** B begins a test of its own, under the same labels, within the silence limit of A's death. That is exactly the log of a move, which must be followed.
-[Second exporters](second-exporters.md) narrows this by what the rest of the fleet shows, and the manual states the limit.
+## A new exporter beside one that is still a target
+
+B began a test of its own within the silence limit of A's death, and ended A's. Facts now ask [the same table as samples](one-table-for-succession.md), which reads A's `up`.
+The test is `tests/evidence/test_exporters.py`. With no `up`, this is exactly the log of a move, which must be followed.

@@ -28,6 +28,14 @@ Otherwise the subject stays unknown and `lost` stands, until a person retracts A
 
 **Cost.** A sender with no stale markers, such as an OTLP exporter, that returns under a new address or id after over `unknown_after_s` is left to a person. None in formats.
 
-**What is left.** B is another exporter with all the same labels, and begins within the silence limit of A's death, or at any time after A's stale marker. Those are the logs of a restart, and of a reboot
-under Prometheus, after which an undrain is promised: a series that has ended is replaced. To page there would leave to a person every repaired host whose exporter is a pod.
-[Second exporters](second-exporters.md) narrows this by what the rest of the fleet shows, and the manual states the limit.
+## An exporter whose `up` is 0
+
+**Found by** a model-run tester, on real processes. A went down and stayed a target. B, of the same job, was added on another port, and its host was undrained.
+
+**Cause.** The samples are those of a move, and no fold read `up`.
+
+**Fix.** [One table for succession](one-table-for-succession.md), which follows no move while the old address is a target. That entry has the cost.
+
+**Test.** `tests/evidence/test_exporters.py`.
+
+**What is left.** With no `up`, the log is that of a restart, after which an undrain is promised. [Second exporters](second-exporters.md) narrows this by what the rest of the fleet shows.

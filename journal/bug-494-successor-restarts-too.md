@@ -16,8 +16,13 @@ and `test_a_running_test_follows_an_exporter_through_any_number_of_restarts`. On
 
 **Cost.** One more walk of a series' rows for each sample, while another of them owes. Not timed. One flag, and no change of layout.
 
-**What is left.** An exporter restarts during a backlog that is longer than `unknown_after_s`. Samples older than that are dropped, so the successor seems to begin late.
-The host stays drained and `lost` pages, until the old samples are retracted. 0.6.0 undrained it. The expected failure is `test_494_*` in `tests/known_bugs/test_what_fixes_left.py`.
+## A restart during a backlog
 
-The log holds the answer, and no fix was tried. To let dropped samples carry a debt on is not enough: they must also mark a second exporter `APART`, in whatever order
-the backlog comes, or it would pay for one that died beside it. That needs the dates of both, and a dropped sample has no row.
+Samples older than `unknown_after_s` are dropped, so a successor that began in a longer backlog seemed to begin late. The host stayed drained, and `lost` paged.
+
+**Fix.** A row that owes notes three dates of dropped samples (`note_backlog`): its own last, and the first and the last of new variants of its family. They carry the debt on only if
+the two did not overlap. The first and the own last are a minimum and a maximum, so no order of arrival hides an overlap.
+
+**Test.** `tests/evidence/test_backlogs.py`.
+
+**Cost.** 24 bytes in each row of a host or a tenant. Not timed by itself. A backlog that is sent newest first may still page.

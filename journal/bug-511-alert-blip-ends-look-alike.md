@@ -14,4 +14,11 @@ since every tested host of a fleet that sends only alerts would otherwise be hel
 
 **Cost.** Such look-alikes last five minutes longer. Waits are in a heap, so a step looks only at those that are due. Not timed.
 
-**Limit.** An outage of the alert's exporter alone, for longer than `resolved_for_s`, sends what a test's end sends. The manual says so.
+## A long outage of the alert's own exporter
+
+The host's other exporters kept it in touch, so the end was believed. An undo that rests on a resolved alert had the same fault.
+
+**Fix.** Both now wait on while the alert's own target fails, if that outage began no later than the alert's end ([one table for succession](one-table-for-succession.md)).
+An exporter that exits after its alert has resolved holds nothing up. The test is `tests/evidence/test_exporters.py`.
+
+**Limit.** This needs `up`, and an alert that keeps `job` and `instance`.

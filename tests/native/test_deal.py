@@ -13,7 +13,7 @@ def deal(columns, optional, table):
     """Series 0 is that of strays, which has no route."""
     routing, count = Routing(columns[1], None, (0, 0)), len(columns[1])
     routing.look_up(Routes([Route(len(table) - 1, table[1:], False)]), 0, count)
-    pieces = scattered(columns, optional, FIRST, routing.readers, 0, count)
+    pieces = scattered(columns, optional, FIRST, routing.readers, 0, count, everyone=2**64 - 1)
     return {reader: columns_from(*piece, FIRST) for reader, piece in pieces.items()}
 
 
@@ -30,7 +30,7 @@ def test_each_reader_gets_its_rows_in_order(seed):
     count = 15 * seed
     optional = [
         random.integers(0, most, count) * (random.random(count) < share) if seed % step else None
-        for most, share, step in ((2**63, 0.01, 2), (2**32, 0.3, 3), (2**63, 0.003, 5))
+        for most, share, step in ((2**63, 0.01, 2), (2**32, 0.3, 3), (2**63, 0.003, 5), (2**31, 0.1, 7))
     ]
     dealt = deal(whole, optional, table)
     for reader in range(CONSUMERS_MAX):
@@ -46,4 +46,4 @@ def test_each_reader_gets_its_rows_in_order(seed):
 def test_a_series_outside_the_table_is_refused(series):
     with pytest.raises(Malformed, match="beyond the catalog"):
         run = run_of(np.array([0] * 40 + [series]), np.random.default_rng(0))
-        deal(run, [None] * 3, np.ones(50, np.uint64))
+        deal(run, [None] * 4, np.ones(50, np.uint64))

@@ -7,6 +7,7 @@ from galewatch.evidence.conditions import labels
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys.census import Censuses
 from galewatch.evidence.event import NO_INSTANCE
+from galewatch.evidence.exporters import Exporters
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import UNLABELLED
 from galewatch.evidence.readings import Readings
@@ -21,13 +22,14 @@ class Watcher(Protocol):
 
 
 class Changes:
-    def __init__(self, seen: Readings, watcher: Watcher) -> None:
+    def __init__(self, seen: Readings, watcher: Watcher, exporters: Exporters) -> None:
         self._seen, self._watcher, self.censuses = seen, watcher, Censuses(seen)
-        self.labels = seen.labels
+        self.labels, self._exporters = seen.labels, exporters
 
     def note(self, series: int, position: int) -> None:
         """Records a change that has been made, and tells the watcher."""
         self._seen.changed[series] = position
+        self._exporters.watch_rows(self._seen.tables, series)
         if series in self.labels:
             self.drop_needless_labels(series)
         self.censuses.moved(series)

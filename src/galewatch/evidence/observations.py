@@ -27,6 +27,7 @@ from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.histories import Histories
 from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.deploys.rollouts import Rollouts
+from galewatch.evidence.exporters import Exporters, tell_rows
 from galewatch.evidence.facts.absent import Absentees
 from galewatch.evidence.facts.book import FactBook
 from galewatch.evidence.facts.early import WaitingRoom
@@ -43,7 +44,7 @@ from galewatch.evidence.stored.capture import Capture
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
 from galewatch.evidence.surveys import Surveyor
-from galewatch.native.fold import CHANGED, KEEP_LABELS, LATECOMER, REVISED, STATEMENT, Fold
+from galewatch.native.fold import CHANGED, KEEP_LABELS, LATECOMER, REVISED, SCRAPED, STATEMENT, Fold
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY, lengthened
 from galewatch.policy.partitions import PARTITIONS
@@ -71,9 +72,10 @@ class Observations(Readings):
         self.rations, self.stands_alone = Rations(), stands_alone
         super().__init__(Tables(world, gives_hints), self.rations, numbers)
         self._seen: Readings = weakref.proxy(self)  # A cycle would keep the tables until a full collection.
-        self._changes, self._surveyor = Changes(self._seen, watcher), Surveyor(self.rations, stands_alone)
+        self._exporters, self._surveyor = Exporters(), Surveyor(self.rations, stands_alone)
+        self._changes = Changes(self._seen, watcher, self._exporters)
         self._waiting, self._absent = WaitingRoom(self.rations), Absentees(self.rations)
-        self._equip(FactBook(world))
+        self._equip(FactBook(world, self._exporters))
         self._surveyor.go_by(FleetView(), self.tables)
 
     def _equip(self, book: FactBook) -> None:
@@ -92,6 +94,7 @@ class Observations(Readings):
 
     def _count_afresh(self) -> None:
         self.censuses = self._changes.censuses = Censuses(self._seen)
+        self._exporters.watch_all_rows(self.tables)
 
     # Conditions
 
@@ -183,7 +186,7 @@ class Observations(Readings):
             return lambda _: None
         resolver = resolver or Resolver(samples)
         samples = resolver.samples
-        fold = Fold(samples.columns, samples.optional_columns, samples.spans)
+        fold = Fold(samples.columns, samples.optional_columns, samples.spans, self._exporters.watched)
         cursor, positions, numbers = fold.cursor, samples.positions, samples.series
 
         def fold_before(end: int) -> None:
@@ -206,6 +209,8 @@ class Observations(Readings):
                     self._hear_latecomer(samples, at, samples.spans[cursor.span][1])
                 if why & STATEMENT:
                     self._statements.hear(samples, at, samples.spans[cursor.span][1])
+                if why & SCRAPED:
+                    self._hear_up(samples, at, samples.spans[cursor.span][1])
                 cursor.next = at + 1
 
         return fold_before
@@ -232,6 +237,17 @@ class Observations(Readings):
                 with contextlib.suppress(Exception):
                     self._statements.doubt(samples, at, time)
         return bool(rows)
+
+    def _hear_up(self, samples: Samples, at: int, time: float) -> None:
+        up = target, _, _ = samples.target_at(at), min(samples.ts.item(at), time), samples.value.item(at)
+        changed, settles_s = set[int](), self.world.policy.resolved_for_s
+        for series in self._exporters.take(target):
+            self._book.hear_up(series, *up)
+            for table in self.tables.of_series(series).values():
+                if tell_rows(table, self.tables.slots.item(series), *up, settles_s):
+                    changed.add(series)
+            self._exporters.watch_rows(self.tables, series)
+        self._changes.note_all(changed, samples.positions.item(at))
 
     def _hear_latecomer(self, samples: Samples, at: int, time: float) -> None:
         position, series = samples.positions.item(at), samples.series.item(at)
@@ -279,7 +295,8 @@ class Observations(Readings):
         self.tables = edits.carry_tables(self.tables, world, position, self.time)
         self.set_answers({name: one for name, one in self.answers.items() if name in queried})
         self.world, self.histories = world, Histories(world, self.rations)
-        self._equip(FactBook(world, (one for one in self.facts.items() if old.signal_of(one[0]) not in gone)))
+        kept = (one for one in self.facts.items() if old.signal_of(one[0]) not in gone)
+        self._equip(FactBook(world, self._exporters, kept))
         self.tables.set_time(self.time)
         for series in list(self._changes.labels):
             self._changes.drop_needless_labels(series)

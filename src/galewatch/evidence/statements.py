@@ -62,9 +62,8 @@ class Statements:
             variant = samples.variant_of_statement(at)
         sent_ts, value, version = samples.ts.item(at), samples.value.item(at), samples.version_at(at)
         kinship = 0 if samples.kinships is None else samples.kinships.item(at)
-        event = Early(
-            position, time, sent_ts, value, version, UNLABELLED if variant == EARLY else variant, kinship
-        )
+        variant = UNLABELLED if variant == EARLY else variant
+        event = Early(position, time, sent_ts, value, version, variant, kinship, samples.target_at(at))
         if world.present[series]:
             return self._state(series, event, position)
         key: Key | None = samples.strays.get(position) if series == STRAY else self._key_of(series)

@@ -98,7 +98,9 @@ class Collected:
             keys, instances = compress(rows.unmatched, stay), compress(rows.unmatched_instances, stay)
             rows = msgspec.structs.replace(rows, unmatched=list(keys), unmatched_instances=list(instances))
         provenance.tell_matches_apart(kinships := self.kinships.copy(), variants, rows.series, self.ts)
-        return self.labelling.added_to(msgspec.structs.replace(rows, variants=variants, kinships=kinships))
+        targets = self.traits["stored_target"].copy() if self.traits["stored_target"].any() else None
+        rows = msgspec.structs.replace(rows, variants=variants, kinships=kinships, targets=targets)
+        return self.labelling.added_to(rows)
 
 
 class Collector:

@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.policy.label_names import INSTANCE_ID, spelt
+from galewatch.evidence.frames.targets import job_and_address
+from galewatch.policy.label_names import spelt
 from galewatch.policy.schema import Labels
 
 UPS_MAX = 500_000
@@ -126,9 +127,7 @@ class ScrapeTargets:
 
 def target_of(labels: Mapping[str, str]) -> int:
     """A hash of its job and address, or 0 if it lacks either."""
-    job = labels.get("job") or labels.get("service.name")
-    address = labels.get("instance") or labels.get(INSTANCE_ID)
-    return hash((job, address)) if job and address else 0
+    return hash(names) if (names := job_and_address(labels)) else 0
 
 
 def _hash_of(labels: Mapping[str, str], names: Names) -> int:

@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.subject_tables import HASHER
+from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS, target_number
 from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped, variant
 from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory, buckets_of
@@ -76,6 +77,7 @@ TRAITS = np.dtype(
         ("metric", np.int64),  # A hash of its name.
         ("job", np.int64),  # A hash of its `job`, or 0 if how often that is scraped cannot matter.
         ("kinship", np.int64),  # With its `provenance`.
+        ("stored_target", np.int64),  # See `evidence/frames/targets.py`.
         ("size", np.uint32),  # Of its names, labels and text.
         ("flags", np.uint16),
         ("copies", np.uint16),
@@ -90,7 +92,7 @@ TRAITS = np.dtype(
 )
 Traits = NDArray[np.void]
 _PACKS = [
-    struct.Struct(f"=6qI2H2dqd{count}I{4 * (NAMES_MAX - count) + 8 * (NAMES + 1)}x").pack
+    struct.Struct(f"=7qI2H2dqd{count}I{4 * (NAMES_MAX - count) + 8 * (NAMES + 1)}x").pack
     for count in range(NAMES_MAX + 1)
 ]
 """For each number of buckets."""
@@ -107,6 +109,7 @@ class _Fields(msgspec.Struct, gc=False):
     metric: int = 0
     job: int = 0
     kinship: int = 0
+    stored_target: int = 0
     size: int = 0
     flags: int = 0
     copies: int = 0
@@ -242,7 +245,10 @@ def _fields_of(record: _Record, labels: Mapping[str, str], reader: Signal | None
     job, _ = target = labels.get("job"), labels.get("instance")
     is_scraped = record.origin in (Origin.SCRAPE, Origin.RULE) and (not reader or reader.role == "sample")
     hashes = hash(target) if all(target) else 0, hash(record.name), hash(job) if job and is_scraped else 0
-    return _Fields(0, record.version, *hashes, flags=UP if record.name == "up" else 0)
+    is_up = record.name == "up" and record.origin != Origin.ALERT
+    needs_target = is_up or (reader and (reader.role == "fact" or reader.of in SCRAPED_SUBJECTS))
+    stored_target = target_number(labels, is_up) if needs_target else 0
+    return _Fields(0, record.version, *hashes, stored_target=stored_target, flags=UP * is_up)
 
 
 def _with_name(labels: dict[str, str], name: str, signal: str) -> dict[str, str]:

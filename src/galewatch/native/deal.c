@@ -1,6 +1,6 @@
 // Deals samples to their readers, at a cost that does not depend on how many readers there are.
 
-#include <stdint.h>
+#include "succession.h"
 
 // Finds the block of a catalog that a series lies in. Block 0 is that of strays.
 enum { COARSE_SHIFT = 9 };
@@ -75,17 +75,17 @@ struct __attribute__((packed)) row {
 
 // What the optional columns have for one of a reader's rows. Most rows have nothing there, and need none.
 struct __attribute__((packed)) extra {
-    uint32_t row, pod;
+    uint32_t row, pod, target;
     int64_t variant, kinship;
 };
 
 const int64_t dealt_sizes[] = {sizeof(struct row), sizeof(struct extra)};
 
-// The last three may be null.
+// The last four may be null.
 struct columns {
     int64_t *positions, *series;
     double *ts, *value;
-    int64_t *variants, *pods, *kinships;
+    int64_t *variants, *pods, *kinships, *targets;
 };
 
 enum { NOBODY = 64, STRETCH = 128 };
@@ -100,12 +100,19 @@ static inline int64_t any_among(const int64_t *column, int64_t start, int64_t st
 }
 
 static inline int64_t has_extras(const struct columns *c, int64_t start, int64_t stop) {
-    return any_among(c->variants, start, stop) | any_among(c->pods, start, stop) | any_among(c->kinships, start, stop);
+    return any_among(c->variants, start, stop) | any_among(c->pods, start, stop) | any_among(c->kinships, start, stop) |
+           any_among(c->targets, start, stop);
+}
+
+// A target's `up` may bear on any subject. So those who do not read its row get it too, as a stray's.
+static inline uint64_t bystanders(const struct columns *c, const uint64_t *readers, uint64_t everyone, int64_t row) {
+    return any_among(c->targets, row, row + 1) & IS_UP ? everyone & ~readers[row] : 0;
 }
 
 // Adds up each reader's rows, and its extras.
 int64_t count_rows(
-    const struct columns *c, const uint64_t *readers, int64_t start, int64_t stop, int64_t counts[restrict 2][NOBODY + 1]
+    const struct columns *c, const uint64_t *readers, uint64_t everyone, int64_t start, int64_t stop,
+    int64_t counts[restrict 2][NOBODY + 1]
 ) {
     for (int64_t end; start < stop; start = end) {
         end = stop - start < STRETCH ? stop : start + STRETCH;
@@ -114,9 +121,12 @@ int64_t count_rows(
             do counts[0][first_of(left)]++;
             while (left &= left - 1);
         }
-        for (int64_t row = has_extras(c, start, end) ? start : end; row < end; row++)
+        for (int64_t row = has_extras(c, start, end) ? start : end; row < end; row++) {
             for (uint64_t left = has_extras(c, row, row + 1) ? readers[row] : 0; left; left &= left - 1)
                 counts[1][first_of(left)]++;
+            for (uint64_t left = bystanders(c, readers, everyone, row); left; left &= left - 1)
+                counts[0][first_of(left)]++, counts[1][first_of(left)]++;
+        }
     }
     return 0;
 }
@@ -128,7 +138,7 @@ struct outlets {
 };
 
 int64_t scatter_rows(
-    const struct columns *columns, const uint64_t *readers, int64_t start, int64_t stop, int64_t base,
+    const struct columns *columns, const uint64_t *readers, uint64_t everyone, int64_t start, int64_t stop, int64_t base,
     const struct outlets *outlets
 ) {
     const struct columns c = *columns;
@@ -139,14 +149,21 @@ int64_t scatter_rows(
         const int64_t may_have_extras = has_extras(&c, start, end);
         next.rows[NOBODY] = unread;
         for (int64_t row = start; row < end; row++) {
-            if (may_have_extras && has_extras(&c, row, row + 1))
+            if (may_have_extras && has_extras(&c, row, row + 1)) {
+                const uint32_t target = any_among(c.targets, row, row + 1);
+                for (uint64_t left = bystanders(&c, readers, everyone, row); left; left &= left - 1) {
+                    const int reader = first_of(left);
+                    *next.extras[reader]++ = (struct extra){.row = next.rows[reader] - outlets->rows[reader], .target = target};
+                    *next.rows[reader]++ = (struct row){c.positions[row] - base, 0, c.ts[row], c.value[row]};
+                }
                 for (uint64_t left = readers[row]; left; left &= left - 1) {
                     const int reader = first_of(left);
                     *next.extras[reader]++ = (struct extra){
-                        next.rows[reader] - outlets->rows[reader], any_among(c.pods, row, row + 1),
+                        next.rows[reader] - outlets->rows[reader], any_among(c.pods, row, row + 1), target,
                         any_among(c.variants, row, row + 1), any_among(c.kinships, row, row + 1)
                     };
                 }
+            }
             const struct row whole = {c.positions[row] - base, c.series[row], c.ts[row], c.value[row]};
             uint64_t left = readers[row];
             do *next.rows[first_of(left)]++ = whole;
@@ -160,7 +177,7 @@ int64_t scatter_rows(
 int64_t columns_in_use(const struct extra *extras, int64_t count) {
     int64_t bits = 0;
     for (const struct extra *one = extras; one < extras + count; one++)
-        bits |= !!one->variant | !!one->pod << 1 | !!one->kinship << 2;
+        bits |= !!one->variant | !!one->pod << 1 | !!one->kinship << 2 | !!one->target << 3;
     return bits;
 }
 
@@ -179,6 +196,7 @@ int64_t spread_rows(
         if (c.variants) c.variants[one->row] = one->variant;
         if (c.pods) c.pods[one->row] = one->pod;
         if (c.kinships) c.kinships[one->row] = one->kinship;
+        if (c.targets) c.targets[one->row] = one->target;
     }
     return 0;
 }

@@ -3,7 +3,7 @@
 from array import array
 from bisect import bisect_right, insort
 from collections.abc import Callable, Iterable, Sequence
-from ctypes import PYFUNCTYPE, c_char_p, c_int64, c_ssize_t, c_void_p, py_object, pythonapi
+from ctypes import PYFUNCTYPE, c_char_p, c_int64, c_ssize_t, c_uint64, c_void_p, py_object, pythonapi
 from itertools import accumulate, compress
 from typing import Any, NamedTuple
 
@@ -18,13 +18,15 @@ CONSUMERS_MAX = 64
 ROW_BYTES, _EXTRA_BYTES = constants("dealt_sizes", 2)
 
 Optionals = Sequence[Integers | None]
-"""Variants, pods and kinships."""
+"""Variants, pods, kinships and targets."""
 
 _Counts, _Outlets = c_int64 * (2 * CONSUMERS_MAX + 2), c_char_p * (2 * CONSUMERS_MAX + 2)
 _route = kernel("route_rows", c_void_p, c_void_p, c_char_p, c_int64, c_int64, brief=True)
 _renumber = kernel("renumber_rows", c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_void_p, brief=True)
-_count = kernel("count_rows", c_char_p, c_void_p, c_int64, c_int64, c_void_p, brief=True)
-_scatter = kernel("scatter_rows", c_char_p, c_void_p, c_int64, c_int64, c_int64, c_void_p, brief=True)
+_count = kernel("count_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_void_p, brief=True)
+_scatter = kernel(
+    "scatter_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_int64, c_void_p, brief=True
+)
 _in_use = kernel("columns_in_use", c_char_p, c_int64, brief=True)
 _spread = kernel("spread_rows", c_char_p, c_int64, c_char_p, c_int64, c_int64, c_char_p, brief=True)
 unfilled_bytes: Callable[[None, int], bytes] = PYFUNCTYPE(py_object, c_char_p, c_ssize_t)(
@@ -89,13 +91,20 @@ class Routing:
 
 
 def scattered(
-    columns: Columns, optional: Optionals, base: int, readers: NDArray[np.uint64], start: int, stop: int
+    columns: Columns,
+    optional: Optionals,
+    base: int,
+    readers: NDArray[np.uint64],
+    start: int,
+    stop: int,
+    everyone: int,
 ) -> dict[int, tuple[bytes, bytes]]:
-    """The rows from `start` to `stop` and their extras, for each reader that has any."""
+    """The rows from `start` to `stop` and their extras, for each reader that has any. A target's `up` goes
+    to `everyone`."""
     plain, at = addresses(columns), address(readers, np.uint64, stop := min(stop, len(columns[0])))
     source = array("q", plain + _addresses_or_null(optional, stop))
     counts, outlets, pieces = _Counts(), _Outlets(), {}
-    _count(source.tobytes(), at, start, stop, counts)
+    _count(source.tobytes(), at, everyone, start, stop, counts)
     rows, extras = counts[:CONSUMERS_MAX], counts[CONSUMERS_MAX + 1 :]
     for reader in compress(range(CONSUMERS_MAX), rows):
         pieces[reader] = outlets[reader], outlets[CONSUMERS_MAX + 1 + reader] = (
@@ -103,8 +112,8 @@ def scattered(
             unfilled_bytes(None, extras[reader] * _EXTRA_BYTES),
         )
     if not any(extras):
-        source = array("q", [*plain, 0, 0, 0])
-    _scatter(source.tobytes(), at, start, stop, base, outlets)
+        source = array("q", [*plain, 0, 0, 0, 0])
+    _scatter(source.tobytes(), at, everyone, start, stop, base, outlets)
     return pieces
 
 
@@ -112,7 +121,7 @@ def columns_from(rows: bytes, extras: bytes, base: int) -> tuple[Columns, Option
     """The inverse of `scattered`. An optional column of zeros is None."""
     count, extra_count = len(rows) // ROW_BYTES, len(extras) // _EXTRA_BYTES
     columns, in_use = new_columns(count), extra_count and _in_use(extras, extra_count)
-    optional = [np.zeros(count, np.int64) if in_use & bit else None for bit in (1, 2, 4)]
+    optional = [np.zeros(count, np.int64) if in_use & bit else None for bit in (1, 2, 4, 8)]
     target = array("q", addresses(columns) + _addresses_or_null(optional, count))
     if _spread(rows, count, extras, extra_count, base, target.tobytes()) < 0:
         raise Malformed(f"a piece of {count} samples has a variant for a later one")

@@ -3,8 +3,9 @@
 
 #include "meters.h"
 
-// Why the fold stopped. The first three may come together, after the sample. The rest are before it.
-enum { END = 0, CHANGED = 1, REVISED = 2, KEEP_LABELS = 64, STATEMENT = 4, NO_ROOM = 8, UNKNOWN_SERIES = 16, LATECOMER = 32 };
+// Why the fold stopped. The first three may come together, after the sample. The next four are before it.
+// SCRAPED may come with any of those that Python handles.
+enum { END = 0, CHANGED = 1, REVISED = 2, KEEP_LABELS = 64, STATEMENT = 4, NO_ROOM = 8, UNKNOWN_SERIES = 16, LATECOMER = 32, SCRAPED = 128 };
 
 // In place of a table's number: the series' events count for nothing, are facts or deploys, or are of an
 // instance that has left.
@@ -18,6 +19,9 @@ enum { BATCH = 32, ROWS_AHEAD = 6, TABLES_AHEAD = 3 };
 
 // Above a row's kinship: how often Prometheus scrapes its job, in milliseconds. See evidence/frames/provenance.py.
 enum { SCRAPE_SHIFT = 16, SCRAPE_MS_MAX = (1 << 24) - 1, METERED_SHIFT = 61, LABELLED_SHIFT = 62 };
+
+enum { WATCHED_PLACES = 1 << 16 };  // See `cursor.watched`.
+const int64_t target_constants[] = {IS_UP, WATCHED_PLACES};
 
 enum { NO_INSTANCE = 1 };  // In place of a pod. See evidence/event.py.
 
@@ -35,7 +39,7 @@ struct sample {
     int64_t position, variant;
     uint32_t pod, stamp;
     uint16_t kinship;
-    uint32_t scrape_ms;  // Or 0 if that is not known.
+    uint32_t scrape_ms, target;  // Each is 0 if it is not known.
     double sent_ts, value;
     double ts;  // What it counts as dated.
     double time;  // The log's.
@@ -108,8 +112,10 @@ static inline bool is_elsewhere(const struct table *t, const struct row *row, in
 static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
     if ((row->variant & ~3) == UNLABELLED) return true;
     if (awaits_labels(row) && was_pooled_in(row, s)) return may_inherit(row, s);
-    const bool is_kin = are_kin(t, row, s->variant, s->kinship) && REPLICA(row->variant) == REPLICA(s->variant);
-    return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time) && hands_over(t, row, s->ts);
+    const bool has_stopped = row->flags & ENDED || silent_after(t, row) < s->time;
+    if (!has_stopped || REPLICA(row->variant) != REPLICA(s->variant) || row->pod != s->pod) return false;
+    const struct handover h = handover_of(t, row, s->variant, s->kinship, s->target, s->ts, s->time);
+    return succession(&h) == SAME;
 }
 
 // Whether a row's debt may really be that of a sample's variant: from another server, at another address, or
@@ -154,6 +160,10 @@ static inline void set_variant(struct table *t, struct row *row, int64_t variant
     row->variant = variant;
 }
 
+HOT bool brings_a_target(const struct table *t, const struct row *row, const struct sample *s) {
+    return s->target && t->scrapes_at && scrapes_of(t, row).target != s->target;
+}
+
 static void note_replaced(struct table *t, const struct row *row) {
     struct series *series = series_to_write(t, row->slot);
     series->replaced = larger(series->replaced, row->heard);
@@ -177,7 +187,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
         // If several exporters have moved, the debt goes to the last to come back.
         if (!row && takes_its_place(t, other, s) && (!left || stood_beside_a_debtor(t, other))) left = other;
     }
-    if (left) row = left, set_doubled(t, row, false);
+    if (left) row = left, set_doubled(t, row, false), set_target(t, row, s->target);
     if (left && awaits_labels(row) && was_pooled_in(row, s)) row->flags = (row->flags & ~POOLED) | HEIR, row->ended = 0;
     else if (left && LABELS(row->variant)) row->flags |= MOVED, note_replaced(t, row);
     const bool is_second = row && stood_beside_a_debtor(t, row);
@@ -346,6 +356,14 @@ static bool has_paused(const struct table *t, const struct row *row, double ts) 
     return ts - row->heard > PAUSE_GAPS * (usual_s ? usual_s : USUAL_SCRAPE_S);
 }
 
+// A subject whose series come and go, as a GPU's do with each job, has not paused while one followed another.
+static void join_series_without_a_pause(const struct table *t, struct row *row) {
+    FOR_ROWS(other, t, row->slot) {
+        if (other == row || is_alert(other->variant) || other->heard == -INFINITY) continue;
+        if (row->heard <= other->heard + PAUSE_MIN_S || !has_paused(t, other, row->heard)) row->resumed = smaller(row->resumed, other->resumed);
+    }
+}
+
 // Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
 HOT int file(struct table *t, struct row *row, const struct sample *s, double value) {
     trace_place(&row->base, trace_of(t, row), t, row, 0);
@@ -403,13 +421,16 @@ static bool has_run_since(const struct table *t, const struct row *row, const st
     return m.leads == CLEAR && is_whole(&m, rule_of(t, row), row->variant, BUFFER_TS(t, row)[DEPTH - 1]);
 }
 
-// Whether one of a row's family has read bad since the row last read healthy.
+// Whether one of a row's family has read bad since the row last read healthy, or has long been another target.
 static bool is_contradicted(const struct table *t, const struct row *row) {
     if (leads_to(t, row, row->value[DEPTH - 1]) != CLEAR) return false;
     FOR_ROWS(debtor, t, row->slot) {
         const bool is_kin = is_elsewhere(t, row, debtor->variant, debtor->kinship, debtor->pod);
         const bool is_bad = debtor->flags & OWES && leads_to(t, debtor, debtor->value[DEPTH - 1]) == FIRING;
         if (is_kin && is_bad && debtor->heard >= row->heard) return true;
+        if (!is_kin || !(debtor->flags & OWES)) continue;
+        const struct handover h = handover_of(t, debtor, row->variant, row->kinship, scrapes_of(t, row).target, row->born, row->heard);
+        if (succession(&h) == OTHER) return true;
     }
     return false;
 }
@@ -431,10 +452,11 @@ static void look_for_double(struct table *t, struct row *row, double time) {
 }
 
 // Notes in the rows that owe how far this one has carried on from them, since it may be gone before they go.
+// Whether their targets have gone is asked only then.
 static void carry_on(struct table *t, const struct row *row) {
     FOR_ROWS(old, t, row->slot) {
         const bool has_moved = LABELS(old->variant) != LABELS(row->variant) && !is_alert(old->variant);
-        if ((old->flags & (OWES | ENDED)) != OWES || !has_moved || !succeeds(t, row, old)) continue;
+        if ((old->flags & (OWES | ENDED)) != OWES || !has_moved || !succeeds(t, row, old, INFINITY)) continue;
         old->ended = larger(old->ended, row->heard);
         if (has_run_since(t, row, old)) old->flags |= OUTRUN;
     }
@@ -447,7 +469,7 @@ static bool drop_predecessors(struct table *t, const struct row *row, const stru
     for (uint32_t *link = &t->first[row->slot]; *link;) {
         struct row *old = row_at(t, *link);
         const bool is_lost = old->flags & OWES && (old->flags & ENDED || silent_after(t, old) < s->time);
-        if (is_lost && succeeds(t, row, old) && has_run_since(t, row, old)) {
+        if (is_lost && succeeds(t, row, old, s->time) && has_run_since(t, row, old)) {
             note_replaced(t, old);
             old->since = s->position;
             drop_row(t, link), any = true;
@@ -491,6 +513,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const bool stays_a_rule = ORIGIN(row->variant) == RULE && FAMILY(row->variant);
     set_variant(t, row, stays_a_rule ? (s->variant & ~3) | RULE : s->variant);
     row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
+    if (brings_a_target(t, row, s)) set_target(t, row, s->target), news |= alert || row->flags & OWES ? CHANGED : END;
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
     if (has_one_sample(t, row) && leads_to(t, row, row->value[DEPTH - 1]) == FIRING && series_of(t, row->slot)->strangers) {
         struct series *series = series_to_write(t, row->slot);
@@ -508,9 +531,11 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         const bool starts_afresh = row->flags & MOVED && leads_to(t, row, s->value) == CLEAR;
         const bool breaks_run = may_be_copy && (is_sent_again(row, s, newest_ts) || has_gone_back || starts_afresh || has_missed_scrapes(t, row, s));
         row->flags &= ~(MOVED | OUTRUN);
+        if (backlog_of(t, row)) *backlog_of(t, row) = (struct backlog){0};
         if (breaks_run) file(t, row, s, NAN);
         is_newest = file(t, row, s, s->value) == DEPTH - 1 && !breaks_run;
     }
+    if (row->resumed == row->heard && !alert && t->scrapes_at) join_series_without_a_pause(t, row);
     if (settle(t, row, s->position)) news |= CHANGED;
     if (!is_newest && row->flags & FIRES) news |= CHANGED;  // It may have fired sooner or later than it seemed.
 
@@ -568,6 +593,23 @@ static void forget(struct table *t, const struct row *row) {
     drop_row(t, link);
 }
 
+// A sample that is too old to count still shows when its exporter ran, which may have restarted in the backlog.
+// `row` is its own, if it has one.
+static void note_backlog(const struct table *t, int64_t slot, const struct row *row, const struct sample *s) {
+    if (!t->scrapes_at || !t->owing[slot] || isnan(s->value) || s->ts <= series_of(t, slot)->replaced) return;
+    FOR_ROWS(debtor, t, slot) {
+        if (!(debtor->flags & OWES) || !are_kin(t, debtor, s->variant, s->kinship)) continue;
+        struct backlog *late = backlog_of(t, debtor);
+        if (LABELS(debtor->variant) == LABELS(s->variant)) {
+            late->own_to = larger(late->own_to, s->ts);
+        } else if (!row) {
+            late->others_from = late->others_from ? smaller(late->others_from, s->ts) : s->ts;
+            const double heard = larger(debtor->heard, larger(late->own_to, late->others_to));
+            if (s->ts <= heard + t->rule.unknown_after_s) late->others_to = larger(late->others_to, s->ts);
+        }
+    }
+}
+
 // Any sample, and the row of its variant if there is one.
 __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct row *row, struct sample s, int mark) {
     const double newest_ts = row ? BUFFER_TS(t, row)[DEPTH - 1] : -INFINITY;
@@ -583,6 +625,7 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
         s.value = 0, s.stamp = GAP_STAMP;
     }
     if (s.ts + t->rule.unknown_after_s < s.time) {
+        if (!mark) note_backlog(t, slot, row, &s);
         if (t->first[slot] || series_of(t, slot)->heard || isnan(s.value)) return END;
         struct series *series = series_to_write(t, slot);
         series->heard = series->sampled = larger(s.ts, 1);  // Its first sample is so old that it is silent already.
@@ -617,6 +660,7 @@ HOT bool take_routine(struct table *t, struct row *restrict row, const struct sa
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
     if (t->rule.out_of && row->run) return false;  // Its bad samples go on counting.
     if (row->variant != s->variant || row->kinship != s->kinship || is_alert(s->variant) || row->pod != s->pod) return false;
+    if (brings_a_target(t, row, s)) return false;
     if (ts[0] == -INFINITY && !is_calm_from_the_start(t, row, s)) return false;
     if (s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;
     if (row->stamp[DEPTH - 1] == GAP_STAMP || fingerprint(s) == row->anchor) return false;
@@ -792,7 +836,8 @@ struct cursor {
     const int64_t *positions;
     const uint64_t *series;
     const double *ts, *value;
-    const int64_t *variants, *pods, *kinships;  // Each is null if it would be all zeros.
+    const int64_t *variants, *pods, *kinships, *targets;  // Each is null if it would be all zeros.
+    const int32_t *watched;  // By a target's remainder: whether to stop at its `up`. See evidence/exporters.py.
     int64_t count;
     const struct span *spans;
     int64_t span_count;
@@ -839,7 +884,7 @@ HOT void prefetch(const struct cursor *c, int64_t at) {
 }
 
 // Files the cursor's sample in each table of its signal, or in none if one has no room.
-HOT int take_routed(const struct cursor *c, const struct route *route, int64_t marked, int64_t pod, int64_t known) {
+HOT int take_routed(const struct cursor *c, const struct route *route, int64_t marked, int64_t pod, int64_t known, int64_t target) {
     const int64_t at = c->next, position = c->positions[at];
     const int mark = marked >> MARK_SHIFT & 3;
     const double time = c->spans[c->span].time, sent_ts = c->ts[at];
@@ -848,6 +893,7 @@ HOT int take_routed(const struct cursor *c, const struct route *route, int64_t m
         .position = position, .variant = variant, .pod = pod == NO_INSTANCE ? 0 : pod, .stamp = hash_of(sent_ts),
         .sent_ts = sent_ts, .value = c->value[at], .ts = sent_ts < time && !is_alert(variant) ? sent_ts : time,
         .time = time, .by_host = pod == NO_INSTANCE, .kinship = known, .scrape_ms = known >> SCRAPE_SHIFT & SCRAPE_MS_MAX,
+        .target = target & ~IS_UP,
     };
     int news = END;
     struct table *const *tables = &c->tables[route->table];
@@ -884,14 +930,17 @@ int64_t fold(struct cursor *c) {
         prefetch(c, at);
         const struct route *route = route_of(c, at);
         if (!route) return UNKNOWN_SERIES;
-        if (route->table == STATED || (route->table == IGNORED && (mark == MARK_EARLY || marked == EARLY))) return STATEMENT;
-        if (route->table == DEPARTED && !mark) return LATECOMER;
+        const int64_t target = c->targets ? c->targets[at] : 0;
+        const int scraped = target & IS_UP && c->watched[target & (WATCHED_PLACES - 1)] ? SCRAPED : END;
+        if (route->table == STATED || (route->table == IGNORED && (mark == MARK_EARLY || marked == EARLY))) return STATEMENT | scraped;
+        if (route->table == DEPARTED && !mark) return LATECOMER | scraped;
+        if (route->table < 0 && scraped) return scraped;
         if (route->table < 0) continue;
 
         const int64_t pod = c->pods ? c->pods[at] : 0, known = c->kinships ? c->kinships[at] : 0;
         // Both calls do the same. For plain events the compiler leaves out all that is about labels and pods.
-        const int news = marked | pod | known ? take_routed(c, route, marked, pod, known) : take_routed(c, route, 0, 0, 0);
-        if (news) return news;
+        const int news = marked | pod | known ? take_routed(c, route, marked, pod, known, target) : take_routed(c, route, 0, 0, 0, 0);
+        if (news || scraped) return news == NO_ROOM ? news : news | scraped;
     }
     return END;
 }

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from ctypes import c_double, c_int64, c_void_p
 
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
 from galewatch.native.layouts import Records
@@ -22,6 +23,8 @@ STATEMENT = 4
 """The event is a fact or a deploy."""
 LATECOMER = 32
 """The sample is of an instance that has left."""
+SCRAPED = 128
+"""The event is the `up` of a target that may be watched. This may come with any of the others."""
 _NO_ROOM, _UNKNOWN_SERIES = 8, 16
 
 IGNORED, STATED, DEPARTED = -1, -2, -3
@@ -30,6 +33,8 @@ instance that has left."""
 
 (PEERS_LAG_S,) = constants("PEERS_LAG_S", 1)
 """How late the slowest of Alertmanager's peers may send a notification."""
+
+IS_UP, WATCHED_PLACES = constants("target_constants", 2)
 
 _ROUTE = np.dtype([("table", np.int32), ("slot", np.int32)])
 _SPAN = np.dtype([("position", np.int64), ("time", np.float64)])
@@ -73,10 +78,8 @@ class _Cursor(ctypes.Structure):
     _fields_ = (
         *((name, c_void_p) for name in ("tables", "routes")),
         ("series_count", c_int64),
-        *(
-            (name, c_void_p)
-            for name in ("positions", "series", "ts", "value", "variants", "pods", "kinships")
-        ),
+        *((name, c_void_p) for name in ("positions", "series", "ts", "value")),
+        *((name, c_void_p) for name in ("variants", "pods", "kinships", "targets", "watched")),
         ("count", c_int64),
         ("spans", c_void_p),
         *((name, c_int64) for name in ("span_count", "start", "before", "next", "span")),
@@ -89,13 +92,15 @@ class Fold:
         columns: Columns,
         optional_columns: Sequence[Integers | None],
         spans: Sequence[tuple[int, float]],
+        watched: NDArray[np.int32],
     ) -> None:
-        """The optional columns are the variants, the pods and the kinships."""
+        """The optional columns are the variants, the pods, the kinships and the targets."""
         if not spans:
             raise Malformed("samples came without their log time")
         times, count = np.array(spans, _SPAN), len(columns[0])
-        self._kept_alive = columns, optional_columns, times
+        self._kept_alive = columns, optional_columns, times, watched
         optional = [None if its is None else address(its, np.int64, count) for its in optional_columns]
+        optional.append(address(watched, np.int32, WATCHED_PLACES))
         self.cursor = _Cursor(
             None, None, 0, *addresses(columns), *optional, count, times.ctypes.data, len(times)
         )

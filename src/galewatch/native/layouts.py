@@ -50,16 +50,21 @@ def row_type(
     counts_bad: bool = False,
     marks: int = 0,
     has_trace: bool = True,
+    has_scrapes: bool = False,
     has_choice: bool = False,
 ) -> np.dtype[Any]:
     """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`.
 
-    The other arguments add what a rule with `out_of`, a meter, a reader of the past and overrides need.
+    The other arguments add what a rule with `out_of`, a meter, a reader of the past, `succession.h` and
+    overrides need.
     """
     optional = [
         (counts_bad, "bad", ("<i8", earlier + DEPTH)),
         (marks, "marks", ("<f8", 2 * marks)),
         (has_trace, "trace", ("<u8", STRETCHES * _STRETCH_WORDS)),
+        (has_scrapes, "scrapes_target", "<i8"),
+        *((has_scrapes, f"scrapes_{one}", "<f8") for one in ("last", "removed", "failed_from", "failed_to")),
+        *((has_scrapes, f"backlog_{one}", "<f8") for one in ("own_to", "others_from", "others_to")),
         (has_choice, "choice", "<i8"),
     ]
     return _record(

@@ -96,7 +96,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         if (!is_live) continue;
         live++, unclear += state != CLEAR, doubted += !!(row->flags & DOUBTED), clearing += row->toward == CLEAR;
         taking_over += is_taking_over(t, row);
-        if (is_resolved(row)) out.resolved_ts = larger(out.resolved_ts, row->heard);
+        if (is_resolved(row)) out.resolved_ts = larger(out.resolved_ts, larger(row->heard, exporter_away_until(t, row)));
         // A recovery is dated by the last row to clear. Another may rest between the thresholds for ever.
         // Its run says when that was. `since` also moves when a scrape fails.
         if (m.proof_last > cleared_at) cleared_at = m.proof_last, clear_dated = -INFINITY;
@@ -226,14 +226,16 @@ int64_t hear_owners(
     return 0;
 }
 
-// For each series: whether a row that owes has fallen silent, and no other has taken its place.
+// For each series: whether a row that owes has fallen silent, and no other has taken its place. So has an alert
+// that resolved in an outage of its exporter, which has lasted as long.
 int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, double time, int64_t *out) {
     for (int64_t at = 0; at < count; at++) {
         out[at] = false;
         FOR_ROWS(row, t, slots[at]) {
+            if (is_resolved(row)) out[at] |= row->heard + t->rule.unknown_after_s < time && time <= exporter_away_until(t, row);
             if (!(row->flags & OWES) || silent_after(t, row) >= time) continue;
             bool is_replaced = false;
-            FOR_ROWS(other, t, slots[at]) is_replaced |= silent_after(t, other) >= time && succeeds(t, other, row);
+            FOR_ROWS(other, t, slots[at]) is_replaced |= silent_after(t, other) >= time && succeeds(t, other, row, time);
             out[at] |= !is_replaced;
         }
     }

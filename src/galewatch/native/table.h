@@ -14,6 +14,7 @@
 #pragma once
 
 #include "machine.h"
+#include "succession.h"
 #include "trace.h"
 
 enum { VARIANTS_MAX = 256, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4 };
@@ -66,7 +67,8 @@ struct row {
     int64_t position[DEPTH];
     uint32_t stamp[DEPTH];  // A hash of the `ts` as it was sent, which may have been ahead of log time.
     double ts[];  // `rule.earlier` that have left the buffer, and then its own. An empty place has -infinity.
-    // What follows is there only if the table needs it: `bad_beside` or a meter's marks, `trace_of`, and last `choice_of`.
+    // What follows is there only if the table needs it: `bad_beside` or a meter's marks, `trace_of`, `scrapes_of`,
+    // `backlog_of`, and last `choice_of`.
 };
 
 // A place in a series' order of samples. `position` is 0 if there is none.
@@ -92,6 +94,7 @@ struct table {
     struct rule rule;
     char *rows;
     int64_t trace_at;  // Where a row's trace begins, or 0 if rows have none.
+    int64_t scrapes_at;  // Likewise.
     int64_t stride, used, capacity, free;
     int64_t further;  // Rows in use that are not the first of their series.
     int64_t is_full;  // The fleet had too many of those at its last survey. See evidence/fleet.py.
@@ -174,6 +177,26 @@ static inline struct stretch *trace_of(const struct table *t, const struct row *
     return t->trace_at ? (struct stretch *)((char *)row + t->trace_at) : NULL;
 }
 
+// Only the rows of hosts and tenants have any. Python keeps all but the target: see evidence/exporters.py.
+static inline struct scrapes scrapes_of(const struct table *t, const struct row *row) {
+    return t->scrapes_at ? *(const struct scrapes *)((const char *)row + t->scrapes_at) : (struct scrapes){0};
+}
+
+static inline void set_target(const struct table *t, struct row *row, int64_t target) {
+    if (t->scrapes_at) *(struct scrapes *)((char *)row + t->scrapes_at) = (struct scrapes){.target = target};
+}
+
+// Of a row that owes: the `ts` of samples that have come too late to count since it last filed one, or 0.
+struct backlog {
+    double own_to;
+    double others_from, others_to;  // Of new variants of its family, as far as those go on with no silence.
+};
+
+// Null if the row has no `scrapes_of` either.
+static inline struct backlog *backlog_of(const struct table *t, const struct row *row) {
+    return t->scrapes_at ? (struct backlog *)((char *)row + t->scrapes_at + sizeof(struct scrapes)) : NULL;
+}
+
 // A row has its own, so that a copy of it can still be read when its subject has left.
 static inline int64_t *choice_of(const struct table *t, const struct row *row) { return (int64_t *)((char *)row + t->stride) - 1; }
 
@@ -194,6 +217,12 @@ static inline bool precedes(struct moment one, struct moment other) {
 // A resolved alert says "clear" for as long as it says nothing.
 static inline bool is_resolved(const struct row *row) {
     return ORIGIN(row->variant) == ALERT && row->value[DEPTH - 1] == 0 && !row->pod;
+}
+
+// Of a resolved alert.
+static inline double exporter_away_until(const struct table *t, const struct row *row) {
+    const struct scrapes scrapes = scrapes_of(t, row);
+    return away_until(&scrapes, row->ended, t->rule.unknown_after_s);
 }
 
 // Nor does a row fall silent that stands in for an instance which has yet to report.
@@ -339,23 +368,42 @@ static inline bool may_pass_on(const struct table *t, const struct row *row) {
     return !t->is_doubled[FAMILY(row->variant)];
 }
 
-// Whether a row may leave its debt to one of its family that began at `ts`. One that merely fell silent may be
+// Whether one of a row's family that began at `ts` took up where it stopped. One that merely fell silent may be
 // out of sight, and what begins after the silence limit may as well be another exporter. A successor
 // may restart too, so the limit counts from its last sample.
-static inline bool hands_over(const struct table *t, const struct row *row, double ts) {
-    if (row->flags & OWES && !may_pass_on(t, row)) return false;
-    if (!(row->flags & OWES) || row->flags & (ENDED | OUTRUN) || ts <= silent_after(t, row)) return true;
+static inline bool is_carried_on(const struct table *t, const struct row *row, double ts) {
+    if (row->flags & (ENDED | OUTRUN) || ts <= silent_after(t, row)) return true;
+    const struct backlog *late = backlog_of(t, row);
+    const bool took_turns = late && (late->others_from ? smaller(late->others_from, ts) : ts) > larger(row->heard, late->own_to);
+    if (took_turns && ts <= larger(late->own_to, late->others_to) + t->rule.unknown_after_s) return true;
     return ORIGIN(row->variant) != ALERT && ts <= row->ended + t->rule.unknown_after_s;
 }
 
-// Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
-// same exporter at a new address. One that was healthy all the while measures something else.
-static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row) {
-    if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
-    if (LABELS(other->variant) == LABELS(row->variant)) return true;
-    if (!are_kin(t, row, other->variant, other->kinship) || other->flags & APART || !hands_over(t, row, other->born)) return false;
+// What is known of a row that has stopped, and of a variant that `began` since.
+static inline struct handover handover_of(
+    const struct table *t, const struct row *row, int64_t variant, uint16_t kinship, int64_t target, double began, double time
+) {
+    return (struct handover){
+        .old = scrapes_of(t, row), .new_target = target, .began = began, .time = time, .silence_s = t->rule.unknown_after_s,
+        .are_kin = are_kin(t, row, variant, kinship), .holds = row->flags & OWES, .may_move = may_pass_on(t, row),
+        .is_carried_on = is_carried_on(t, row, began),
+    };
+}
+
+// Whether `other` is `row` at a new address. One that was healthy all the while measures something else.
+static inline int succession_of(const struct table *t, const struct row *row, const struct row *other, double time) {
+    if (!are_kin(t, row, other->variant, other->kinship)) return OTHER;  // Most pairs are spared the rest.
+    struct handover h = handover_of(t, row, other->variant, other->kinship, scrapes_of(t, other).target, other->born, time);
     const struct machine now = replay(t, row, THE_END);
-    return other->born > owes_since(row, &now);
+    h.were_side_by_side = other->flags & APART || other->born <= owes_since(row, &now);
+    return succession(&h);
+}
+
+// Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
+// same exporter at a new address.
+static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row, double time) {
+    if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
+    return LABELS(other->variant) == LABELS(row->variant) || succession_of(t, row, other, time) == SAME;
 }
 
 // An alert counts from its arrival, but it says itself when it began.

@@ -84,6 +84,7 @@ class _Table(ctypes.Structure):
             (name, c_int64)
             for name in (
                 "trace_at",
+                "scrapes_at",
                 "stride",
                 "used",
                 "capacity",
@@ -193,6 +194,7 @@ class Table:
         gives_hints: bool = False,
         overrides: Sequence[Rule] = (),
         has_trace: bool = True,
+        has_scrapes: bool = False,
     ) -> None:
         """A slot follows one of `overrides`, in place of `rule`, once `choices` says so."""
         longest = max(rule.samples, *(one.clears_samples for one in (rule, *overrides)))
@@ -202,13 +204,15 @@ class Table:
             counts_bad=rule.out_of > 0,
             marks=rule.marks,
             has_trace=has_trace,
+            has_scrapes=has_scrapes,
             has_choice=bool(overrides),
         )
         self.gives_hints = gives_hints
         self.native = _Table(
             stride=self.row_type.itemsize, used=1, records_used=1, hint_run=1, quiet_since=-math.inf
         )
-        self.has_trace = has_trace
+        self.has_trace, self.has_scrapes = has_trace, has_scrapes
+        self.native.scrapes_at = _offset_of("scrapes_target", self.row_type) if has_scrapes else 0
         self.native.trace_at = _offset_of("trace", self.row_type) if has_trace else 0
         self.address = ctypes.addressof(self.native)
         self.listeners: list[weakref.ref[Listener]] = []
@@ -440,8 +444,10 @@ class Table:
         return float(rows["heard"].max(where=rows["value"][:, -1] == 0, initial=0))
 
     def lost(self, time: float) -> Integers:
-        owing = np.flatnonzero(self.owing)
-        return owing.compress(self._column(_read_lost, owing, np.int64, time))
+        slots, rows = np.flatnonzero(self.owing), self.rows[: self.native.used]
+        if self.has_scrapes:
+            slots = np.union1d(slots, rows["slot"][rows["scrapes_failed_to"] > 0])
+        return slots.compress(self._column(_read_lost, slots, np.int64, time))
 
     def rows_of(self, slot: int) -> Iterator[np.void]:
         """Views, through which a row can be changed. `refresh` must follow."""

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from galewatch.errors import Malformed
-from galewatch.native.fold import Fold, Routes
+from galewatch.native.fold import WATCHED_PLACES, Fold, Routes
 from galewatch.native.layouts import SERIES, row_type
 from galewatch.native.packing import SERIES_PLAN, pack, packed_bytes_max, plan_for_rows, unpack
 from galewatch.native.table import Rule, Table
@@ -50,7 +50,8 @@ def test_a_healthy_row_packs_to_a_seventh():
         np.arange(20),
     )
     routes.by_series["table"] = routes.add_signal([table], steps[:1])
-    fold = Fold((1000 * steps + 1, 0 * steps, 1.8e9 + 15 * steps, steps / 100), [None] * 3, [(1, 1.9e9)])
+    columns = 1000 * steps + 1, 0 * steps, 1.8e9 + 15 * steps, steps / 100
+    fold = Fold(columns, [None] * 4, [(1, 1.9e9)], np.zeros(WATCHED_PLACES, np.int32))
     fold.aim(routes, 10**6)
     assert not fold.go()
     rows = table.copy_rows(steps[:1])

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
 from galewatch.evidence.conditions.conditions import meter_of, rules_of
+from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
 from galewatch.native.layouts import Records
@@ -111,6 +112,7 @@ def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
         gives_hints,
         overrides,
         needs_trace(world.policy, signal, name),
+        has_scrapes=world.policy.signals[signal].of in SCRAPED_SUBJECTS and name != METER,
     )
     if overrides:
         live = world.topology.live(world.policy.signals[signal].of)

@@ -5,10 +5,11 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from operator import attrgetter
 
+from galewatch.evidence.exporters import Exporters
 from galewatch.evidence.facts import facts
 from galewatch.evidence.facts.doubles import Doubles
 from galewatch.evidence.facts.early import Early
-from galewatch.evidence.facts.facts import Facts
+from galewatch.evidence.facts.facts import Fact, Facts
 from galewatch.evidence.frames.variants import family_of
 from galewatch.policy.world import World
 
@@ -23,14 +24,14 @@ def _count_unsure(its: Facts) -> int:
 
 
 class FactBook:
-    def __init__(self, world: World, kept: Iterable[tuple[int, Facts]] = ()) -> None:
+    def __init__(self, world: World, exporters: Exporters, kept: Iterable[tuple[int, Facts]] = ()) -> None:
         self._world, self.rules = world, facts.rules_of(world.policy)
         self.holding: dict[str | None, set[float]] = {name: one.holding for name, one in self.rules.items()}
         """The values of each fact that hold an action back."""
         self.facts: dict[int, Facts] = {}
         self._reviews: list[tuple[float, int]] = []
         """A heap of each fact's `unsure_until`, with its series. Some may be outdated."""
-        self._doubles = Doubles()
+        self._doubles, self._exporters = Doubles(), exporters
         for series, its in kept:
             self.keep(series, its)
 
@@ -45,8 +46,13 @@ class FactBook:
         new, may_differ = event.added_to(self.facts.get(series, ()), self.rules_for(signal, event, time))
         if new and not may_differ:
             self.facts[series] = new
-            self._note_doubles(series, new)
+            self._note(series, new)
         return may_differ and self.put(series, new)
+
+    def hear_up(self, series: int, target: int, ts: float, value: float) -> None:
+        """Takes a sample of a target's `up`. No decision can differ by that alone."""
+        if (its := self.facts.get(series)) and (rules := self.rules.get(self._world.signal_of(series) or "")):
+            self.keep(series, facts.with_up(its, target, ts, value, rules))
 
     def review(self, time: float, is_in_touch: Callable[[int, float], bool]) -> set[int]:
         """Returns the series of which a resolved alert is believed from now on."""
@@ -54,17 +60,26 @@ class FactBook:
         while self._reviews and self._reviews[0][0] <= time:
             if old := self.facts.get(series := heapq.heappop(self._reviews)[1]):
                 again_at = time + max(self._world.policy.resolved_for_s / LOOKS_PER_WAIT, 1.0)
-                self.keep(series, new := facts.reviewed(old, time, partial(is_in_touch, series), again_at))
+                is_believed = partial(self._is_believed, time=time, is_in_touch=partial(is_in_touch, series))
+                self.keep(series, new := facts.reviewed(old, time, is_believed, again_at))
                 if _count_unsure(new) != _count_unsure(old):
                     changed.add(series)
         return changed
+
+    def _is_believed(self, resolved: Fact, time: float, is_in_touch: Callable[[float], bool]) -> bool:
+        """No alert can fire again while its subject or its own exporter is away."""
+        policy = self._world.policy
+        away_until = resolved.scrapes.away_until(
+            min(resolved.last_end, resolved.heard), policy.unknown_after_s
+        )
+        return away_until + policy.resolved_for_s <= time and is_in_touch(resolved.heard)
 
     def keep(self, series: int, new: Facts) -> None:
         if untils := set(filter(None, map(_unsure_until, new))):
             for until in untils.difference(map(_unsure_until, self.facts.get(series, ()))):
                 heapq.heappush(self._reviews, (until, series))
         self.facts[series] = new
-        self._note_doubles(series, new)
+        self._note(series, new)
 
     def outlived(self, time: float) -> list[int]:
         """The series that hold an action back only by variants that seem to be over."""
@@ -81,6 +96,9 @@ class FactBook:
         is_doubled = self._doubles.has(signal, family_of(event.variant), self.facts, rules, time)
         return rules._replace(holds_move=False) if is_doubled else rules
 
-    def _note_doubles(self, series: int, its: Facts) -> None:
+    def _note(self, series: int, its: Facts) -> None:
         if len(its) > 1 and (signal := self._world.signal_of(series) or "") in self.rules:
             self._doubles.note(signal, series, its, self.rules[signal])
+        if any(one.scrapes.target for one in its):
+            for one in facts.holders(its, self.holding.get(self._world.signal_of(series), ())):
+                self._exporters.watch(one.scrapes.target, series)

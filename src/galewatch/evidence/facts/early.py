@@ -40,6 +40,7 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: str | None
     variant: int = UNLABELLED
     kinship: int = 0
+    target: int = 0
 
     @property
     def ts(self) -> float:
@@ -61,7 +62,7 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def added_to(self, facts: Facts, rules: Rules) -> tuple[Facts, bool]:
         """As `facts.heard`."""
         statement = Statement(self.stated_ts, self.position, self.sent_ts, self.value)
-        return heard(facts, statement, self.variant, self.kinship, rules)
+        return heard(facts, statement, self.variant, self.kinship, rules, self.target)
 
 
 class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):

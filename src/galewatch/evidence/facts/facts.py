@@ -6,7 +6,6 @@ variant, and a look-alike holds while any of them says so.
 
 import math
 from collections.abc import Callable, Container, Iterable, Sequence
-from functools import partial
 from itertools import pairwise, product
 from operator import attrgetter
 from typing import NamedTuple
@@ -24,6 +23,7 @@ from galewatch.evidence.frames.variants import (
     origin_of,
 )
 from galewatch.native.fold import PEERS_LAG_S
+from galewatch.native.succession import Handover, Scrapes, Succession
 from galewatch.policy.schema import Policy
 
 VARIANTS_MAX = 64
@@ -107,6 +107,7 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     time the fold decides whether to believe the end. 0 once that is believed."""
     lost_touch: bool = False
     """Its subject has been out of the inventory or out of touch since it last spoke."""
+    scrapes: Scrapes = Scrapes()
 
     @property
     def is_unsure(self) -> bool:
@@ -145,12 +146,22 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_of(self, family: int, kinship: int) -> bool:
         return self.family == family and (self.kinship == kinship or not (self.kinship and kinship))
 
-    def replaces(self, old: "Fact", is_over: Callable[["Fact"], bool]) -> bool:
-        """Whether it is the same exporter at a new address: it began only after the old one last spoke. Two
-        that were heard side by side measure different things."""
-        is_kin = self.family != 0 and old.is_of(self.family, self.kinship)
-        began_later = self.forgotten is None and self.statements[0].ts > old.heard
-        return is_kin and began_later and is_over(old)
+    def replaces(self, old: "Fact", time: float, rules: Rules) -> bool:
+        """Whether it is surely the same exporter at a new address. The old one has stopped."""
+        began = self.statements[0].ts
+        handover = Handover(
+            old.scrapes,
+            self.scrapes.target,
+            began,
+            time,
+            rules.silence_s,
+            are_kin=self.family != 0 and old.is_of(self.family, self.kinship),
+            were_side_by_side=self.forgotten is not None or began <= old.heard,
+            holds=old.value in rules.holding,
+            may_move=rules.holds_move,
+            is_carried_on=old.is_carried_on(self.statements, rules.silence_s),
+        )
+        return handover.judge() is Succession.SAME
 
     def is_carried_on(self, said: Iterable[Statement], silence_s: float) -> bool:
         """Whether another variant took up its value as it stopped. What begins later may be a test of its
@@ -231,7 +242,9 @@ def gist(facts: Facts) -> tuple[tuple[float, ...], bool]:
     return tuple(sorted(values)), any(fact.forgotten for fact in facts if not fact.statements)
 
 
-def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules) -> tuple[Facts, bool]:
+def heard(
+    facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules, target: int = 0
+) -> tuple[Facts, bool]:
     """The facts with one more statement, and whether what they hold back may have changed."""
     holding, silence_s = rules.holding, rules.silence_s
     labels, family = labels_of(variant), family_of(variant)
@@ -244,11 +257,9 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
         return bool(old.statements) and not is_alert and (old.has_ended or is_silent)
 
     def is_over(old: Fact) -> bool:
-        """Its exporter may only be out of sight, so a hold passes only to one that carried it on."""
-        if not is_gone(old):
-            return False
-        said = (new, *(one for fact in facts if fact.labels == labels for one in fact.statements))
-        return old.value not in holding or (rules.holds_move and old.is_carried_on(said, silence_s))
+        """Whether it gives way to this variant's first statement."""
+        first = Fact((new,), family=family, kinship=kinship, scrapes=Scrapes(target))
+        return is_gone(old) and first.replaces(old, new.ts, rules)
 
     if math.isnan(new.value):
         if at is None or variant & MARKS != ENDED:
@@ -256,12 +267,12 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
         return (*facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]), False
     is_plain = origin_of(variant) == Origin.PLAIN
     if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
-        return heard(parted, new, variant, kinship, rules)[0], True
+        return heard(parted, new, variant, kinship, rules, target)[0], True
     if len(facts) > 1 and family and rules.holds_move:
         kin = [one for one in family_members if one.labels != labels and one.statements]
         left = [one for one in kin if one.value in holding and is_gone(one)]
-        if left and (passed := _passed_on(facts, left, kin, silence_s)):
-            return heard(passed, new, variant, kinship, rules)[0], True
+        if left and (passed := _passed_on(facts, left, kin, new.ts, rules)):
+            return heard(passed, new, variant, kinship, rules, target)[0], True
     if at is None and any(new.ts <= one.replaced for one in family_members):
         return facts, False
     if at is None:
@@ -275,6 +286,9 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
             )
         facts = facts[:spare] + facts[spare + 1 :]
     old, others = (Fact(), facts) if at is None else (facts[at], facts[:at] + facts[at + 1 :])
+    if target != old.scrapes.target and (target or old.labels != labels):
+        old = replace(old, scrapes=Scrapes(target))
+        facts = facts if at is None else (*facts[:at], old, *facts[at + 1 :])
     if old.is_repeat(new, is_alert):
         is_confirmed = old.lost_touch and is_alert and new.value  # A firing alert repeats its first start.
         return (*others, replace(old, lost_touch=False)) if is_confirmed else facts, False
@@ -290,7 +304,8 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
         fact = replace(fact, kinship=kinship)
     if fact.unscoped_until and old.labels != labels:
         fact = replace(fact, unscoped_until=0.0)
-    if family_members and (gone := [one for one in others if fact.replaces(one, is_over)]):
+    stopped = (one for one in others if one.family == family and is_gone(one))
+    if family_members and (gone := [one for one in stopped if fact.replaces(one, new.ts, rules)]):
         fact = replace(fact, replaced=max(fact.replaced, *(one.heard for one in gone)))
         return (*(one for one in others if one not in gone), fact), True
     return (*others, fact), fact.value != old.value or unsure_until != old.unsure_until
@@ -310,14 +325,23 @@ def _unsure_until(old: Fact, new: Statement, resolved_for_s: float) -> float:
     return new.ts + resolved_for_s if resolved_for_s else 0.0
 
 
-def reviewed(facts: Facts, time: float, is_in_touch: Callable[[float], bool], again_at: float) -> Facts:
-    """Believes each resolved alert whose wait is over, if its subject has been in touch since it was heard.
-    No alert can fire again while its subject is away, so the others wait on."""
+def with_up(facts: Facts, target: int, ts: float, value: float, rules: Rules) -> Facts:
+    """After a sample of a target's `up`. Only those that hold an action back take it."""
+    return tuple(
+        replace(one, scrapes=one.scrapes.with_up(ts, value, one.heard, rules.resolved_for_s))
+        if one.scrapes.target == target and _holds(one, rules.holding)
+        else one
+        for one in facts
+    )
+
+
+def reviewed(facts: Facts, time: float, is_believed: Callable[[Fact], bool], again_at: float) -> Facts:
+    """Ends each resolved alert whose wait is over, if it `is_believed`. The others wait on."""
 
     def review(one: Fact) -> Fact:
         if not 0 < one.unsure_until <= time:
             return one
-        if one.is_unsure and not is_in_touch(one.heard):
+        if one.is_unsure and not is_believed(one):
             return replace(one, unsure_until=again_at, lost_touch=True)
         return replace(one, unsure_until=0.0)
 
@@ -405,11 +429,11 @@ def _out_of_pool(facts: Facts, labels: int) -> Facts:
     return *others, *([replace(pool, senders=rest)] if rest else []), max(own, key=attrgetter("heard"))
 
 
-def _passed_on(facts: Facts, left: list[Fact], kin: list[Fact], silence_s: float) -> Facts:
+def _passed_on(facts: Facts, left: list[Fact], kin: list[Fact], time: float, rules: Rules) -> Facts:
     """The facts once the first of `left` that one of `kin` carried on has given way to it, or none if none
     was carried on. That successor may have restarted too, and so never speak again."""
     for old, heir in product(left, kin):
-        if heir.replaces(old, partial(Fact.is_carried_on, said=heir.statements, silence_s=silence_s)):
+        if heir.replaces(old, time, rules):
             in_its_place = replace(heir, replaced=max(heir.replaced, old.heard))
             return tuple(in_its_place if one is heir else one for one in facts if one is not old)
     return ()

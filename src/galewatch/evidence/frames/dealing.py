@@ -74,7 +74,7 @@ class Dealing:
         start, self._taken = self._taken, self._routed
         if start == self._routed:
             return {}
-        dealt = self.run.deal(self._routing.readers, start, self._routed)
+        dealt = self.run.deal(self._routing.readers, start, self._routed, self._cutter.audience.everyone)
         return {one: compacted(piece) if far >> one & 1 else piece for one, piece in dealt.items()}
 
 

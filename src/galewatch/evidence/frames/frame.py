@@ -72,6 +72,8 @@ class Rows(msgspec.Struct, frozen=True):
     """So many more details, of samples that came as plain lines. They are MessagePack already."""
     packed_unmatched: bytes = b""
     """Likewise more of `unmatched`, as `Lines` has them."""
+    targets: Integers | None = None
+    """Each row's: see `targets.py`. None if all are 0."""
 
     def encoded_details(self) -> bytes:
         """All of them, as one list."""
@@ -100,6 +102,7 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     """Only 0.8.0 wrote this. Compressed, as the differences between rows."""
     label_tables: list[bytes] = []
     """One for each batch, or none."""
+    targets: Packed | None = None
 
 
 class _PerThread(threading.local):
@@ -114,14 +117,14 @@ zstd = _PerThread()
 _stored = msgspec.msgpack.Decoder(_Stored)
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
 _detail = msgspec.msgpack.Decoder(Detail)
-_COLUMNS = attrgetter("series", "ts", "value", "variants", "pods", "kinships")
+_COLUMNS = attrgetter("series", "ts", "value", "variants", "pods", "kinships", "targets")
 _FLAGS_SHIFT = 40
 _BELOW_FLAGS = (1 << _FLAGS_SHIFT) - 1
 _PLACE = struct.Struct("<II")
 
 
 def pack_frame(batches: Sequence[Rows]) -> bytes:
-    series, ts, value, variants, pods, kinships = _joined(batches)
+    series, ts, value, variants, pods, kinships, targets = _joined(batches)
     if not len(series):
         return b""
     details, tables = b"", [rows.label_table for rows in batches]
@@ -140,6 +143,7 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
             None if kinships is None else _packed(kinships & _BELOW_FLAGS),
             b"" if kinships is None else _compressed(kinships >> _FLAGS_SHIFT),
             label_tables=tables if any(tables) else [],
+            targets=_packed(targets),
         )
     )
 
@@ -199,16 +203,19 @@ class Frame:
 
     @staticmethod
     def optional_columns_of(frames: Sequence["Frame"]) -> list[Integers | None]:
-        """Their variants, pods and kinships."""
+        """Their variants, pods, kinships and targets."""
         stored, counts = [frame._stored for frame in frames], [frame.entry.count for frame in frames]
         columns: list[Integers | None] = []
         if any(one.format == 1 or one.flags for one in stored) or any(one.entry.skipped for one in frames):
-            for pieces in zip(*((one.variants(), one.pods(), one.kinships()) for one in frames), strict=True):
+            each = ((one.variants(), one.pods(), one.kinships(), one.targets()) for one in frames)
+            for pieces in zip(*each, strict=True):
                 pairs = zip(counts, pieces, strict=True)
                 filled = (np.zeros(count, np.int64) if its is None else its for count, its in pairs)
                 columns.append(None if all(its is None for its in pieces) else np.concatenate(list(filled)))
             return columns
-        for packed in zip(*[(one.variants, one.pods, one.kinships) for one in stored], strict=True):
+        for packed in zip(
+            *[(one.variants, one.pods, one.kinships, one.targets) for one in stored], strict=True
+        ):
             columns.append(column := np.empty(sum(counts), np.int64) if any(packed) else None)
             if column is not None:
                 unpack([one or ZEROS for one in packed], counts, column)
@@ -238,6 +245,9 @@ class Frame:
     def pods(self) -> Integers | None:
         """As in `Rows`."""
         return self._unpack_optional(self._stored.pods)
+
+    def targets(self) -> Integers | None:
+        return self._unpack_optional(self._stored.targets)
 
     def kinships(self) -> Integers | None:
         kinships, flags = self._unpack_optional(self._stored.kinships), self._stored.flags

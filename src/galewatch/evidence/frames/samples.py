@@ -22,6 +22,7 @@ from galewatch.evidence.frames.provenance import LABELLED
 from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.deal import ROW_BYTES, Optionals, columns_from, scattered
+from galewatch.native.fold import IS_UP
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import pack_encoded, unpack_encoded
 from galewatch.policy.catalog import STRAY, Key
@@ -76,6 +77,8 @@ class Samples:
     """As in `Rows`."""
     labels: dict[int, dict[str, str]] = field(default_factory=dict)
     """Of a run that was packed: those of its `LABELLED` rows, by position."""
+    targets: Integers | None = None
+    """As in `Rows`."""
 
     @property
     def columns(self) -> Columns:
@@ -83,7 +86,7 @@ class Samples:
 
     @property
     def optional_columns(self) -> tuple[Integers | None, ...]:
-        return self.variants, self.pods, self.kinships
+        return self.variants, self.pods, self.kinships, self.targets
 
     @classmethod
     def read(cls, entries: Sequence[Entry]) -> "Samples":
@@ -91,7 +94,7 @@ class Samples:
         frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
         if not frames:
             return _NONE
-        variants, pods, kinships = Frame.optional_columns_of(frames)
+        variants, pods, kinships, targets = Frame.optional_columns_of(frames)
         return cls(
             *Frame.columns_of(frames),
             spans=[(frame.entry.first, frame.entry.time) for frame in frames],
@@ -101,6 +104,7 @@ class Samples:
             frames=frames,
             pods=pods,
             kinships=kinships,
+            targets=targets,
         )
 
     def annotate(self, rows: Iterable[int], signals: Container[str]) -> None:
@@ -157,6 +161,9 @@ class Samples:
                     variants[first + row] = which
         return replace(self, variants=variants) if variants.any() else self
 
+    def target_at(self, row: int) -> int:
+        return 0 if self.targets is None else self.targets.item(row) & ~IS_UP
+
     def time_at(self, position: int) -> float:
         return self.spans[bisect_right(self.spans, (position, math.inf)) - 1][1]
 
@@ -187,6 +194,7 @@ class Samples:
         variants: Integers | None,
         pods: Integers | None = None,
         kinships: Integers | None = None,
+        targets: Integers | None = None,
     ) -> "Samples":
         positions, series, ts, value = columns
         return replace(
@@ -198,6 +206,7 @@ class Samples:
             variants=variants,
             pods=pods,
             kinships=kinships,
+            targets=targets,
         )
 
     def split_after(self, position: int) -> tuple["Samples", "Samples"]:
@@ -214,11 +223,14 @@ class Samples:
         rows, extras = self._scattered(np.ones(count, np.uint64), 0, count)[0]
         return PackedSamples(rows, extras, count, self.spans, *words)
 
-    def deal(self, readers: NDArray[np.uint64], start: int, stop: int) -> dict[int, PackedSamples]:
-        """A piece of these rows for each reader that has any. `readers` has a bit for each, by row."""
+    def deal(
+        self, readers: NDArray[np.uint64], start: int, stop: int, everyone: int = 0
+    ) -> dict[int, PackedSamples]:
+        """A piece of these rows for each reader that has any. `readers` has a bit for each, by row.
+        A target's `up` goes to `everyone`."""
         pieces = {
             reader: PackedSamples(rows, extras, len(rows) // ROW_BYTES, self.spans, {}, {}, {}, {})
-            for reader, (rows, extras) in self._scattered(readers, start, stop).items()
+            for reader, (rows, extras) in self._scattered(readers, start, stop, everyone).items()
         }
         words: dict[str, dict[int, Any]] = {
             "versions": self.versions,
@@ -236,9 +248,9 @@ class Samples:
         return pieces
 
     def _scattered(
-        self, readers: NDArray[np.uint64], start: int, stop: int
+        self, readers: NDArray[np.uint64], start: int, stop: int, everyone: int = 0
     ) -> dict[int, tuple[bytes, bytes]]:
-        return scattered(*self._sendable(), self.spans[0][0], readers, start, stop)
+        return scattered(*self._sendable(), self.spans[0][0], readers, start, stop, everyone)
 
     def _sendable(self) -> tuple[Columns, Optionals]:
         if not self.is_resolved:
@@ -253,7 +265,7 @@ class Samples:
             columns = new_columns(count := piece.count)
             optional = [np.empty(count, np.int64) if is_sent else None for is_sent in piece.extras]
             unpack_encoded(piece.rows, [count], [*columns, *(one for one in optional if one is not None)])
-        variants, pods, kinships = optional
+        variants, pods, kinships, targets = optional
         return cls(
             *columns,
             spans=piece.spans,
@@ -264,6 +276,7 @@ class Samples:
             stray_instances=piece.stray_instances,
             kinships=kinships,
             labels=piece.labels,
+            targets=targets,
         )
 
 

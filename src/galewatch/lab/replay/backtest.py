@@ -15,7 +15,7 @@ from galewatch.ingest.queries import decode_answer
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import SOURCE, collect_samples
 from galewatch.ingest.scrape_dates import Query
-from galewatch.ingest.series import NAME, PLACED, SeriesReader, without_name
+from galewatch.ingest.series import NAME, PLACED, SeriesReader
 from galewatch.lab.replay.prometheus import UP, Labels, QueryAnswer, Samples, read_history
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.lab.replay.reread import directory_of
@@ -65,13 +65,9 @@ class Backtest(Rehearsal):
         points, keys = samples.points, samples.points["key"].tolist()
         is_read = np.fromiter(map(self._read_keys.__contains__, keys), np.bool_)
         is_up = np.fromiter(map(self._up_keys.__contains__, keys), np.bool_)
-        # An `up` that no signal reads is only heard of, as when it comes to another gateway.
-        for key, ts, value in points[is_up & ~is_read][["key", "ts", "value"]].tolist():
-            self._reader.hear_up(without_name(self._labels[key]), ts, value)
-            self._rules.hear_up(self._labels[key], ts)
-        if is_read.any():
+        if (is_sent := is_read | is_up).any():  # An `up` tells of its target's other series.
             collector, labels = Collector(SOURCE, self._reader), partial(_copies_of, self._labels)
-            read, no_starts = points[is_read], np.zeros(is_read.sum())
+            read, no_starts = points[is_sent], np.zeros(is_sent.sum())
             self.store(
                 samples.time, collect_samples(collector, self._reader, self._rules, read, labels, no_starts)
             )

@@ -48,9 +48,15 @@ class _Stored:
         self.frame, self.detailed = frame, sorted(frame.details)
         book.learn(frame)
         self.series, self.ts, self.value = frame.columns
-        self.variants, self.pods, self.kinships, self.labelled_at = (
+        self.variants, self.pods, self.kinships, self.targets, self.labelled_at = (
             np.zeros_like(self.series) if column is None else column
-            for column in (frame.variants(), frame.pods(), frame.kinships(), frame.labelled_at)
+            for column in (
+                frame.variants(),
+                frame.pods(),
+                frame.kinships(),
+                frame.targets(),
+                frame.labelled_at,
+            )
         )
 
     def as_stored(self, rows: Integers, source: str | None) -> Rows:
@@ -65,6 +71,7 @@ class _Stored:
             self.variants[rows],
             pods=self.pods[rows],
             kinships=self.kinships[rows],
+            targets=self.targets[rows],
         )
 
 
