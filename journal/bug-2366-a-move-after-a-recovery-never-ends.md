@@ -1,0 +1,11 @@
+# Bug 2366: after a recovery from a backup that precedes an archive's move, the move does not end
+
+**Found by** a model-run tester.
+
+**How it showed.** A cluster was backed up, its archive was moved, and the old one was deleted once `archive_moving` was false. Retention then deleted the log's start. It was recovered, and the new archive was set again.
+After 60 s the move had not ended, and `archive_failing` stood. Expired positions, and `/v1/log` with no `from`, got 503.
+Failed 2 of 2, and once with the expiry before the move. It passed with nothing expired. On 0.8.0 the move ended, and both reads got 410.
+
+**Cause.** `was_deleted` in `log/archive/archive.py` needs an answer from every archive in use, and the backup's log has the deleted one among those.
+
+**Test.** An expected failure in `tests/known_bugs/test_rotations_and_backups.py`.
