@@ -4,10 +4,10 @@
 
 **Cause.** Prometheus uses the value for five minutes, and each scrape of a sibling dated it anew.
 
-**Fix.** A `max` or `min` of a selector waits for an overdue series while the fresh ones alone would give another value. That was not enough, since the fold forgot what it had counted when a row fell silent. It now remembers.
+**Fix.** A query that mixes series is sent with a copy of itself, in which each plain selector, `irate`, `idelta` and short `last_over_time` keeps only series with a fresh sample. If the two values lie on different sides of one of the signal's thresholds, the answer is no new reading. The fold also remembers what it has counted when a row falls silent.
 
-**Left open.** Sums and other expressions. Waiting there would silence a sum after each pod's end, and leaving overdue series out would give wrong totals where they are only slow.
+A first fix waited only in a `max` or `min`, and whenever the values differed. For a sum that would mean silence after each pod's end. Reporting the live copy's value instead would give wrong totals where a series is only slow. Functions such as `rate` and `increase` are left alone: they spread one scrape over their range on a live series too.
 
-**Test.** `tests/runbooks/test_query_shapes.py`, and `tests/known_bugs/test_lingering_series.py` for the rest.
+**Test.** `tests/runbooks/test_query_shapes.py`, on a real Prometheus. `test_scrape_dates.py` checks that each of its queries answers the same when written out again.
 
-**Cost.** Such a series is unknown until Prometheus drops the ended one, and its selector is read four more times. It was not timed.
+**Cost.** Such a series is unknown until Prometheus drops the ended one, and Prometheus evaluates the query twice.

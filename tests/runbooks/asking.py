@@ -5,7 +5,7 @@ from urllib.parse import urlencode
 
 from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import decode_answer, elements_of
-from galewatch.ingest.scrape_dates import Query
+from galewatch.ingest.scrape_dates import AllEnded, Query
 from tests.monitoring import backfill, fetch, prometheus
 from tests.runbooks.gateway import Gateway
 
@@ -26,13 +26,16 @@ def serving(folder, history):
         yield lambda text, ts: elements_of(fetch(url + urlencode({"query": text, "time": ts})))
 
 
-def states(ask, text, seconds, lag_s=0):
+def states(ask, text, seconds, lag_s=0, policy=POLICY):
     """After each answer. Each sample reaches Prometheus `lag_s` after its date."""
-    gateway, query, backdated, found = Gateway(POLICY % text), Query(text, 15, 120, None), Backdated(), []
+    gateway, backdated, found = Gateway(policy % text), Backdated(), []
+    query = Query.of(gateway.world.policy.signals["errors"], gateway.world.policy)
     shift = gateway.time - START
     for now in range(START + 1, START + seconds, 15):
         follows = gateway.time
-        gateway.time, measured = now + shift + lag_s, query.measurements(ask(query.with_dates(), now), now)
+        gateway.time, measured = now + shift + lag_s, []
+        with contextlib.suppress(AllEnded):
+            measured = query.measurements(ask(query.with_dates(), now), now)
         for one in measured:
             one.ts += shift
         measured = backdated.redated(query, measured, gateway.time, follows)

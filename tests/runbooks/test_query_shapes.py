@@ -17,6 +17,8 @@ HISTORY = {
     'load{host="h0",id="b"}': [0, 0, 50],
     'heat{host="h0",id="a"}': [50] * 20,
     'heat{host="h0",id="b"}': [0],
+    "errs": [0, 0, 0, 5000],
+    'backup_age{host="h0"}': [50],
 }
 
 
@@ -36,8 +38,29 @@ def test_a_range_over_an_ended_series_is_not_taken_for_the_constant_beside_it(as
 
 
 @pytest.mark.parametrize(("metric", "fires"), [("load", False), ("heat", True)])
-def test_an_ended_series_neither_makes_a_run_of_its_maximum_nor_hides_a_live_ones(ask, metric, fires):
-    assert ("firing" in states(ask, f"max by (host) ({metric})", 280)) == fires
+@pytest.mark.parametrize(
+    "text", ["max by (host) (%s)", "sum by (host) (%s)", "-sum without (id) (-%s) * 1.5"]
+)
+def test_an_ended_series_neither_makes_a_run_nor_hides_a_live_ones(ask, text, metric, fires):
+    assert ("firing" in states(ask, text % metric, 280)) == fires
+
+
+def test_an_ended_series_that_changes_no_verdict_does_not_silence_its_sum(ask):
+    assert set(states(ask, "sum by (host) (load) / 10", 280)) == {"clear"}
+
+
+@pytest.mark.parametrize("function", ["irate", "increase"])
+def test_the_last_scrape_of_an_ended_series_does_not_pass_for_a_constant(ask, function):
+    text = f'label_replace(sum({function}(errs[10m])) or vector(0), "host", "h0", "", "")'
+    found = states(ask, text, 1000)
+    assert "firing" not in found and found[-1] == "clear"
+
+
+@pytest.mark.parametrize("text", ["last_over_time(%s[20m])", "max by (host) (max_over_time(%s[20m]))"])
+def test_a_rare_sample_counts_once_and_stands_for_as_long_as_the_range_holds_it(ask, text):
+    assert set(states(ask, text % "backup_age", 1190)) == {"clear"}
+    found = states(ask, text % "backup_age", 1300, policy=POLICY.replace("fires:", "samples: 1, fires:"))
+    assert found == ["firing"] * 80 + ["unknown"] * 7
 
 
 @pytest.mark.parametrize("text", ["time() - timestamp(beat)", "time() - max by (host) (heat{id=`b`})"])

@@ -8,6 +8,7 @@ import pytest
 from galewatch.errors import InvalidInput
 from galewatch.ingest.queries import decode_answer, elements_of
 from galewatch.ingest.scrape_dates import Query
+from galewatch.policy.promql_text import parsed, written
 from tests.monitoring import backfill, fetch, prometheus
 from tests.runbooks.gateway import Gateway
 
@@ -108,6 +109,9 @@ def test_only_three_scrapes_in_a_row_change_the_state_however_answers_repeat_lag
         ('topk(5, a{host="h0"})', [(7, 7), (20, 20)]),
         ('label_replace(label_replace(b, "m", "$1", "__name__", "(.*)"), "n", "$1", "m", "(.*)")', [(7, 7)]),
         ("min without (instance) (a offset 1m)", [(7, 20), (40, 40)]),
+        ("-2 ^ 2 * b ^ -1 - -b > bool -Inf", [(7, 7)]),
+        ("quantile(0.5, b offset -1s500ms) atan2 1e-3", [(5.5, 5.5)]),
+        ("max_over_time(b[5m:] offset 1m)", [(7, 7)]),
         ("a / b", [(7, 7)]),
         ("b / ignoring (instance, os) size", [(7, 30)]),
         ("a / on (host) group_left (os) size", [(7, 30), (20, 30)]),
@@ -127,7 +131,9 @@ def test_each_element_has_the_oldest_and_newest_scrape_behind_it(ask, text, date
     measured = measure(ask, text, minute + 50)
 
     assert sorted((one.ts - one.span_s - minute, one.ts - minute) for one in measured) == dates
-    assert len(ask(text, minute + 50)) == len(dates)
+    assert len(answer := ask(text, minute + 50)) == len(dates)
+    copy = written(parsed(text), lambda part, *_: f"({part})")
+    assert sorted(map(repr, ask(copy, minute + 50))) == sorted(map(repr, answer))
 
 
 @pytest.mark.parametrize("text", ['{__name__=~"a|b"}', 'absent(missing{host="h0"})', "b @ end()"])

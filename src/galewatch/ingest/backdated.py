@@ -3,10 +3,14 @@
 An exporter of a cloud's metrics may date its samples minutes back. In one answer such a series looks like one
 that has ended. Only a later answer tells them apart, since its date has moved on. So an asker that remembers
 nothing loses a reading, and never adds one.
+
+A value that the query holds, as by `last_over_time(x[1d])`, is restated once it is overdue.
 """
 
 import math
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from galewatch.ingest.scrape_dates import Measurement, Query
 
@@ -46,6 +50,9 @@ class Backdated:
             elif one.ts <= last.ts:
                 last = _Reading(last.ts, asked_at, last.arrival)
             self._last[key] = last
-            found.append(Measurement(one.labels, one.value, *last.arrival) if last.arrival else one)
+            ts, span_s = last.arrival or (one.ts, one.span_s)
+            if one.is_held and ts < asked_at - query.awaited_s:
+                ts, span_s = asked_at, math.inf
+            found.append(replace(one, ts=ts, span_s=span_s))
         self._text, self._asked_at = query.text, asked_at
         return found

@@ -8,19 +8,28 @@ with a question about its own selectors, in the same expression, which makes bot
 An element is dated at the newest scrape behind it, and also says how much older the oldest is. The fold
 counts it only if even that one is newer than the series' last reading. So no scrape counts twice, whoever
 asks and however often, and whoever asks needs to remember nothing.
+
+Two copies of the query may go with it: one that reads no series, which gives its constants, and one that
+leaves out the last scrape of each series that has ended.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
+import promql_parser as ast
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.promql import NAME, Grouping, outline_of
-from galewatch.policy.schema import QUERY_EVERY_S, Policy, Signal
+from galewatch.policy.promql import LINGERS_S, Grouping, outline_of
+from galewatch.policy.promql_text import NAME, instant, parsed, written
+from galewatch.policy.schema import QUERY_EVERY_S, Policy, Signal, Threshold
 
-TAG, NOW, ROUND = "galewatch_date", "now", "round"
+TAG, NOW, ROUND, CONSTANT, LIVE = "galewatch_date", "now", "round", "constant", "live"
+_OF_THE_LAST_SCRAPE = "", "irate", "idelta", "last_over_time"
+"""Other functions spread a scrape over their range, whether or not its series goes on."""
 DEFAULT_SCRAPE_S = 60.0
 """Prometheus's own default."""
 
@@ -43,7 +52,12 @@ class Measurement(msgspec.Struct, gc=False):
     value: float
     ts: float
     span_s: float
-    """It is a new reading if the series' last is over this much older."""
+    """It is a new reading if the series' last is over this much older. Infinity marks a value that
+    is only restated: it keeps the series from falling silent, and is new only if it has changed."""
+    is_held: bool = False
+    """The query asks for this value to stand between rare samples."""
+    is_stale: bool = False
+    """Series that have ended put it on another side of a threshold, so its span is made too long to count."""
 
 
 class Query(NamedTuple):
@@ -53,11 +67,16 @@ class Query(NamedTuple):
     every_s: float
     unknown_after_s: float
     scrape_s: float | None
+    thresholds: frozenset[Threshold] = frozenset()
+    """Of all the conditions that read it."""
 
     @classmethod
     def of(cls, signal: Signal, policy: Policy) -> "Query":
         every_s = signal.every_s or QUERY_EVERY_S
-        return cls(signal.query or "", every_s, policy.unknown_after_s, policy.scrape_interval_s)
+        readers = [one for one in policy.conditions.values() if policy.signals.get(one.signal) == signal]
+        rules = [rule for one in readers for rule in one.alternatives()]
+        thresholds = frozenset(one for rule in rules for one in (rule.fires, rule.clears))
+        return cls(signal.query or "", every_s, policy.unknown_after_s, policy.scrape_interval_s, thresholds)
 
     @property
     def awaited_s(self) -> float:
@@ -76,7 +95,11 @@ class Query(NamedTuple):
         if not (inputs := outline.inputs):
             return self.text
         parts = {NOW: "vector(time())"}
-        if outline.constant_labels is not None or any(one.reads != "value" for one in inputs):
+        if outline.has_constant:
+            parts[CONSTANT] = _on_no_series(self.text)
+        if live := _on_live_series(self.text, self.awaited_s):
+            parts[LIVE] = live
+        if outline.has_constant or any(one.reads in ("age", "date") for one in inputs):
             parts[ROUND] = "time()-min(timestamp(up))"
         for number, one in enumerate(inputs):
             offset = f" offset {round(one.offset_s * 1000)}ms" if one.offset_s else ""
@@ -88,10 +111,7 @@ class Query(NamedTuple):
             if one.grouping != Grouping():
                 # A series that ends with no stale marker lingers for five minutes, and must not silence
                 # its sum. But where all are old, their exporter may be dating them back.
-                fresh, extreme = f"{dates}>time()-{self.awaited_s}", f"{one.extreme} {one.grouping}"
-                awaited = f"min {one.grouping}({fresh})"
-                if one.extreme:  # The value of a lingering series is not new because others are.
-                    awaited += f" unless {extreme}({values})!={extreme}({values} and {fresh})"
+                awaited = f"min {one.grouping}({dates}>time()-{self.awaited_s})"
                 parts[f"oldest {number}"] = f"{awaited} or min {one.grouping}({dates})"
         tagged = (f'label_replace({part},"{TAG}","{tag}","","")' for tag, part in parts.items())
         return " or ".join([f"({self.text}\n)", *tagged])  # The text may end in a comment.
@@ -125,9 +145,12 @@ class Query(NamedTuple):
         least_s = 0.9 * self.scrape_s if has_rule and self.scrape_s else 0.0
         # That a series is still missing is news once every target has been scraped again.
         round_s = self.scrape_s or max(0.0, min([self.assumed_scrape_s, *dates[ROUND].values()]))
+        has_live = bool(_on_live_series(self.text, self.awaited_s))
+        is_held = all(one.reads == "held" for one in outline.inputs)
         for it in own:
+            it.is_held = is_held
             keys, scrapes = {grouping: grouping.of(it.labels) for grouping in groupings}, list[float]()
-            needs_none = outline.constant_labels is not None and outline.constant_labels.issuperset(it.labels)
+            needs_none = outline.has_constant and dates[CONSTANT].get(untagged.of(it.labels)) == it.value
             for its, newest, oldest in inputs:
                 is_overdue = newest.get(key := keys[its.grouping], 0.0) < asked_at - self.awaited_s
                 if its.reads == "date" or (its.reads == "age" and is_overdue):
@@ -139,10 +162,46 @@ class Query(NamedTuple):
                     break
             if scrapes:
                 it.ts, it.span_s = max(scrapes), max(max(scrapes) - min(scrapes), least_s)
+                if has_live and min(scrapes) > asked_at - self.awaited_s:
+                    it.is_stale = not self._reads_alike(it.value, dates[LIVE].get(untagged.of(it.labels)))
+                    it.span_s += it.is_stale * (outline.look_back_s + LINGERS_S)
                 dated.append(it)
             elif needs_none:
                 it.span_s = round_s
                 dated.append(it)
+            elif is_held:
+                it.span_s = math.inf
+                dated.append(it)
         if own and not dated:
             raise AllEnded("all of its answer rests on series that Prometheus no longer scrapes")
         return dated
+
+    def _reads_alike(self, value: float, live: float | None) -> bool:
+        if live is None or live == value:
+            return live is not None
+        return all(one.met_by(value) == one.met_by(live) for one in self.thresholds)
+
+
+@lru_cache(maxsize=4096)
+def _on_no_series(query: str) -> str:
+    tree = parsed(query)
+    assert tree
+    return written(tree, lambda *_: TAG)  # No metric has that name.
+
+
+@lru_cache(maxsize=4096)
+def _on_live_series(query: str, awaited_s: float) -> str:
+    """Empty if no element can have the last scrape of an ended series beside the dates of live ones."""
+    inputs, tree = outline_of(query).inputs or (), parsed(query)
+    is_mixed = len(inputs) > 1 or any(one.grouping != Grouping() for one in inputs)
+    if not (tree and is_mixed and all(one.reads == "value" for one in inputs)):
+        return ""
+
+    def if_live(text: str, function: str, node: ast.VectorSelector) -> str:
+        if function not in _OF_THE_LAST_SCRAPE:
+            return text
+        age_s = awaited_s + (node.offset.total_seconds() if node.offset else 0)
+        return f"({text} and timestamp({instant(node)})>time()-{age_s})"
+
+    live = written(tree, if_live)
+    return live if live != written(tree, lambda text, *_: text) else ""

@@ -84,8 +84,9 @@ def otlp_of(provenance: int, labels: dict[str, str]) -> tuple[tuple[str, ...], b
 
 def of_spans(spans_s: Floats) -> Integers:
     """For the elements of a query's answer: how much older the oldest scrape behind each is than its newest.
-    A millisecond is added, since the fold knows such a row by these bits."""
-    return np.array(np.fmin(np.rint(1000 * spans_s) + 1, _SCRAPE_MS_MAX), np.int64) << _SCRAPE_SHIFT
+    A millisecond is added, since the fold knows such a row by these bits. All ones is infinity."""
+    most = _SCRAPE_MS_MAX - np.isfinite(spans_s)
+    return np.array(np.fmin(np.rint(1000 * spans_s) + 1, most), np.int64) << _SCRAPE_SHIFT
 
 
 def has_span(known: Integers | None, row: int) -> bool:

@@ -72,6 +72,8 @@ class SlowScrapes:
         """Between two scrapes of such a series, if this answer shows one. Otherwise 0."""
         overdue, self._overdue, gap_s = self._overdue, {}, 0.0
         for one in measured:
+            if one.is_held or one.is_stale:
+                continue
             oldest = one.ts - one.span_s
             if overdue:
                 gap_s = max(gap_s, oldest - overdue.get(frozenset(one.labels.items()), oldest))

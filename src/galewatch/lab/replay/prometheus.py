@@ -27,7 +27,7 @@ from galewatch.ingest.scrape_dates import Element, Measurement, Query
 from galewatch.matchers import compiled
 from galewatch.native.library import Integers
 from galewatch.native.protobuf import Points
-from galewatch.policy.promql import PLAIN_NAME, quoted
+from galewatch.policy.promql_text import PLAIN_NAME, quoted
 from galewatch.policy.readers import Readers
 from galewatch.policy.schema import Policy, Signal
 
