@@ -139,3 +139,15 @@ def test_kubernetes_is_named_if_it_hangs_or_its_kubeconfig_is_missing(tmp_path, 
         path.write_text(json.dumps(config))
         monkeypatch.setattr(probes, "PROBE_PATIENCE_S", 0.5)
         assert "no answer within" in probe()
+
+
+@pytest.mark.parametrize("status", [401, 403])
+def test_doctor_reports_a_password_that_is_refused(tmp_path, status):
+    async def refuse(_):
+        return web.Response(status=status)
+
+    async def probe():
+        async with RawTestServer(refuse) as server:
+            return await probes.probe_all(tmp_path, {"actuator": f"http://:wrong@127.0.0.1:{server.port}/"})
+
+    assert asyncio.run(probe())["actuator"]

@@ -266,3 +266,10 @@ def test_cells_under_no_heading_are_not_dropped(header, columns):
 def test_month_first_does_not_make_a_day_of_a_year():
     with pytest.raises(InvalidInput, match="does not begin with a month"):
         read_time("27-01-06 13:05", Spelling(zone=UTC, day_first=False))
+
+
+@pytest.mark.parametrize("date", ["27/1/6", "27.1.06", "27-01-6", "270106", "27 1 6"])
+@pytest.mark.parametrize("text", ["%s 12:00", "12:00 %s"])
+def test_a_short_date_that_may_begin_with_its_year_is_refused(text, date):
+    with pytest.raises(InvalidInput, match="two readings"):
+        read_time(text % date, Spelling(zone=UTC))

@@ -44,6 +44,7 @@ class SeriesView(msgspec.Struct):
     """The thresholds that hold for this series, after any override. A silence has none."""
     recent: list[Point]
     """Its last few values, as the condition read them: for a counter, the rates."""
+    instance: str | None = None
 
 
 class ConditionView(msgspec.Struct, frozen=True):
@@ -110,6 +111,8 @@ def _variants(seen: Observations, series: int, name: str) -> list[SeriesView]:
     choice = table.choices.item(slot) if len(table.rules) > 1 else 0
     condition, views = seen.world.policy.conditions[name].alternatives()[choice], []
     _, (service,), (host,), _ = seen.world.catalog.names_of(np.array([series]))
+    (instance,) = seen.world.catalog.instance_ids_of(np.array([series]))
+    about = service, host, condition.signal
     for row, one in zip(table.copy_rows(np.array([slot])), seen.variants(series, name), strict=False):
         if condition.silent_for_s:  # Its table keeps no real values.
             value, is_pending = None, one.reading.heard <= table.quiet_since
@@ -118,9 +121,7 @@ def _variants(seen: Observations, series: int, name: str) -> list[SeriesView]:
         state, position = _state(one.reading, is_pending), row["position"].item(-1)
         plot = (None, None, []) if value is None else (condition.fires, condition.clears, _recent(row))
         views.append(
-            SeriesView(
-                one.labels, state, value, one.reading.heard, position, service, host, condition.signal, *plot
-            )
+            SeriesView(one.labels, state, value, one.reading.heard, position, *about, *plot, instance)
         )
     return views
 

@@ -20,6 +20,7 @@ from galewatch.ingest.queries import elements_of
 
 _WEBHOOK_PROBLEMS = {
     **dict.fromkeys((401, 407), "so the password in its URL is wrong or missing"),
+    403: "so it refuses the password in its URL, this machine, or the method OPTIONS",
     **dict.fromkeys((301, 302, 303, 307, 308), "and a redirect is never followed"),
     **dict.fromkeys((502, 503, 504), "so it is out of service"),
 }

@@ -117,7 +117,7 @@ class DealersDesk:
     async def _members(self, wanted: Wanted) -> Listing:
         return members(self._dealer.world.topology, wanted)
 
-    async def _racks(self, _: None) -> list[str]:
+    async def _racks(self, _: int) -> list[str]:
         return racks(self._dealer.world.topology)
 
     async def _count_matches(self, selector: Selector) -> int:

@@ -30,7 +30,9 @@ _NAME_BEFORE_OFFSET = re.compile(
 )
 """As in 12:00 GMT+1. dateutil would read that as POSIX does, west of Greenwich."""
 _YEAR_FIRST = re.compile(r"^\d{4}|\b\d{4}[-/.]\d\d?[-/.]\d")
-_YEAR_MAY_BE_FIRST = re.compile(r"\b\d\d([-/.])\d\d\1\d\d\b")
+_YEAR_MAY_BE_FIRST = re.compile(r"\b\d\d([-/. ])\d\d?\1\d\d?\b(?![:h])")
+_SIX_DIGITS = re.compile(r"^((?:\d+:\S+ (?:[AaPp][Mm] )?)?)(\d\d)(\d\d)(\d\d)(?!\d)")
+"""A date with no separators, perhaps after the time of day."""
 _WORDS = parser.parserinfo()
 _UNIX_SECONDS = (1e8, FINER_THAN_SECONDS[0])  # From 1973. Below are spreadsheet serial dates.
 _UNLIKE_DATES = datetime(2000, 1, 1), datetime(2004, 3, 3, 1)
@@ -131,10 +133,11 @@ def _unix_seconds(text: str, spelling: Spelling) -> float:
 def _written_time(text: str, day_first: bool | None) -> datetime:
     """Parse with each order of day and month, and with unlike defaults, which shows up any missing part."""
     plain = _NAME_BEFORE_OFFSET.sub(_offset_alone, text.replace("\u2212", "-"))
-    if _YEAR_FIRST.search(text):
+    plain = _SIX_DIGITS.sub(r"\1\2/\3/\4", plain)
+    if _YEAR_FIRST.search(plain):
         orders = ["month"]
     elif day_first is None:
-        orders = ["month", "day", *["year"] * bool(_YEAR_MAY_BE_FIRST.search(text))]
+        orders = ["month", "day", *["year"] * bool(_YEAR_MAY_BE_FIRST.search(plain))]
     else:
         orders = ["day" if day_first else "month"]
     try:
@@ -149,7 +152,7 @@ def _written_time(text: str, day_first: bool | None) -> datetime:
         ]
     except (ValueError, OverflowError):
         raise InvalidInput(f"{text!r} is neither Unix seconds nor a date and time") from None
-    if day_first is False and (found := _YEAR_MAY_BE_FIRST.search(text)) and int(found[0][:2]) > 12:
+    if day_first is False and (found := _YEAR_MAY_BE_FIRST.search(plain)) and int(found[0][:2]) > 12:
         raise InvalidInput(f"the date in {text!r} does not begin with a month: write its year in full")
     if len(by_order[0]) > 1:
         raise InvalidInput(f"the time {text!r} needs a year, month, day and time of day")

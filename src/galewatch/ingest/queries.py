@@ -10,6 +10,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
+import xxhash
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.answers import ANSWERED, FAILED
@@ -17,14 +18,16 @@ from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.index import QUERIES
 from galewatch.evidence.frames.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
-from galewatch.ingest.scrape_dates import Element, Measurement
+from galewatch.ingest.scrape_dates import Element, Measurement, Query
 from galewatch.ingest.series import Series, SeriesReader, traits_of
 from galewatch.native.library import Integers
+from galewatch.policy.schema import QUERY_EVERY_S, Signal
 
 T = TypeVar("T")
 
 ANSWER_BYTES_MAX = 256 << 20
 """The elements' dates may take three times as much as the elements do."""
+DIGEST, EVERY = "galewatch_query", "galewatch_every_s"
 _HINT = "PromQL info:"
 """Prometheus 2 puts these among the warnings, and 3 apart from them. The answer is whole."""
 
@@ -70,8 +73,13 @@ def result_of(body: bytes, result_type: str, decoder: "msgspec.json.Decoder[list
     raise InvalidInput(cause)
 
 
+def labels_of(query: Query) -> dict[str, str]:
+    """An answer's last event has these, so that a replay can tell it from one to the query before an edit."""
+    return {DIGEST: xxhash.xxh64_hexdigest(query.text.encode()), EVERY: f"{query.every_s:g}"}
+
+
 def decode_answer(
-    signal: str, measured: Sequence[Measurement], reader: SeriesReader, asked_at: float, failure: str = ""
+    signal: str, measured: Sequence[Measurement], reader: SeriesReader, asked_at: float, failure: str = "", query: Query | None = None
 ) -> Collected:
     collector = Collector(QUERIES, reader)
 
@@ -85,6 +93,7 @@ def decode_answer(
     series, traits = reader.look_up(keys, times[:-1], values[:-1], read)
     traits["kinship"] |= provenance.of_spans(np.array([one.span_s for one in measured]))
     outcome = f"The query failed: {failure}" if failure else f"The answer has {len(measured):,} series"
-    series.append(collector.read(signal, {}, Origin.PLAIN, outcome, signals=[signal]))
+    asked = labels_of(query) if query else {}
+    series.append(collector.read(signal, asked, Origin.PLAIN, outcome, signals=[signal]))
     traits = np.concatenate([traits, traits_of(series[-1:])])
     return collector.collect(series, traits, times, values, traits["variant"].copy())

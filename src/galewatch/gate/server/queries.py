@@ -263,8 +263,9 @@ class Queries:
         await self._reach(index)
         return self._view.memory.pages.listed.get(key)
 
-    async def _racks(self, _: None) -> list[str]:
-        return await self._desk.ask(listings.RACKS, None)
+    async def _racks(self, index: int) -> list[str]:
+        await self._reach(index)
+        return await self._desk.ask(listings.RACKS, index)
 
     async def _count_matches(self, selector: listings.Selector) -> int:
         await self._reach(selector.index)

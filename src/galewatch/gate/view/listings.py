@@ -50,7 +50,8 @@ COUNT_MATCHES: Method[Selector, int] = Method("count_matches", Selector, int)
 LIST: Method[Wanted, Listing] = Method("list", Wanted, Listing)
 PAGE: Method[tuple[int, str], Page | None] = Method("page", tuple[int, str], Page | None)
 """Takes an index of the log, and a key."""
-RACKS: Method[None, list[str]] = Method("racks", None, list[str])
+RACKS: Method[int, list[str]] = Method("racks", int, list[str])
+"""A gate answers this once it has reached an index of the log."""
 
 
 def listed(view: View, wanted: Wanted) -> Listing:

@@ -140,19 +140,19 @@ class Queries:
             await backend.catch_up()
             await backend.names.load_directory()
             redated = await asyncio.to_thread(turn.backdated.redated, query, measured, ts, follows)
-            collected = await asyncio.to_thread(decode_answer, name, redated, reader_of(backend), ts)
+            collected = await asyncio.to_thread(decode_answer, name, redated, reader_of(backend), ts, "", query)
             if gap_s := await asyncio.to_thread(slow.gap_s, query, measured, ts):
                 collected.notices[f"query {name}"] = (
                     f"The query of {name} reads series whose scrapes are {gap_s:.0f} s apart, so they fall"
                     " silent in between. Raise the policy's `unknown_after_s`, or scrape them more often"
                 )
         except AllEnded as error:
-            collected = decode_answer(name, [], reader_of(backend), ts)
+            collected = decode_answer(name, [], reader_of(backend), ts, "", query)
             collected.notices[f"query {name}"] = f"The query of {name} gives no readings: {error}"
         except (InvalidInput, NoAnswer, TimeoutError) as error:
             failure = str(error) or f"Prometheus gave no answer within {PATIENCE_S:g} s"
             slow.gap_s(query, [], ts)  # An outage of Prometheus is no scrape interval.
-            collected = decode_answer(name, [], reader_of(backend), ts, failure)
+            collected = decode_answer(name, [], reader_of(backend), ts, failure, query)
         answers = await backend.gates.ask_any(LATEST, await backend.head_index())
         if self._queries().get(name) != query or answers.get(name, Answered()).ts != follows:
             return ""  # Meanwhile the query was edited, or another member has answered.

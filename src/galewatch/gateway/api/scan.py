@@ -4,6 +4,7 @@ import asyncio
 import functools
 import math
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Collection, Iterator, Mapping
 from typing import NamedTuple
 
@@ -24,6 +25,9 @@ STEP_POSITIONS = 60_000
 """A few milliseconds of decoding. Evidence goes on arriving between steps."""
 PARTS: tuple[Target, ...] = "service", "host", "tenant"
 """Of a key, after its signal."""
+
+_Named = tuple[Key, str | None]
+"""With the instance's id."""
 
 
 class Sought(NamedTuple):
@@ -51,6 +55,7 @@ class Found(NamedTuple):
     labels: dict[str, str] | None
     labelled_at: int = 0
     """If 0.8.0 stored its labels with another sample: what `read_labels` needs."""
+    instance: str | None = None
 
     def reading(self, unknown_after_s: float) -> float:
         """Its value as conditions take it: one that arrived too late leads to neither state."""
@@ -119,7 +124,8 @@ class _Search:
     def __init__(self, backend: Backend, sought: list[Sought]) -> None:
         self._names, self._sought = backend.names, {one.signal: one for one in sought}
         self._series: dict[int, Numbers] = {}
-        """By epoch."""
+        self._instances: dict[int, dict[_Named, list[_Named]]] = {}
+        """Both by epoch."""
 
     async def through(self, entries: list[Entry], within: range) -> list[Found]:
         epochs: dict[int, tuple[Catalog, list[Frame]]] = {}
@@ -139,17 +145,41 @@ class _Search:
         firsts = [frame.entry.first for frame in frames]
         variants = functools.cache(lambda at: frames[at].variants())
         positions, _, times, values = (column[rows].tolist() for column in columns)
-        for position, key, ts, value in zip(
-            positions, catalog.keys_of(columns[1][rows]), times, values, strict=True
-        ):
+        keys, ids = catalog.keys_of(columns[1][rows]), catalog.instance_ids_of(columns[1][rows])
+        for position, key, instance, ts, value in zip(positions, keys, ids, times, values, strict=True):
             frame = frames[at := bisect_right(firsts, position) - 1]
             detail = frame.details.get(row := position - frame.entry.first)
             if key is None and detail and detail.key and not detail.is_unread:
-                sought = self._sought.get(detail.key[0])
-                key = needed_names(detail.key, sought.of) if sought and sought.includes(detail.key) else None
+                key, instance = self._of_stray(catalog, detail.key, detail.instance)
             if key:
                 source = next(source for start, source in reversed(frame.sources()) if start <= row)
                 variant = PLAIN if (column := variants(at)) is None else column.item(row) & ~MARKS
                 text, labels = detail.text if detail else None, frame.labels(row)
                 place = 0 if frame.labelled_at is None else frame.labelled_at.item(row)
-                yield Found(position, frame.entry.time, key, ts, value, text, source, variant, labels, place)
+                yield Found(
+                    position, frame.entry.time, key, ts, value, text, source, variant, labels, place, instance
+                )
+
+    def _of_stray(self, catalog: Catalog, named: Key, instance: str | None) -> tuple[Key | None, str | None]:
+        """An instance's event need name only as much as tells it from the others of its service."""
+        if not (sought := self._sought.get(named[0])):
+            return None, None
+        key = needed_names(named, sought.of)
+        if sought.of == "instance" and not (key[2] and instance):
+            if catalog.epoch_start not in self._instances:
+                self._instances[catalog.epoch_start] = _by_fewer_names(
+                    catalog, self._series[catalog.epoch_start]
+                )
+            if len(fitting := self._instances[catalog.epoch_start].get((key, instance), [])) == 1:
+                ((key, instance),) = fitting
+        return key if sought.includes(key) else None, instance
+
+
+def _by_fewer_names(catalog: Catalog, series: Numbers) -> dict[_Named, list[_Named]]:
+    found = defaultdict[_Named, list[_Named]](list)
+    for key, instance in zip(catalog.keys_of(series), catalog.instance_ids_of(series), strict=True):
+        if key:
+            hostless = key[0], key[1], None, None
+            for fewer in {(key, None), (hostless, instance), (hostless, None)}:
+                found[fewer].append((key, instance))
+    return found

@@ -6,7 +6,7 @@ import { useEffect, useMemo, useRef, useState } from "./ui.js";
 
 const KEPT_MAX = 5000; // For each series.
 
-export const seriesKey = ({ signal, service, host, labels }) => JSON.stringify([signal, service, host, Object.entries(labels ?? {}).sort()]);
+export const seriesKey = ({ signal, service, host, instance, labels }) => JSON.stringify([signal, service, host, instance, Object.entries(labels ?? {}).sort()]);
 
 export function useSamples(why) {
   const kept = useRef({ lines: new Map(), gapAfter: Infinity, isFilling: false }).current;

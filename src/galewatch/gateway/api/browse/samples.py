@@ -8,13 +8,13 @@ from aiohttp import web
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.frames.label_book import LabelBook
-from galewatch.evidence.portrait import Point, Portrait, SeriesView
+from galewatch.evidence.portrait import SERIES_SHOWN_MAX, Point, Portrait, SeriesView
 from galewatch.gate import api
 from galewatch.gateway.api.scan import STEP_POSITIONS, Found, Sought, read_labels, scan
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, query_number
 from galewatch.policy.catalog import Key
-from galewatch.policy.schema import Policy, Target
+from galewatch.policy.schema import Policy
 from galewatch.policy.topology import TARGETS
 
 POSITIONS_MAX, SPAN_S, SAMPLES_MAX = 4_000_000, 900.0, 4000
@@ -29,6 +29,7 @@ class Line(msgspec.Struct):
     host: str | None
     labels: dict[str, str]
     samples: list[Point]
+    instance: str | None
 
 
 class Lines(msgspec.Struct):
@@ -52,11 +53,13 @@ async def get_samples(request: web.Request) -> web.Response:
     policy = backend.settings.policy
     plotted = _plotted(portrait, policy)
     # The scan begins at the newest sample, so that a target which has fallen silent still shows its last.
-    start = min(before - 1, max((one.position for its in plotted.values() for one in its), default=0))
+    newest = max((one.position for its in plotted.values() for one in its), default=0)
+    shows_all = all(len(one.series) < SERIES_SHOWN_MAX for one in portrait.conditions.values())
+    start = min(before - 1, newest) if shows_all else before - 1
     earliest = max(after, (await backend.log.status()).expired.position) + 1
     if start < earliest:
         return json_response(Lines([], None))
-    sought = [_sought(signal, its, target, policy) for signal, its in plotted.items()]
+    sought = [Sought(signal, policy.signals[signal].of, {portrait.of: {target}}) for signal in plotted]
     found, reached = await _read_back(backend, sought, start, max(earliest, start - POSITIONS_MAX + 1))
     return json_response(Lines(await _lines(backend, found), reached if reached > earliest else None))
 
@@ -64,17 +67,14 @@ async def get_samples(request: web.Request) -> web.Response:
 def _plotted(portrait: Portrait, policy: Policy) -> dict[str, list[SeriesView]]:
     """By signal. The log has a rate's counters and a pattern's texts, to which no threshold applies."""
     found: dict[str, list[SeriesView]] = {}
-    for view in (one for condition in portrait.conditions.values() for one in condition.series):
-        if view.fires and view.signal in policy.signals and not policy.signals[view.signal].window_s:
-            found.setdefault(view.signal, []).append(view)
+    for name, condition in portrait.conditions.items():
+        members = (
+            [policy.conditions[one] for one in policy.members(name)] if name in policy.conditions else []
+        )
+        for signal in (one.signal for one in members if not one.silent_for_s):
+            if not policy.signals[signal].window_s:
+                found.setdefault(signal, []).extend(one for one in condition.series if one.signal == signal)
     return found
-
-
-def _sought(signal: str, views: list[SeriesView], target: str, policy: Policy) -> Sought:
-    if (of := policy.signals[signal].of) != "instance":
-        return Sought(signal, of, {of: {target}})
-    parts: tuple[Target, ...] = "service", "host"
-    return Sought(signal, of, {part: {getattr(one, part) for one in views} for part in parts})
 
 
 async def _read_back(backend: Backend, sought: list[Sought], start: int, end: int) -> tuple[list[Found], int]:
@@ -90,10 +90,10 @@ async def _read_back(backend: Backend, sought: list[Sought], start: int, end: in
 
 
 async def _lines(backend: Backend, found: list[Found]) -> list[Line]:
-    series: dict[tuple[Key, int], list[Found]] = {}
+    series: dict[tuple[Key, str | None, int], list[Found]] = {}
     for one in reversed(found):
         if math.isfinite(one.value):
-            series.setdefault((one.key, one.variant), []).append(one)
+            series.setdefault((one.key, one.instance, one.variant), []).append(one)
     places = [max(one.labelled_at for one in its) for its in series.values()]
     stored = await read_labels(backend, LabelBook(), places)
     return [
@@ -101,6 +101,7 @@ async def _lines(backend: Backend, found: list[Found]) -> list[Line]:
             *key[:3],
             next((one.labels for one in its if one.labels), labels or {}),
             [Point(one.position, one.ts, one.value) for one in its],
+            instance,
         )
-        for ((key, _), its), labels in zip(series.items(), stored, strict=True)
+        for ((key, instance, _), its), labels in zip(series.items(), stored, strict=True)
     ]

@@ -1,32 +1,37 @@
 """Finds hosts, racks, tenants and services by a part of their ids.
 
-It reads the names that the gateway already has for numbering events, so it keeps no index, and a busy gate
-neither slows it nor is slowed by it. Only the racks' names come from the gate.
+It reads the names that the gateway already has for numbering events, so it keeps no index. Only the racks'
+names come from the gate, once after each change of the inventory.
 """
 
 import asyncio
-import contextlib
 import functools
-import math
-import time
 from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
 from aiohttp import web
 
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import InvalidInput
 from galewatch.gate.view.listings import RACKS
 from galewatch.gateway.backend.backend import Backend
-from galewatch.gateway.http.http import BACKEND, authorize, json_response, query_limit, query_number
+from galewatch.gateway.http.http import (
+    BACKEND,
+    authorize,
+    current_names,
+    head_of,
+    json_response,
+    query_limit,
+    query_number,
+)
 from galewatch.ingest.directory import Directory
+from galewatch.log.entries import Head
 
 LIMIT_MAX = 500
 QUERY_MAX = 1024
 WORDS_MAX = 8
 NAMES_AT_ONCE = 16_384
 """About a millisecond's work. Evidence goes on arriving between such steps."""
-RACKS_KEPT_S, RACKS_PATIENCE_S = 2.0, 0.02
 
 Sort = Literal["host", "rack", "tenant", "service"]
 
@@ -53,8 +58,9 @@ async def get_search(request: web.Request) -> web.Response:
         raise InvalidInput(f"give q: up to {WORDS_MAX} parts of an id, in 1 to {QUERY_MAX} characters")
     offset = query_number(request, "offset", 0, 0, 2**32)
     end = offset + query_limit(request, 50, LIMIT_MAX)
-    racks = await _racks(backend).names()
+    racks = await _racks(backend).names(head_of(request))
     await backend.names.load_directory()
+    await current_names(request, numbers=True)
     catalog, directory = backend.names.index.catalog, backend.names.directory
     names: dict[Sort, list[str]] = {
         "host": catalog.hosts,
@@ -117,22 +123,12 @@ def _noted(match: Match, directory: Directory) -> Match:
 
 class _Racks:
     def __init__(self, backend: Backend) -> None:
-        self._gates, self._asked_at = backend.gates, -math.inf
-        self._known: list[str] | None = None
-        self._asking: asyncio.Task[None] | None = None
+        self._gates, self._known, self._as_of = backend.gates, list[str](), (-1, -1)
 
-    async def names(self) -> list[str]:
-        """Only the first call waits long for the gate. Later ones make do with its last answer."""
-        if self._known is None:
-            self._known = await self._gates.ask_any(RACKS, None)
-        elif time.monotonic() - self._asked_at > RACKS_KEPT_S and (not self._asking or self._asking.done()):
-            self._asked_at, self._asking = time.monotonic(), asyncio.create_task(self._ask_again())
-            await asyncio.wait([self._asking], timeout=RACKS_PATIENCE_S)
+    async def names(self, head: Head) -> list[str]:
+        if self._as_of != (as_of := (head.latest.generation, head.latest.edit)):
+            self._known, self._as_of = await self._gates.ask_any(RACKS, head.index), as_of
         return self._known
-
-    async def _ask_again(self) -> None:
-        with contextlib.suppress(Unavailable):
-            self._known = await self._gates.ask_any(RACKS, None)
 
 
 _racks = functools.cache(_Racks)
