@@ -95,7 +95,7 @@ def test_samples_has_each_pod_that_reported_by_its_id_before_it_had_a_number(mon
     rig = Rig(POLICY)
     gates, before = OneGate(rig, monkeypatch), rig.index().copy()
     pods = [{"id": name, "host": "h1"} for name in "ab"]
-    rig.patch(services=[{"id": "new", "group": "retail", "version": "v1", "instances": pods}])
+    rig.patch(services=[{"id": "new", "group": "retail", "tenant": "t0", "version": "v1", "instances": pods}])
     events = [Event(rig.time, "errors", "new", value=1, instance=name) for name in "aab"]
     rig.append(Kind.EVENTS, pack_frame([before.rows(events)]), 3)
     found = [(one["instance"], one["host"], len(one["samples"])) for one in asyncio.run(lines())]

@@ -119,10 +119,11 @@ def _variants(seen: Observations, series: int, name: str) -> list[SeriesView]:
         else:
             is_pending = condition.fires.met_by(value := row["value"].item(-1))
         state, position = _state(one.reading, is_pending), row["position"].item(-1)
-        plot = (None, None, []) if value is None else (condition.fires, condition.clears, _recent(row))
-        views.append(
-            SeriesView(one.labels, state, value, one.reading.heard, position, *about, *plot, instance)
+        fires, clears, recent = (
+            (None, None, []) if value is None else (condition.fires, condition.clears, _recent(row))
         )
+        reading = one.labels, state, value, one.reading.heard, position
+        views.append(SeriesView(*reading, *about, fires, clears, recent, instance))
     return views
 
 

@@ -21,7 +21,6 @@ from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.scrape_dates import Element, Measurement, Query
 from galewatch.ingest.series import Series, SeriesReader, traits_of
 from galewatch.native.library import Integers
-from galewatch.policy.schema import QUERY_EVERY_S, Signal
 
 T = TypeVar("T")
 
@@ -79,7 +78,12 @@ def labels_of(query: Query) -> dict[str, str]:
 
 
 def decode_answer(
-    signal: str, measured: Sequence[Measurement], reader: SeriesReader, asked_at: float, failure: str = "", query: Query | None = None
+    signal: str,
+    measured: Sequence[Measurement],
+    reader: SeriesReader,
+    asked_at: float,
+    failure: str = "",
+    query: Query | None = None,
 ) -> Collected:
     collector = Collector(QUERIES, reader)
 

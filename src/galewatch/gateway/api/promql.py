@@ -140,7 +140,9 @@ class Queries:
             await backend.catch_up()
             await backend.names.load_directory()
             redated = await asyncio.to_thread(turn.backdated.redated, query, measured, ts, follows)
-            collected = await asyncio.to_thread(decode_answer, name, redated, reader_of(backend), ts, "", query)
+            collected = await asyncio.to_thread(
+                decode_answer, name, redated, reader_of(backend), ts, "", query
+            )
             if gap_s := await asyncio.to_thread(slow.gap_s, query, measured, ts):
                 collected.notices[f"query {name}"] = (
                     f"The query of {name} reads series whose scrapes are {gap_s:.0f} s apart, so they fall"

@@ -22,7 +22,9 @@ from galewatch.ingest import remote_write
 from galewatch.ingest.collector import AS_TOTAL, Collector
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.otlp import SEVERITY
+from galewatch.ingest.queries import DIGEST, EVERY, labels_of
 from galewatch.ingest.recording_rules import RuleDetector
+from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import NAME, SAMPLED, SeriesReader, traits_of, without_name
 from galewatch.log.entries import Entry
 from galewatch.native.library import Integers
@@ -145,7 +147,20 @@ class Rereader:
         return batches if is_changed else None
 
     def _is_still_asked(self, end_of_answer: Detail) -> bool:
-        return bool(end_of_answer.key and end_of_answer.key[0] in self._same_queries)
+        if not end_of_answer.key or (name := end_of_answer.key[0]) not in self._same_queries:
+            return False
+        then, now = end_of_answer.labels or {}, labels_of(Query.of(self._policy.signals[name], self._policy))
+        if DIGEST not in then:
+            self.doubts[name] = f"An earlier release stored answers of {name}, and did not say to which query"
+        elif then[DIGEST] != now[DIGEST]:
+            self.doubts[name] = f"The query of {name} was edited, so its earlier answers are left out"
+            return False
+        elif then[EVERY] != now[EVERY]:
+            self.doubts[name] = (
+                f"The query of {name} was sent every {then[EVERY]} s, and the file would send it every"
+                f" {now[EVERY]} s. So it may act otherwise on it than this replay did"
+            )
+        return True
 
     def _events_again(self, stored: _Stored, rows: Integers) -> tuple[Integers, list[Rows]]:
         """Of JSON Lines and columns: the rows that stand, and what to log in place of the others."""
