@@ -15,7 +15,7 @@ An `instance` that is another host disputes a label that the scraper added, or, 
 | Require every label of `up` | `honor_labels` replaces `pod` and `namespace`, so those may differ |
 | Let the `up` with more labels always win | Wrong once a scraper stops adding one. It wins only until the other has succeeded it |
 
-None of the others was built. Two cases remain that labels cannot tell. With no `up`, `instance="h7:9400", host="h0"` is also how a central exporter on h7 reports on h0 (bug 2237).
+None of the others was built. Two cases remain that labels cannot tell. With no `up`, `instance="h7:9400", host="h0"` is also how a central exporter on h7 reports on h0 ([2237](bug-2237-a-scrapers-host-with-no-up.md)).
 And if two scrapers differ only in the label that one adds, a series of the other with that very label and value is the same series.
 
 **Test.** `tests/ingest/test_scrapers.py` reloads and restarts three scrapers from seeds. `tests/ingest/test_disputes.py` has the cases with no `up`.

@@ -4,7 +4,7 @@
 
 **Cause.** Only the decoders of other systems' formats asked whether a pod had just left.
 
-**Fix.** The review of unmatched names, which every route passes, asks too. Above 100,000 series, a gateway that takes only JSON Lines has no aliases, and fetches them before it would page. Until then it still counts such events (bug 2236). Fetching them at the first rollout would cost every large fleet that memory for a counter.
+**Fix.** The review of unmatched names, which every route passes, asks too. Above 100,000 series, a gateway that takes only JSON Lines has no aliases, and fetches them before it would page. Until then it still counted such events ([2236](bug-2236-a-large-fleets-terminating-pod.md)). Fetching them at the first rollout would cost every large fleet that memory for a counter.
 
 **Test.** `tests/gateway/test_leaving_pods.py`.
 

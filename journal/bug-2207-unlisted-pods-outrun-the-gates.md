@@ -1,6 +1,6 @@
 # 2207. Samples of ever new pods, at the brief's rate, make unrelated decisions late
 
-Found by a model-run tester, on real processes. **Open.**
+Found by a model-run tester, on real processes.
 
 40,000 services send 60,000 bad samples a second, which name pods that the inventory does not list, under a name that changes with each scrape. Gateways take nearly all of it, the gates fall far behind, and drains of other hosts are escalated and late.
 
@@ -9,4 +9,18 @@ Profiles after a larger flood also show the gate catching up slowly, since expir
 
 **Runs.** In 2 runs of 2, 47 and 90 of 90 drains took over 15 s, and the slowest 47 s and 108 s, at load averages of 46 and 80 on 32 cores. Over 94% of requests got 200. With each pod's name kept, none did (12 s at most, at a load of 59). It was not run on a quiet host.
 
-**Test.** `tests/known_bugs/test_unlisted_pods_in_the_window.py`, which is expected to fail.
+**Fix.** A series' first sample from an unlisted pod weighs 200 samples (`gateway/intake/novelty.py`). Later ones weigh 1, since a fleet that lists only hosts may name a pod in every sample.
+With the weight alone, drains were prompt, but 105 of 1,080 requests waited over 30 s, since only bytes bounded the queue. So such a request gets 503 once the queue has waited for a second.
+
+| | Drains over 15 s, of 90 | Slowest | Refused or timed out, of 1,080 | Load |
+|---|---|---|---|---|
+| Before | 43 | 41 s | 34 | 61 |
+| The weight | 0 | 4 s | 105 | 54 |
+| And the refusal | 0 | 5 s | 247 | 42 |
+| The same, with each pod's name kept | 0 | 9 s | 29 | 51 |
+
+Each is one run. Ever new values of an ordinary label delayed no drain beyond 2 s at this rate, and have no weight.
+
+**Test.** `tests/gateway/intake/test_novelty.py`.
+
+**Cost.** 4 MB in a gateway, and those refusals. A large fleet's first scrape of unlisted pods may have to be sent again. Small requests were not timed.

@@ -20,3 +20,6 @@ ones go to be of their job, so those give way after 30 s. `test_replaced_instanc
 
 **Successors in another job, or across a failover.** If those answer no scrape, the old instances still stay for ten minutes. But the service is then `unconfirmed`
 ([438](bug-438-probed-last-instance.md)), so its deploy pages after a minute. The seeded test of bad deploys in `tests/discovery/test_unheard_services.py` holds that.
+
+**A new follower now knows which jobs have shrunk** ([the design](absent-targets.md)), so across a failover the old instances go after 30 s too.
+Dead successors in another job give the very lists that a late job beside a dead one does, and `test_the_last_ready_instance_outlasts_its_late_job_beside_another_jobs_dead_one` requires the wait.

@@ -18,3 +18,8 @@
 **Without Kubernetes service discovery.** The list is the same whether successors are dead or only their scrapes fail, so neither `ready` nor its opposite is safe.
 The service is now `unconfirmed` ([438](bug-438-probed-last-instance.md)): its hosts are kept, and its deploy pages after a minute. So does one whose instances are never listed.
 The seeded test of bad deploys in `tests/discovery/test_unheard_services.py` holds that. A service whose scrapes always fail pages after each deploy.
+
+**No guess makes an instance ready.** Dead successors were still listed as ready, beside the mark. Now only those that were ready stay so.
+Making those unready too was rejected: an outage of the scrapes would then count against a fresh version.
+The change first cost a service whose pods never answer a scrape its rollbacks, since no version had been ready. So verdicts go by the old presumption (`scrapes.presumed_census`).
+The tests are in `tests/discovery/test_absent_targets.py` and `test_unheard_services.py`.

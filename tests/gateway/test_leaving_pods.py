@@ -17,6 +17,7 @@ def reviewed(instance, has_directory):
     """The count and the pages, after 20 s of its events. A large fleet's gateway lacks a directory."""
     directory, pages = Directory(), set()
     (web := Web(instances=[OLD])).update(add=[NEW], remove=[OLD])
+    (index := web.index()).follow(index.catalog.version, [], web.gate.world.present)
     for name in OLD, NEW:
         directory.update({}, {"web": {name: "h0"}}, {"web": {name: name}})
 
@@ -27,7 +28,7 @@ def reviewed(instance, has_directory):
         pages.add(key)
 
     names = SimpleNamespace(
-        index=web.index(),
+        index=index,
         cursor=SimpleNamespace(with_aliases=has_directory),
         directory=directory if has_directory else Directory(),
         load_directory=load_directory,
