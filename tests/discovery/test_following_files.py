@@ -240,7 +240,7 @@ def test_init_takes_the_fleet_from_prometheuss_targets(tmp_path):
     assert [(host["id"], host["rack"]) for host in found["hosts"]] == [("a", "r1"), ("b", "default")]
     assert found["services"] == [
         {"id": "web", "group": "front", "tenant": "shop", "hosts": ["a", "b"], "version": "v7"}
-        | {"version_by_label": True, "unconfirmed": True, "gone": ["a", "b"]}  # Nothing listens at its targets.
+        | {"version_by_label": True, "unconfirmed": True, "gone": ["a", "b"]}  # Its targets are dead.
         | {"labels": web | {"job": "all"}}
     ]
 
