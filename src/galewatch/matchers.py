@@ -29,8 +29,11 @@ _DOUBTS_IF_BARE = {
     ): "Check its quotes, and what is in and after them",
     re.compile(r"^(?:[^,;{[]|\{[^}]*\}|\[[^]]*\])*[,;]"): _LIST,
 }
-_DOUBTS_IF_BARE_TEXT = _DOUBTS_IF_BARE | {re.compile(r"[,|*]|^[!~]|}$"): _LIST}
-"""What a person may have meant otherwise than it reads, each with the advice. The last is for no regex."""
+_DOUBTS_IF_BARE_TEXT = _DOUBTS_IF_BARE | {re.compile(r"[,|*]|^[!~]|}$|^[[(].*[])]$"): _LIST}
+_DOUBTS_IF_BARE_REGEX = _DOUBTS_IF_BARE | {
+    re.compile(r"^(\[[^][]*[,\s][^][]*\]|\{.*\})$|[[(|][\"'`]|\s\||\|\s"): _LIST,
+}
+"""What a person may have meant otherwise than it reads, each with the advice."""
 
 
 class Regex(Protocol):
@@ -78,7 +81,9 @@ class Matcher:
         return None
 
     def _advice(self, is_quoted: bool) -> str | None:
-        doubts = _DOUBTS_IF_QUOTED if is_quoted else _DOUBTS_IF_BARE if self._regex else _DOUBTS_IF_BARE_TEXT
+        doubts = _DOUBTS_IF_QUOTED if is_quoted else _DOUBTS_IF_BARE_REGEX if self._regex else _DOUBTS_IF_BARE_TEXT
+        if not is_quoted and self.operator == "!=":  # Were it a list, it would spare nothing.
+            doubts = doubts | {re.compile(r"\s"): _LIST}
         return next((advice for sign, advice in doubts.items() if sign.search(self.value)), None)
 
     def __str__(self) -> str:

@@ -58,6 +58,11 @@ async def demands_in(api: Api, namespace: str, pods: list[Object] | None = None)
     def count(owner: Object, by_status: int) -> int:
         return by_status if pods is None else staying[owner["metadata"]["uid"]]
 
+    def restarting(owner: Object, by_status: int, desired: int) -> int:
+        """For a controller that makes a pod's successor only once the pod has gone."""
+        has = count(owner, by_status)
+        return max(0, min(desired, max(by_status, has + ending[owner["metadata"]["uid"]])) - has)
+
     stopped: dict[str, int] = {}
     for each in await api.items(collection := f"{apps}/replicasets"):
         name, wants = (controller(each) or each["metadata"])["name"], each["spec"]["replicas"]
@@ -77,10 +82,11 @@ async def demands_in(api: Api, namespace: str, pods: list[Object] | None = None)
         demand.add(collection, each, has, wants, status.get("updateRevision"))
         demand.desired += wants
         is_updating = status.get("currentRevision") != status.get("updateRevision")
-        demand.replacing += is_updating and has < wants
+        demand.replacing += max(is_updating and has < wants, restarting(each, status["replicas"], wants))
     for each in await _daemon_sets(api, collection := f"{apps}/daemonsets"):
         demand, status = demands[f"daemonset/{each['metadata']['name']}"], each["status"]
         demand.desired, has = status["desiredNumberScheduled"], status["currentNumberScheduled"]
+        demand.replacing = restarting(each, has, demand.desired)
         if surge := _surge(each):
             demand.revisions, has = 2, await _pods_of(api, each)  # Its status counts nodes.
         demand.add(collection, each, count(each, has), demand.desired + surge, each["metadata"]["generation"])

@@ -39,7 +39,7 @@ LENT_ANNOTATION = "galewatch.io/lent-to"  # The UIDs of the controllers whose po
 OPEN_ANNOTATION = "galewatch.io/open-to"  # Other pods get in while the namespace has fewer than this.
 WOKEN_ANNOTATION = "galewatch.io/woken"
 SIZES_ANNOTATION = "galewatch.io/sizes"  # Such as "web=3 db=1".
-COUNTED_ANNOTATION = "galewatch.io/counted"  # The pods that the throttle found. The first loan removes it.
+COUNTED_ANNOTATION = "galewatch.io/counted"  # The pods that the throttle found, until it is enforced.
 SIZES_CHARACTERS_MAX = 200_000  # An object's annotations may hold 256 KiB.
 PROMPT_LOANS = 3
 LOAN_BACKOFF_S = 120.0
@@ -78,10 +78,18 @@ class Throttle(_QuotaChange):
             living = f"metadata.name={self.attempt.target},status.phase=Active"
             is_alive = await self.api.items("api/v1/namespaces", fieldSelector=living)
             return f"someone removed the quota {QUOTA_NAME}" if is_alive else None
-        if await self._was_outrun(target):
-            await self.edit(target)
+        if COUNTED_ANNOTATION in annotations(target) and "pods" in target.get("status", {}).get("used", {}):
+            # Only now: pods that a person lets in later must not raise the limit.
+            if was_outrun := await self._was_outrun(target):
+                await self.edit(target)
+            else:
+                del annotations(target)[COUNTED_ANNOTATION]
             await self.store(target)
-            return None
+            if was_outrun:
+                return None
+            target = await self.read()
+            if not _has_limit(target):
+                return None
         headroom = Headroom(self.api, self.attempt.target, target)
         demands = await demands_in(self.api, self.attempt.target)
         sizes = self._sizes(target, demands, standing.rolling_back)
@@ -164,7 +172,6 @@ class Headroom:
         limit = max(_count(used) + sum(owed.values()), _count(limits["pods"]))
         loans |= {name: _Loans(loans[name].state, loans[name].number + 1, int(time.time())) for name in owed}
         notes[LIMIT_ANNOTATION] = notes[OPEN_ANNOTATION] = self._limit_without_loans()
-        notes.pop(COUNTED_ANNOTATION, None)
         notes[RAISED_ANNOTATION] = limits["pods"] = str(limit)
         notes[LOANS_ANNOTATION] = " ".join(
             f"{name}={','.join(map(str, past))}" for name, past in loans.items() if past.number

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import secrets
 from pathlib import Path
 from typing import get_args
@@ -25,6 +26,8 @@ ANSWER_S = 3.0
 
 _REPLACES = "a rotation put it in client.json, in place of "
 """With a token's name, this is the new token's reason. So the log says which tokens a folder has held."""
+_MADE_BY_0_8_0 = re.compile(rf"{FIRST_TOKEN}-[0-9a-f]{{8}}")
+"""A rotation that 0.8.0 began gave no reason, so only their names tell which tokens it replaces."""
 _STEPS = {
     1: "trust a new authority beside the old. Give every client the new client.json and ca.pem.",
     2: "show certificates from the new authority. Clients without the new ca.pem will fail.",
@@ -118,8 +121,15 @@ async def _await_restarts(client: Client, folder: Path, machines: list[Machine])
 async def _revoke_old_tokens(client: Client) -> None:
     ours = (await client.call("GET", "/v1/credentials"))["token"]
     reasons = {token["name"]: token.get("reason", "") for token in await client.call("GET", "/v1/tokens")}
-    replaced = {new: why.removeprefix(_REPLACES) for new, why in reasons.items() if why.startswith(_REPLACES)}
+    replaced, old, newer = {FIRST_TOKEN}, set[str](), set[str]()
+    for name, why in reversed(reasons.items()):  # Newest first, so a reason can name only an older token.
+        if name in replaced or why.startswith(_REPLACES):
+            old.add(name)
+            replaced.add(why.removeprefix(_REPLACES) if why.startswith(_REPLACES) else name)
+        elif ours in newer and not (reasons[ours] or why) and _MADE_BY_0_8_0.fullmatch(name):
+            old.add(name)
+        newer.add(name)
     for name in reasons:
-        if name != ours and name in {FIRST_TOKEN, *replaced, *replaced.values()}:
+        if name != ours and name in old:
             await client.call("POST", "/v1/tokens/revoke", {"name": name, "reason": "rotated"})
             typer.echo(f"Revoked the token {name}.")

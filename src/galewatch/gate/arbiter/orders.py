@@ -16,6 +16,7 @@ from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.rules import STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.lasting import refill
+from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.actions import Act, number_of
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, Memory
@@ -209,8 +210,8 @@ class Orders:
                         earliest = min(rollback.earliest, rollback.time)  # A person finished it since then.
                         rollback = rollback._replace(time=self._clock.time, earliest=earliest)
                         state = state.rolled_back(rollback)
-                    if order.state == "failed":
-                        state = _untried(state, number_of(order.action))
+                    finished = self._clock.now if order.state == "done" else None
+                    state = _with_step_resolved(state, number_of(order.action), finished)
                     state = state.resolved(order.action, order.state == "failed")
                     return self._targets.put(
                         key, replace(state, in_force=in_force, settled_at=self._clock.position)
@@ -233,10 +234,15 @@ class Orders:
         self.stop_unasked(f"generation {order.generation}", order.cause)
 
 
-def _untried(state: TargetState, number: int) -> TargetState:
-    """A step that was interrupted, and has left no effect, is still to be taken."""
-    kept = (one for one in state.trials if not (one.number == number and one.was_interrupted))
-    return replace(state, trials=tuple(kept))
+def _with_step_resolved(state: TargetState, number: int, finished: Moment | None) -> TargetState:
+    """An interrupted step settles from when a person finished it. If it left no effect, it is taken again."""
+    trials = []
+    for one in state.trials:
+        if one.number != number or not one.was_interrupted:
+            trials.append(one)
+        elif finished:
+            trials.append(replace(one, ended=finished, outcome=None, is_cut_short=False))
+    return replace(state, trials=tuple(trials))
 
 
 def _may_never_end(act: Act) -> bool:

@@ -381,7 +381,7 @@ class Standings:
     def _skipped(self, state: TargetState, trial: Trial) -> str:
         """An edit may have put a step before those that were taken. The rest then wait until it has not
         helped either, unless the agent has no such step to take because its effect is there already."""
-        followed = {one.step.after for one in state.trials if one.step}
+        followed = {one.step.after for one in state.trials if one.step and overlap(trial.item, one.item)}
         for kind in self._kinds.policy.steps_before(trial.kind):
             if kind in followed:
                 continue
