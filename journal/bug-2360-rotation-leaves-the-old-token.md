@@ -7,4 +7,8 @@ Failed 2 of 2, once with a token from `recover` in place of the first rotation. 
 
 **Cause.** `cli/machine/rotate.py` finds the old token by the new one's reason, which 0.8.0 did not write. Only `admin` itself is revoked regardless. The command does not say that it revoked nothing.
 
-**Test.** An expected failure in `tests/known_bugs/test_rotations_and_backups.py`.
+**Fix.** If the new token has no reason, 0.8.0 made it, and the rotation ends by that release's rule: it revokes older tokens named as rotations name them, unless they have a reason.
+
+**Test.** `tests/operations/test_rotated_tokens.py`.
+
+**Cost.** In that one rotation, a person's token with such a name and no reason is revoked too. The command says so.

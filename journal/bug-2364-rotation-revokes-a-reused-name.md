@@ -7,4 +7,8 @@ Failed 2 of 2. It passed under another name, and on 0.8.0.
 
 **Cause.** `cli/machine/rotate.py` revokes every name that any listed token's reason gives, even one that an earlier rotation has dealt with.
 
-**Test.** An expected failure in `tests/known_bugs/test_rotations_and_backups.py`.
+**Fix.** Tokens are listed in the order in which they were made, and a reason now names only an older one.
+
+**Test.** `tests/operations/test_rotated_tokens.py`.
+
+**Cost.** None.

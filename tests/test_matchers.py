@@ -123,3 +123,12 @@ def test_one_that_is_refused_as_typed_still_reads_if_it_is_stored(text):
     assert str(Matcher(str(Matcher(text)))) == str(Matcher(text))
     with pytest.raises(InvalidInput, match="would have the value"):
         as_typed([text], "select")
+
+
+@pytest.mark.parametrize(
+    "typed",
+    ["!~[db,web]", "!~{db,web}", '!~("db"|"web")', "!~db | web", "!=db web", '!~["db","web"]', '!=["db"]'],
+)
+def test_a_list_is_refused_or_spares_what_it_names(typed):
+    matcher = Matcher(f"role{typed}")
+    assert matcher.doubt or not matcher.match({"role": "db"})

@@ -81,7 +81,9 @@ class Matcher:
         return None
 
     def _advice(self, is_quoted: bool) -> str | None:
-        doubts = _DOUBTS_IF_QUOTED if is_quoted else _DOUBTS_IF_BARE_REGEX if self._regex else _DOUBTS_IF_BARE_TEXT
+        doubts = (
+            _DOUBTS_IF_QUOTED if is_quoted else _DOUBTS_IF_BARE_REGEX if self._regex else _DOUBTS_IF_BARE_TEXT
+        )
         if not is_quoted and self.operator == "!=":  # Were it a list, it would spare nothing.
             doubts = doubts | {re.compile(r"\s"): _LIST}
         return next((advice for sign, advice in doubts.items() if sign.search(self.value)), None)

@@ -1,13 +1,11 @@
 """Rotations, backups and recoveries, and scales that an upgrade finds in force."""
 
-import asyncio
 import json
 from contextlib import suppress
 from dataclasses import replace
 
 import msgspec
 
-from galewatch.cli.machine import rotate
 from galewatch.cluster.config import Chart, Cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.errors import InvalidInput, Unavailable
@@ -22,30 +20,6 @@ from tests.actuators.kubernetes.test_own_objects import give_back, replicas, sca
 from tests.known_bugs.staging import given, with_control
 from tests.operations.stage import galewatch, ok
 from tests.recovery.test_salvage import LOG, entry, folder, rot, salvaged, segment_at
-
-
-class Tokens:
-    """The routes that a rotation's last step uses. `admin-new` is in `client.json`."""
-
-    def __init__(self, reasons):
-        self.reasons = reasons
-
-    async def call(self, method, path, body=None):
-        if path == "/v1/credentials":
-            return {"token": "admin-new"}
-        if method == "GET":
-            return [{"name": name, "reason": reason} for name, reason in self.reasons.items()]
-        return self.reasons.pop(body["name"])
-
-
-def left_by_rotation(reasons):
-    asyncio.run(rotate._revoke_old_tokens(Tokens(reasons)))
-    return set(reasons)
-
-
-@with_control("reason", rotate._REPLACES + "admin-0a1b2c3d", "", "2360: 0.8.0 gave its token no reason")
-def test_2360_a_rotation_that_0_8_0_began_revokes_the_old_token(reason):
-    assert left_by_rotation({"admin-0a1b2c3d": "", "admin-new": reason}) == {"admin-new"}
 
 
 @with_control("is_from_0_8_0", False, True, "2361: a note holds only the last action")
@@ -97,12 +71,6 @@ def test_2363_an_archive_that_was_unset_before_the_hand_over_supplies_no_seal(tm
         payload = msgspec.msgpack.encode(one)
         log[index - 1] = msgspec.structs.replace(entry(index), kind=kind, batches=[], payload=payload)
     assert salvaged(folder(tmp_path, log)).ends_before_hand_over
-
-
-@with_control("name", "ada2", "ada", "2364: the chain of replaced tokens goes by name")
-def test_2364_a_rotation_spares_a_new_token_with_a_replaced_ones_name(name):
-    reasons = {"admin-old": rotate._REPLACES + "ada", name: "", "admin-new": rotate._REPLACES + "admin-old"}
-    assert left_by_rotation(reasons) == {name, "admin-new"}
 
 
 @with_control("namespace", "ops", "drill", "2365: `recover --node` keeps the chart")

@@ -16,8 +16,8 @@ from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.rules import STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.lasting import refill
-from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.actions import Act, number_of
+from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, Memory
 from galewatch.gate.state.pages import Cause, Pages
