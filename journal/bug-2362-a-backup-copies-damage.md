@@ -8,4 +8,8 @@ The open segment failed 2 of 2, and once on 0.8.0. The sealed one failed 1 of 1.
 
 **Cause.** `recovery/backup.py` checks no segment, and `entries_in` takes damage for an open segment's end. The running member did not notice it either.
 
-**Test.** An expected failure in `tests/known_bugs/test_rotations_and_backups.py`.
+**Fix.** `backup` reads back every segment, seal and chunk of decisions that it has copied, and refuses a copy with damage. An open segment may only end in the middle of a write.
+
+**Test.** `tests/recovery/test_damaged_and_old_backups.py`.
+
+**Cost.** The copy is read once more.

@@ -7,4 +7,8 @@ Failed 2 of 2. It passed with the archive still set, which supplied the seal.
 
 **Cause.** `recovery/salvage.py` counts on former archives for the hand-over's seal, though gates write only to the present one.
 
-**Test.** An expected failure in `tests/known_bugs/test_rotations_and_backups.py`.
+**Fix.** A former archive counts only if it was unset after the hand-over.
+
+**Test.** `tests/recovery/test_damaged_and_old_backups.py`.
+
+**Cost.** Such a backup now recovers only up to the hand-over, and says so.

@@ -8,4 +8,8 @@ Failed 2 of 2, and once on 0.8.0. It passed with the namespace edited by hand in
 
 **Cause.** `cli/recover.py` replaces the machines but keeps `chart`, from which `machine secrets` takes the namespace.
 
-**Test.** An expected failure in `tests/known_bugs/test_rotations_and_backups.py`.
+**Fix.** With `--node`, the chart's namespace and release are read from the machines' addresses. If they are no chart's, the folder has none, and `machine secrets` refuses it.
+
+**Test.** `tests/recovery/test_damaged_and_old_backups.py`.
+
+**Cost.** None.

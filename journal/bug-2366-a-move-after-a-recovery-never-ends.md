@@ -8,4 +8,8 @@ Failed 2 of 2, and once with the expiry before the move. It passed with nothing 
 
 **Cause.** `was_deleted` in `log/archive/archive.py` needs an answer from every archive in use, and the backup's log has the deleted one among those.
 
-**Test.** An expected failure in `tests/known_bugs/test_rotations_and_backups.py`.
+**Fix.** Where a note says that retention deleted a segment, only the present archive must answer. A former one that does answer, and has the segment, still counts.
+
+**Test.** `tests/recovery/test_damaged_and_old_backups.py`.
+
+**Cost.** While a former archive is away, a segment that retention had deleted reads as expired even if that archive still has a copy.

@@ -11,7 +11,7 @@ import typer
 from typer import Argument, Option
 
 from galewatch.actuators import credentials
-from galewatch.cluster.config import ZONES, Cluster, Machine, load_cluster
+from galewatch.cluster.config import ZONES, Chart, Cluster, Machine, load_cluster
 from galewatch.cluster.folder import check_machines, client_token, parse_machines, prepare_certificates
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
@@ -80,7 +80,8 @@ def recover(
         former = client_token(folder, old)
         is_kept = not revoke_tokens and operators_grant(former, old, found) is not None
         token = former if is_kept else secrets.token_urlsafe(32)
-        cluster = msgspec.structs.replace(old, machines=machines, tls=tls)
+        chart = Chart.of(machines) if node else old.chart
+        cluster = msgspec.structs.replace(old, machines=machines, tls=tls, chart=chart)
         new_authority = prepare_certificates(folder, cluster)
         cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
     for complaint in _gather_credentials(folder, paths, logged):

@@ -87,6 +87,16 @@ class Chart(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
         return cls(match[1], match[2], port)
 
+    @classmethod
+    def of(cls, machines: list[Machine]) -> "Chart | None":
+        """The release whose members are these log machines, if there is one."""
+        members = [one for one in machines if one.holds_log]
+        match = re.fullmatch(r"[^.]+\.([^.]+)-member\.([^.]+)\.svc", members[0].host)
+        chart = match and cls(match[2], match[1], members[0].port)
+        return (
+            chart if chart and {one.host for one in chart.members} == {one.host for one in members} else None
+        )
+
     @property
     def service(self) -> str:
         """The host name that leads to any machine that is ready."""

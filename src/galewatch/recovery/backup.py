@@ -15,6 +15,7 @@ from typing import BinaryIO
 from galewatch.cluster.folder import sync
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files
+from galewatch.log import records, segment
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
@@ -53,11 +54,39 @@ def back_up(data: Path, backup: Path) -> None:
         )
         for file in _open(log, [EXPIRED], stack).values():  # Last, so that it covers all that has vanished.
             _write(file, log_copy / EXPIRED)
+        _require_no_damage(draft)
         _require_a_seal(Remains.read(draft))
         for path in log_copy, seals_copy, draft:
             sync(path)
         draft.rename(backup)
     sync(backup.parent)
+
+
+def _require_no_damage(copy: Path) -> None:
+    """A member finds rot only when it next reads the file, and a recovery would find it too late."""
+    for path in sorted(copy.glob("*/*")):
+        try:
+            if path.suffix == ".open":
+                _check_open_segment(path.read_bytes())
+            elif (sealed := Segment.named(path.name)) and not sealed.archived:
+                segment.verify_is(sealed, path.read_bytes())
+            elif path.parent.name == files.FOLDER and path.suffix == ".zst":
+                files.check(path.name, path.read_bytes())
+        except Malformed as error:
+            name = path.relative_to(copy)
+            raise InvalidInput(f"this member's {name} is damaged, so back up another: {error}") from None
+
+
+def _check_open_segment(contents: bytes) -> None:
+    """It may end in the middle of a write, or have been sealed since it was opened."""
+    offset = 0
+    try:
+        while offset < len(contents):
+            _, offset = records.decode(segment.ENTRY, contents, offset)
+    except records.Torn:
+        return
+    except Malformed:
+        segment.verify(contents)
 
 
 def _require_a_seal(copy: Remains) -> None:

@@ -117,7 +117,7 @@ def salvage(folders: list[Remains]) -> Salvage:
             f"in {files.FOLDER}/ that a gate could start from: add another member's, or use a backup alone"
         )
     end = found.ledger_at_end()
-    if end.attested.taken_over_at and not (end.archives.current or end.archives.former):
+    if end.attested.taken_over_at and not end.archives.current:
         return _before_hand_over(found, end.attested.taken_over_at)
     return found
 
@@ -129,7 +129,10 @@ def _before_hand_over(found: Salvage, index: int) -> Salvage:
     if cut := next((path for one, path in found.sealed.items() if one not in sealed), None):
         ledger, rest = _ledger_after(sealed, found.sources, found.ledger, 0), entries_in(cut.read_bytes())
     tail = [entry for entry in rest if entry.index < index]
+    whole, archives = found, found.ledger_at_end().archives
     found = replace(found, sealed=sealed, ledger=ledger, tail=tail, ends_before_hand_over=True)
+    if archives.former and archives.position > found.last.last:
+        return whole  # The archive was unset only after the hand-over, so it can supply the seal.
     attested = found.ledger_at_end().attested
     if attested.needs_a_seal and not any(has_survived(seal, found.sources) for seal in attested.seals):
         raise InvalidInput(

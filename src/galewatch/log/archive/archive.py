@@ -157,15 +157,23 @@ class Archive:
             _note_deletion(self._current(), generation, self.deleted_by([generation]))
 
     def was_deleted(self, marker: Segment, generations: Sequence[int], members: Sequence[str]) -> bool:
-        """Whether one of them has noted its deletion, and every archive in use now says that it lacks it."""
+        """Whether one of them has noted its deletion, and no archive in use has it.
+
+        Only the present one must answer. A backup does not know that a later move finished with its archive.
+        """
         if not marker.archived or self.deleted_by(generations) < marker.last_index:
             return False
-        if any(store.size(marker.object_name) is not None for store in self._relied_on):
-            return False
-        # Refused keys look like a missing object, so each must also show an object that it has.
+        # Refused keys look like a missing object, so it must also show an object that it has.
         known = *map(_sign, members), *map(_deletion, generations)
-        if not all(any(map(store.size, known)) for store in self._relied_on):
-            raise Unavailable(f"an archive that may hold {marker.object_name} is empty, or may not be read")
+        for store in self._relied_on:
+            try:
+                if store.size(marker.object_name) is not None:
+                    return False
+                if not any(map(store.size, known)):
+                    raise Unavailable(f"an archive that may hold {marker.object_name} is empty or unreadable")
+            except Unavailable:
+                if not self.archives.created or store is self._current():
+                    raise
         return True
 
     def deleted_by(self, generations: Sequence[int]) -> int:
