@@ -12,7 +12,7 @@ rules:
   - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, controllerrevisions], verbs: [list, watch]}
   - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list, watch]}
   # To act on it: `--actuator kubernetes://...`
-  - {apiGroups: [""], resources: [nodes], verbs: [get, update]}
+  - {apiGroups: [""], resources: [nodes], verbs: [get, list, update]}
   - {apiGroups: [""], resources: [namespaces, pods], verbs: [list]}
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
   - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [get, update]}

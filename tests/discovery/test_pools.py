@@ -89,14 +89,67 @@ def test_workloads_that_run_different_programs_are_no_pool(other):
     assert not pooled(scene)
 
 
-def test_a_daemon_with_its_own_tag_and_options_is_a_member():
-    scene, newer = covered(BY_ROLE), disk(0)
-    newer["spec"]["template"]["spec"]["containers"][0] |= {
-        "image": "disk:v2@sha256:0a",
-        "args": ["--id", "a"],
-    }
-    scene.put("Deployment", newer)
-    assert pooled(scene) == DISKS
+NUMBERED, NAMED = ["app-0", "app-1", "app-12"], ["orders", "users", "billing"]
+
+
+def are_a_pool(names, differ, operators=("", "", "")):
+    """`differ` gives a container's fields, and perhaps `volumes`, from a number and a word."""
+    scene = Scene()
+    for number, (name, word, operator) in enumerate(zip(names, NAMED, operators, strict=True)):
+        manifest, fields = workload("shop", name, "app:v1", 1), differ(number, word)
+        pod = manifest["spec"]["template"]["spec"]
+        pod["volumes"] = fields.pop("volumes", [])
+        pod["containers"][0] |= fields
+        if operator:
+            manifest["metadata"]["ownerReferences"] = [
+                {"kind": "Store", "name": operator, "controller": True}
+            ]
+        scene.put("Deployment", manifest)
+    metadata, spec = {"name": "all", "namespace": "shop"}, {"selector": term("app", "In", *names)}
+    scene.fleet.put(BUDGET, msgspec.convert({"metadata": metadata, "spec": spec}, Budget), scene.now)
+    members, everyone = pooled(scene), {f"shop/{name}" for name in names}
+    assert everyone <= scene.logged.services.keys() and members in (set(), everyone)
+    return bool(members)
+
+
+def claiming(name):
+    return {"volumes": [{"name": "data", "persistentVolumeClaim": {"claimName": name}}]}
+
+
+@pytest.mark.parametrize("names", [NUMBERED, ["mon-a", "mon-b", "mon-c"]])
+def test_daemons_with_their_own_tags_and_numbers_are_a_pool(names):
+    def differ(number, _):
+        return {"image": f"app:v{number}@sha256:0a", "args": ["--id", "abc"[number]]} | claiming(f"d{number}")
+
+    assert are_a_pool(names, differ)
+
+
+@pytest.mark.parametrize(
+    "differ",
+    [
+        lambda _, word: {"command": ["python", "-m", f"shop.{word}"]},
+        lambda _, word: {"command": ["sh", "-c"], "args": [f"exec {word}"]},
+        lambda _, word: {"env": [{"name": "POSTGRES_DB", "value": word}]},
+        lambda number, _: {"env": [{"name": "POSTGRES_DB", "value": f"tenant{number}"}]},
+        lambda _, word: {"envFrom": [{"secretRef": {"name": word}}]},
+        lambda _, word: claiming(word),
+    ],
+)
+def test_2323_workloads_of_one_image_with_other_programs_or_data_are_no_pool(differ):
+    assert not are_a_pool(NUMBERED, differ)
+
+
+@pytest.mark.parametrize("operator", ["", "store"])
+def test_2323_workloads_that_differ_only_in_their_names_are_no_pool(operator):
+    assert not are_a_pool(NAMED, lambda *_: {}, [operator] * 3)
+
+
+def test_only_one_operators_daemons_may_have_their_own_settings():
+    def differ(_, word):
+        return {"args": [f"--host={word}"], "env": [{"name": "DISK", "value": word}]} | claiming(word)
+
+    assert are_a_pool(NUMBERED, differ, ["store"] * 3)
+    assert not are_a_pool(NUMBERED, lambda *_: {}, NUMBERED)
 
 
 def daemons(*hosts, first=0):

@@ -168,7 +168,7 @@ def test_227_sound_samples_count_although_their_batch_is_set_aside(is_set_aside)
     assert "act" in rig.vote("drain_host", "h5")
 
 
-@with_control("heeded", "taints", "unschedulable", "2065: a drain taints its node, and does not cordon it")
+@with_control("heeded", "taints", "unschedulable", "2065: a drain never sets `spec.unschedulable`")
 def test_2065_a_drain_makes_an_operator_move_its_primary(heeded):
     async def guard_the_primary(method, path, deliver):
         """A disruption budget refuses, until the operator sees this field on the node and switches over."""

@@ -21,7 +21,9 @@ class FakeApi(Api):
         self.may_have_written, self._server_ahead_s = False, 0
 
     async def page(self, path, shape, **query):
-        return Page(_PageMetadata("1"), await self._call("GET", path, query))
+        items = await self._call("GET", path, query)
+        newest = max((int(one["metadata"]["resourceVersion"]) for one in items), default=0)
+        return Page(_PageMetadata(str(newest)), items)
 
     async def _call(self, method, path, query, body=None):
         self.may_have_written |= method != "GET"

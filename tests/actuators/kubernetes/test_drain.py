@@ -100,6 +100,33 @@ def test_a_persons_cordon_is_never_lifted(plane, name, when):
     assert (plane.is_cordoned(name), is_tainted(plane.get("node", name))) == (True, False)
 
 
+@pytest.mark.parametrize("ending", [Outcome.DONE, Outcome.FAILED, Outcome.OVERRULED])
+def test_2065_a_refused_drain_shows_itself_to_operators_and_a_cordon_made_meanwhile_stays(
+    plane, name, ending
+):
+    def effects():
+        taints = plane.get("node", name)["spec"].get("taints", ())
+        return sorted(one["effect"] for one in taints if one["key"] == "node.kubernetes.io/unschedulable")
+
+    held_by_a_budget(plane, name, "db")
+    execute(plane, drain := action("drain_host", name))
+    assert not effects()
+    assert settle(plane, drain) == Outcome.RUNNING
+    assert (effects(), plane.is_cordoned(name)) == (["PreferNoSchedule"], False)
+    plane.kubectl("cordon", name)
+
+    if ending is Outcome.DONE:
+        plane.kubectl("delete", "pdb/db", "-n", name)
+    elif ending is Outcome.FAILED:
+        abort(plane, drain)
+    else:
+        plane.reopen(name)
+    eventually(lambda: settle(plane, drain) == ending, "the drain's end")
+    assert "PreferNoSchedule" not in effects()
+    assert execute(plane, action("undrain_host", name)) == Outcome.DONE
+    assert plane.is_cordoned(name)
+
+
 def test_other_taints_stay_and_a_second_drain_adds_no_second_taint(plane, name):
     plane.kubectl("taint", "node", name, "example.test/gpu=yes:NoSchedule")
     before = plane.get("node", name)["spec"]

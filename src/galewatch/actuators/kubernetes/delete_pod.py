@@ -5,10 +5,10 @@ name to later ones. So `edit` takes only a pod that is older than the decision, 
 """
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
-from galewatch.actuators.kubernetes.api import Object
+from galewatch.actuators.kubernetes.api import ApiError, Object, Page
 from galewatch.actuators.kubernetes.change import Declined, checked, is_overdue, is_serving, labels
 from galewatch.actuators.kubernetes.eviction import Guard
-from galewatch.actuators.kubernetes.owners import EVICTING_LABEL, Peers
+from galewatch.actuators.kubernetes.owners import EVICTING_LABEL, TURN_LABEL, Peers
 from galewatch.actuators.kubernetes.workloads import WorkloadChange
 
 GENERATED_PREFIX_MAX = 58
@@ -29,6 +29,7 @@ class DeletePod(WorkloadChange):
             raise Declined(stranger)
         if pod is None or (target["kind"] == "StatefulSet" and self._is_successor(pod)):
             return Reply(Outcome.DONE, f"{name} had gone already")
+        labels(target).pop(TURN_LABEL, None)
         peers = Peers(self.api, pod, target)
         family = await peers.family()
         if family is None or family.workload != target["metadata"]["uid"]:
@@ -48,6 +49,8 @@ class DeletePod(WorkloadChange):
             return Reply(Outcome.DONE)
         if is_overdue(pod):
             return Reply(Outcome.RUNNING, f"{BLOCKED}{self._pod_name} has not ended in its grace period")
+        if TURN_LABEL not in labels(target):
+            await self._take_turn(target)
         obstacle = await Guard(self, target).evict(pod)
         return Reply(Outcome.RUNNING, f"{BLOCKED}{obstacle}" if obstacle else f"{self._pod_name} is ending")
 
@@ -56,6 +59,20 @@ class DeletePod(WorkloadChange):
 
     async def finish(self, target: Object) -> None:
         labels(target).pop(EVICTING_LABEL, None)
+        labels(target).pop(TURN_LABEL, None)
+
+    async def _take_turn(self, target: Object) -> None:
+        """Without the right to list nodes it gets none, and relies on no pod that another action takes."""
+        try:
+            nodes = await self.api.page("api/v1/nodes", Page[Object], limit="1")
+        except ApiError as error:
+            if error.status != 403:
+                raise
+            return
+        labels(target)[TURN_LABEL] = (
+            f"{nodes.metadata.resource_version}.{target['metadata']['resourceVersion']}"
+        )
+        await self.store(target)
 
     def _is_successor(self, pod: Object) -> bool:
         earliest, latest = self.api.made_between(pod)

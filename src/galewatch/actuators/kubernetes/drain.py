@@ -42,7 +42,7 @@ class Drain(_NodeChange):
     async def edit(self, target: Object) -> Reply:
         if objection := self._objection(await self._pods()):
             raise Declined(objection)
-        _forget_pods(target)
+        _clear_progress(target)
         taint.close(target, self.attempt.id)
         return Reply(Outcome.RUNNING)
 
@@ -71,7 +71,7 @@ class Drain(_NodeChange):
         return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays closed: {reason}")
 
     async def finish(self, target: Object) -> None:
-        _forget_pods(target)
+        _clear_progress(target)
 
     async def tend(self, target: Object, standing: Standing) -> str | None:
         return None if taint.is_closed(target) else REOPENED
@@ -98,6 +98,8 @@ class Drain(_NodeChange):
     async def _evict_all(self, pods: list[Object], target: Object, is_first: bool) -> Reply:
         guard = Guard(self, target, force=self._allows("force"), is_first=is_first)
         obstacles = [obstacle for pod in pods if (obstacle := await guard.evict(pod))]
+        if (node := guard.refused_under) and taint.announce(node):
+            await self.api.write(self.collection, node)
         note = f"waiting for {some_of([name_of(pod) for pod in pods])}"
         return Reply(Outcome.RUNNING, f"{BLOCKED}{note}; {obstacles[0]}" if obstacles else note)
 
@@ -107,14 +109,15 @@ class Undrain(_NodeChange):
 
     async def edit(self, target: Object) -> Reply:
         taint.reopen(target)
-        _forget_pods(target)
+        _clear_progress(target)
         note = "the cordon is someone else's, so it stays" if taint.is_cordoned(target) else ""
         return Reply(Outcome.DONE, note)
 
 
-def _forget_pods(node: Object) -> None:
+def _clear_progress(node: Object) -> None:
     annotations(node).pop(PODS_ANNOTATION, None)
     annotations(node).pop(TURN_ANNOTATION, None)
+    taint.end_announcement(node)
 
 
 def _overruled(node: Object) -> Reply | None:

@@ -33,6 +33,8 @@ class Guard:
         self._change, self._api, self._target = change, change.api, target
         self._force, self._is_first = force, is_first
         self._is_over = False
+        self.refused_under: Object | None = None
+        """If a budget or a webhook has refused an eviction: the target, as it was read just before."""
 
     async def evict(self, pod: Object) -> str:
         """Returns what keeps the pod, if anything does. One that has changed waits for the next round."""
@@ -61,9 +63,9 @@ class Guard:
             return ""
         if needs_peer and not (peer and is_serving(peer)):
             return f"evicting {name} could take its workload's last ready pod"
-        return await self._send(latest, asked + CHECK_LIFETIME_S)
+        return await self._send(latest, target, asked + CHECK_LIFETIME_S)
 
-    async def _send(self, pod: Object, deadline: float) -> str:
+    async def _send(self, pod: Object, target: Object, deadline: float) -> str:
         try:
             with self._api.writing_until(deadline):
                 await self._api.evict(pod["metadata"])
@@ -71,6 +73,8 @@ class Guard:
             self._is_over = True
             return f"the checks before an eviction take over {CHECK_LIFETIME_S:g} s"
         except ApiError as error:
+            if error.by_budget or error.by_webhook:
+                self.refused_under = target
             if not error.gone and error.status != 409:
                 # Usually a disruption budget or a webhook, which may relent.
                 return f"could not evict {name_of(pod)}: {error}"

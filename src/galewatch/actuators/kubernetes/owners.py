@@ -1,5 +1,6 @@
 """Which pods are a workload's. Owners' UIDs decide: anyone's pod may match a selector."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
@@ -14,6 +15,12 @@ TURN_ANNOTATION = "galewatch.io/turn"
 """A `resourceVersion` at which the node already had its drain's mark. It puts running drains in order."""
 EVICTING_LABEL = "galewatch.io/evicting"
 """On a workload, the UID of the pod that a `delete_pod` is evicting. It is a label as the mark is."""
+TURN_LABEL = "galewatch.io/evicting-turn"
+"""The same action's place among the drains: a `resourceVersion` of the list of nodes, read after its mark was
+written. Then comes the workload's own, which breaks ties. Only versions of one resource can be compared."""
+
+Turn = tuple[int, ...]
+"""Empty until the action has one."""
 
 
 def selector_of(workload: Object) -> str:
@@ -28,13 +35,19 @@ def selector_of(workload: Object) -> str:
     return ",".join(terms)
 
 
-def _turn_of(node: Object) -> int | None:
-    turn = annotations(node).get(TURN_ANNOTATION, "")
-    return int(turn) if turn.isdecimal() else None
+def _turn_of(target: Object) -> Turn:
+    text = annotations(target).get(TURN_ANNOTATION) or labels(target).get(TURN_LABEL, "")
+    numbers = text.split(".")
+    return tuple(map(int, numbers)) if all(map(str.isdecimal, numbers)) else ()
 
 
-def _doomed_in(*workloads: Object) -> frozenset[str]:
-    return frozenset(labels(one).get(EVICTING_LABEL, "") for one in workloads if is_running_on(one))
+def _doomed_in(*workloads: Object) -> dict[str, Turn]:
+    return {labels(one).get(EVICTING_LABEL, ""): _turn_of(one) for one in workloads if is_running_on(one)}
+
+
+def _candidate(workload: Object) -> Candidate:
+    name, spec = workload["metadata"]["name"], workload["spec"]
+    return Candidate.of(name, controller(workload).get("name", ""), spec["template"], spec["replicas"])
 
 
 class Family(NamedTuple):
@@ -54,8 +67,8 @@ class Family(NamedTuple):
     """It wants one pod at most, and so may be in a pool."""
     is_orphaned: bool = False
     """The pod's controller is being deleted, and leaves its pods behind."""
-    doomed: frozenset[str] = frozenset()
-    """The UIDs of the pods that a `delete_pod` may evict at any moment."""
+    doomed: Mapping[str, Turn] = {}
+    """The UID of each pod that a `delete_pod` is to evict, with that action's turn."""
 
 
 class Peers:
@@ -104,11 +117,10 @@ class Peers:
         return await self._label_of_job(found, "CronJob") if label is None and kind == "Job" else label
 
     async def peer_in(self, family: Family) -> Object | None:
-        """A ready pod on a node that is not being drained, or whose drain has a later turn.
+        """A ready pod that no drain or `delete_pod` is taking, unless that action has a later turn.
 
-        A drain looks for peers only once it has its turn, so it sees the mark of each with an earlier one.
-        So a drain relies only on later ones: none rely on each other's pods, and none wait for each other.
-        A `delete_pod` has no turn. It names its pod before it looks, and nobody relies on that pod.
+        An action looks for peers only once it has its turn, so it sees the mark of each with an earlier one.
+        So it relies only on later ones: none rely on each other's pods, and none wait for each other.
         """
         peer = await self._search(family)
         if peer is None and family.is_single and (pool := await self._pool_of(family)):
@@ -121,8 +133,12 @@ class Peers:
             return None
         return await self._named(f"api/v1/namespaces/{pod['metadata']['namespace']}/pods", pod["metadata"])
 
+    def _goes_before(self, other: Turn) -> bool:
+        return bool(self._turn) and self._turn < other
+
     async def _search(self, family: Family) -> Object | None:
-        going = family.doomed | {self._pod["metadata"]["uid"]}
+        going = {uid for uid, turn in family.doomed.items() if not self._goes_before(turn)}
+        going.add(self._pod["metadata"]["uid"])
         async for page in self._api.pages(
             f"api/v1/namespaces/{family.namespace}/pods",
             Page[Object],
@@ -154,10 +170,7 @@ class Peers:
             for plural in ("deployments", "statefulsets")
             for each in await self._api.items(f"{apps}/{plural}")
         ]
-        candidates = {
-            each["metadata"]["uid"]: Candidate.of(each["spec"]["template"], each["spec"]["replicas"])
-            for each in workloads
-        }
+        candidates = {each["metadata"]["uid"]: _candidate(each) for each in workloads}
         found = pools((each["spec"].get("selector", {}) for each in budgets), candidates)
         if not (members := {uid for pool in found if family.workload in pool for uid in pool}):
             return None
@@ -178,8 +191,7 @@ class Peers:
                     raise
                 return True
             is_drained = is_running_on(node) and is_closed(node)
-            is_later = self._turn is not None and (_turn_of(node) or 0) > self._turn
-            self._leaving[name] = is_drained and not is_later
+            self._leaving[name] = is_drained and not self._goes_before(_turn_of(node))
         return self._leaving[name]
 
     async def _family(self, namespace: str, owner: Object) -> Family | None:

@@ -5,10 +5,13 @@ budget. Each daemon is its workload's last pod, so no node could ever be drained
 they are really the replicas of one thing: a *pool*.
 """
 
+import json
 import re
 from collections.abc import Iterable, Mapping
 from itertools import takewhile
 from typing import Any, NamedTuple, TypeVar
+
+import xxhash
 
 MEMBERS_MIN = 3
 """Two under one budget are as likely to be an application and its database."""
@@ -21,41 +24,58 @@ class Candidate(NamedTuple):
     pod_labels: Mapping[str, str]
     is_single: bool
     """It wants one pod at most."""
-    program: str
-    """What its first container runs."""
+    role: bytes
+    """A digest of what the members of a pool have in common."""
 
     @classmethod
-    def of(cls, template: Mapping[str, Any], replicas: int) -> "Candidate":
-        pod_labels, first = template.get("metadata", {}).get("labels", {}), template["spec"]["containers"][0]
-        return cls(pod_labels, replicas <= 1, _program(first))
+    def of(cls, name: str, operator: str, template: Mapping[str, Any], replicas: int) -> "Candidate":
+        """`operator` is the name of the object that controls the workload, if any does."""
+        pod_labels, is_single = template.get("metadata", {}).get("labels", {}), replicas <= 1
+        return cls(pod_labels, is_single, _role(name, operator, template["spec"]) if is_single else b"")
 
 
-def _program(container: Mapping[str, Any]) -> str:
-    """Its name, its image and its command, without what tells one daemon from the next.
+def _role(name: str, operator: str, pod: Mapping[str, Any]) -> bytes:
+    """Members are numbered copies: `osd-0` and `osd-1`, but not `orders` and `billing`.
 
-    Tags differ during an upgrade, and each daemon has its own number and options.
+    Tags differ during an upgrade. An operator also gives each copy its own options, environment and volumes.
+    With no operator to vouch for them, a difference in those may mean another program, or other data.
     """
-    image = re.sub(r"(:[^/@]*)?(@.*)?$", "", container.get("image", ""))
-    words = [*(container.get("command") or ()), *(container.get("args") or ())]
-    command = " ".join(takewhile(lambda word: not word.startswith("-"), words))
-    return " ".join([container.get("name", ""), image, re.sub(r"\d+", "", command)])
+    first = pod["containers"][0]
+    image = re.sub(r"(:[^/@]*)?(@.*)?$", "", first.get("image", ""))
+    words = [*(first.get("command") or ()), *(first.get("args") or ())]
+    shared = [_unnumbered(name), operator, first.get("name"), image]
+    if operator:
+        shared.append(_unnumbered(list(takewhile(lambda word: not word.startswith("-"), words))))
+    else:
+        shared += [
+            _unnumbered(words),
+            _unnumbered(pod.get("volumes")),
+            first.get("env"),
+            first.get("envFrom"),
+        ]
+    return xxhash.xxh3_128_digest(json.dumps(shared, sort_keys=True).encode())
+
+
+def _unnumbered(value: object) -> str:
+    """As text, with no numbers. A lone letter counts as one, as in `mon-a`."""
+    return re.sub(r"\d+|\b[a-z]\b", "#", json.dumps(value, sort_keys=True, ensure_ascii=False))
 
 
 def pools(selectors: Iterable[Selector], workloads: Mapping[K, Candidate]) -> list[list[K]]:
     """Of one namespace, from its budgets' selectors.
 
     A budget that covers the whole namespace, or any workload with several pods, makes no pool. A chart's one
-    budget may cover an application, its cache and its database, so members must also run the same program.
+    budget may cover an application, its cache and its database, so members must also have the same role.
     """
     found = []
     for selector in selectors:
         if selector.get("matchLabels") or selector.get("matchExpressions"):
             members = [key for key, one in workloads.items() if _selects(selector, one.pod_labels)]
             if all(workloads[key].is_single for key in members):
-                by_program: dict[str, list[K]] = {}
+                by_role: dict[bytes, list[K]] = {}
                 for key in members:
-                    by_program.setdefault(workloads[key].program, []).append(key)
-                found += [alike for alike in by_program.values() if len(alike) >= MEMBERS_MIN]
+                    by_role.setdefault(workloads[key].role, []).append(key)
+                found += [alike for alike in by_role.values() if len(alike) >= MEMBERS_MIN]
     return found
 
 

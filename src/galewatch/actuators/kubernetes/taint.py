@@ -3,6 +3,10 @@
 A cordon would not do. It is one flag that everyone shares, and `kubectl cordon` sends nothing for a node
 that is cordoned already, so an undrain could not tell that a person also wants the node closed.
 
+Some operators move a database's primary only when they see a drain, and have a disruption budget refuse its
+eviction until then. So a drain that is refused *announces* itself, by a second taint with the key that a
+cordon's has. Kubernetes manages that key only with the effect `NoSchedule`, and `kubectl cordon` still works.
+
 Releases up to 0.7.0 drained by a cordon, and a node may still be under such a drain.
 """
 
@@ -12,6 +16,7 @@ from galewatch.actuators.kubernetes.change import annotations
 TAINT_KEY = "galewatch.io/drained"
 TAINT_ANNOTATION = "galewatch.io/tainted-by"
 CORDON_ANNOTATION = "galewatch.io/cordoned-by"
+ANNOUNCEMENT = {"key": "node.kubernetes.io/unschedulable", "value": "galewatch", "effect": "PreferNoSchedule"}
 
 
 def close(node: Object, action: str) -> None:
@@ -29,6 +34,19 @@ def reopen(node: Object) -> None:
     spec["taints"] = [taint for taint in spec.get("taints", ()) if not _is_ours(taint)]
     annotations(node).pop(CORDON_ANNOTATION, None)
     annotations(node).pop(TAINT_ANNOTATION, None)
+
+
+def announce(node: Object) -> bool:
+    """Edits a closed node in memory. False if it has a taint with that key already."""
+    taints = node["spec"].setdefault("taints", [])
+    if is_new := all(taint["key"] != ANNOUNCEMENT["key"] for taint in taints):
+        taints.append(dict(ANNOUNCEMENT))
+    return is_new
+
+
+def end_announcement(node: Object) -> None:
+    if taints := node["spec"].get("taints"):
+        taints[:] = [taint for taint in taints if not ANNOUNCEMENT.items() <= taint.items()]
 
 
 def is_closed(node: Object) -> bool:

@@ -127,7 +127,9 @@ class Fleet:
                 spec,
                 agreed_labels([labels]),
             )
-            self._budgets.set_workload((kind, key), Candidate.of(found.spec.template, spec.replicas))
+            name, operator = found.metadata.name, found.metadata.controller.name
+            candidate = Candidate.of(name, operator, found.spec.template, spec.replicas)
+            self._budgets.set_workload((kind, key), candidate)
             if workload != old:
                 self._workloads[kind, key] = workload
                 self._touch(key)

@@ -215,7 +215,7 @@ class _Annotations(Fields):
     progress_deadline: str = field(default="", name="galewatch.io/progress-deadline-seconds")
 
 
-class _WorkloadMetadata(Metadata):
+class _WorkloadMetadata(_OwnedMetadata):
     annotations: _Annotations = field(default_factory=_Annotations)
     managed_fields: list[_Edit] = []
 
