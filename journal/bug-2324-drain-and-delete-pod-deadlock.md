@@ -1,8 +1,16 @@
-# Bug 2324: a drain and a `delete_pod` wait for each other
+# Bug 2324: a drain and a `delete_pod` waited for each other
 
-Open, and new since 0.8.0. Found by a model-run tester.
+**Found by** a model-run tester. A workload had two ready pods, and one's node was drained just as the other was to be deleted. All four such workloads stuck, and paged. It came with [the guard](one-guard-for-evictions.md).
 
-A workload has two ready pods. One's node is drained just as the other is to be deleted.
-In `actuators/kubernetes/owners.py`, the drain does not rely on the doomed pod, and the `delete_pod` does not rely on the drained node. Only drains take turns, so neither ever evicts. Both page after 60 s.
+**Cause.** Neither action relied on the other's pod, and only drains took turns.
 
-On real processes, all four workloads stuck in each of two runs. With 8 s between the symptoms, none did. Test: `tests/known_bugs/test_evictions_that_wait.py`.
+**Fix.** A `delete_pod` takes a turn too: the version of the list of nodes, read after its mark. Two that read the same one go by their workloads' versions, so those on a pool's members take turns as well.
+
+| Option, not built | Why not |
+|---|---|
+| Withdraw the `evicting` label while there is no peer | One machine could withdraw it while another's eviction is on its way |
+| Only the workload's version as the turn | Nodes and workloads may be in different stores, whose versions cannot be compared |
+
+**Test.** `tests/actuators/kubernetes/test_turns.py`: in 300 seeded interleavings, exactly one ready pod is left.
+
+**Cost.** One list of one node, and one write, for each `delete_pod`. Not timed. The actuator now needs `list` on nodes, which discovery had already.

@@ -23,6 +23,6 @@ A `delete_pod` names its pod on the workload before it looks for a peer, as a dr
 | Scale of 41 replicas | 0.08, 0.07, 0.09 | 0.10, 0.12, 0.11 |
 
 **Limits.** A label that is put on a workload or a namespace between the guard's reads and its request is missed, since an eviction can be conditional only on its pod.
-A drain and a `delete_pod` that hold a workload's only two ready pods wait for each other, and page. A pod that replaces a sick one before the decision, and has yet to be scraped, is taken for it.
+A pod that replaces a sick one before the decision, and has yet to be scraped, is taken for it.
 
 **Test.** `tests/actuators/kubernetes/test_interleavings.py` has 800 seeded runs with people's edits and lost answers. Both of its properties fail on the earlier actuator.
