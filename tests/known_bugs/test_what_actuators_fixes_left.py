@@ -36,7 +36,6 @@ def limit_after_tending(server, throttle):
     return server.objects[QUOTA]["spec"]["hard"]["pods"]
 
 
-@still_open("bug 2350: a StatefulSet's size leaves out a pod that is ending")
 def test_2350_a_pod_that_was_ending_at_a_throttle_comes_back(server):
     server.edit("pods", "db-0")["metadata"]["deletionTimestamp"] = "2099-01-01T00:00:00Z"
     server.ask("execute", throttle := action("throttle_tenant", "shop"))
@@ -44,7 +43,6 @@ def test_2350_a_pod_that_was_ending_at_a_throttle_comes_back(server):
     assert limit_after_tending(server, throttle) == "2"
 
 
-@still_open("bug 2351: pods that a person let in pass for ones that outran the quota")
 def test_2351_a_limit_that_a_person_puts_back_stays(server):
     server.ask("execute", throttle := action("throttle_tenant", "shop"))
     limits = [limit_after_tending(server, throttle)]
