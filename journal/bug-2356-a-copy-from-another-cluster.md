@@ -1,9 +1,11 @@
-# Bug 2356: a workload from another cluster is fenced off, and can stop all actions
+# Bug 2356: a workload that was copied from another cluster was fenced off
 
-Found by a model-run tester. [Bug 2016's fix](bug-2016-copied-workload-is-fenced-off.md) is incomplete.
+**Found by** a model-run tester, with two control planes. A Deployment kept its name on the way from one to the other. Its rollbacks failed, and after a restart all actions stopped.
 
-A Deployment was copied under its own name from a control plane whose younger Galewatch had restarted it once. Three rollbacks failed. A cluster that had once been stopped and started also stopped all actions, with a false page of a lost action.
+**Cause.** [A copy](bug-2016-copied-workload-is-fenced-off.md) was known only by its path. The other Galewatch was younger, so its fences were higher.
 
-`written-on` hashes only the path, and a younger cluster's ranks are higher. The label could name the cluster too.
+**Fix.** A workload, autoscaler or quota is also a copy if its last action is another Galewatch's, and it was made after that action. One of our own that is restored from a backup keeps its fence.
 
-On real processes it failed both ways, and passes under another name. Test: `tests/known_bugs/test_what_actuators_fixes_left.py`.
+**Test.** `tests/actuators/kubernetes/test_foreign_copies.py`.
+
+**Cost.** No further request, so nothing was timed. A throttle makes its quota, so another Galewatch's quota may pass for a copy. A copy that keeps the labels and drops the annotations is still fenced off.

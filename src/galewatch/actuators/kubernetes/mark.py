@@ -7,10 +7,12 @@ import re
 from typing import NamedTuple
 
 from galewatch.actuators.base import Attempt, Outcome
-from galewatch.actuators.kubernetes.api import Object
-from galewatch.actuators.kubernetes.change import Declined, hashed, labels
+from galewatch.actuators.fence import given_at
+from galewatch.actuators.kubernetes.api import Api, Object
+from galewatch.actuators.kubernetes.change import Declined, annotations, hashed, labels
 
 MARK_LABEL = "galewatch.io/attempt"
+ACTION_ANNOTATION = "galewatch.io/action"  # The mark has only a hash of the id.
 NOTE_ANNOTATION = "galewatch.io/note"
 
 _MARK = re.compile(r"v1\.(\d+)\.(\d+)\.([0-9a-f]{8})\.(running|done|failed|overruled|void)")
@@ -47,6 +49,25 @@ class Mark(NamedTuple):
 
     def __str__(self) -> str:
         return f"v1.{self.fence}.{self.attempt}.{self.action}.{self.state}"
+
+
+def annotated_action(target: Object) -> str:
+    """The id in its annotation, if it has one."""
+    return annotations(target).get(ACTION_ANNOTATION, "").partition(" ")[2].rpartition(": ")[0]
+
+
+def is_younger_than_its_mark(target: Object, api: Api) -> bool:
+    mark = Mark.on(target)
+    return mark is not None and api.made_between(target)[0] > given_at(mark.fence) + 1
+
+
+def is_from_another_cluster(target: Object, attempt: Attempt, api: Api) -> bool:
+    """Whether it was made from one that another Galewatch had marked. An id begins with its cluster's.
+
+    One of our own that was restored from a backup keeps its fence, as does one that both clusters act on.
+    """
+    cluster, _, rest = annotated_action(target).partition("-")
+    return bool(rest) and not attempt.id.startswith(f"{cluster}-") and is_younger_than_its_mark(target, api)
 
 
 def is_running_on(target: Object) -> bool:

@@ -30,6 +30,7 @@ from galewatch.actuators.kubernetes.change import (
     place_of,
 )
 from galewatch.actuators.kubernetes.demands import Demand, demands_in
+from galewatch.actuators.kubernetes.mark import is_from_another_cluster
 
 QUOTA_NAME = "galewatch-throttle"
 LIMIT_ANNOTATION = "galewatch.io/throttled-at"  # The limit to go back to. Present only while it is raised.
@@ -56,6 +57,9 @@ class _QuotaChange(Change):
 
     async def read(self) -> Object:
         return self.own(self.collection, await _read_quota(self.api, self.attempt.target))
+
+    def is_copy(self, collection: str, found: Object) -> bool:
+        return super().is_copy(collection, found) or is_from_another_cluster(found, self.attempt, self.api)
 
 
 class Throttle(_QuotaChange):

@@ -6,7 +6,6 @@ from datetime import UTC, datetime
 from typing import ClassVar, NamedTuple
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
-from galewatch.actuators.fence import given_at
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, ApiError, Object
 from galewatch.actuators.kubernetes.change import (
     PLACE_LABEL,
@@ -20,7 +19,7 @@ from galewatch.actuators.kubernetes.change import (
     labels,
     place_of,
 )
-from galewatch.actuators.kubernetes.mark import Mark
+from galewatch.actuators.kubernetes.mark import Mark, is_from_another_cluster, is_younger_than_its_mark
 from galewatch.actuators.kubernetes.owners import selector_of
 from galewatch.actuators.kubernetes.templates import HASH_LABEL
 
@@ -244,10 +243,12 @@ class WorkloadChange(Change):
         raise missing[0]
 
     def is_copy(self, collection: str, found: Object) -> bool:
+        if is_from_another_cluster(found, self.attempt, self.api):
+            return True
         if PLACE_LABEL in labels(found) or not (mark := Mark.on(found)) or mark.is_of(self.attempt.id):
             return super().is_copy(collection, found)
         # Releases up to 0.8.0 did not say where they wrote a mark, but a copy is younger than its mark.
-        return self.api.made_between(found)[0] > given_at(mark.fence) + 1
+        return is_younger_than_its_mark(found, self.api)
 
     def check_identity(self, target: Object) -> None:
         if target.get("kind") in WORKLOADS and self.api.made_between(target)[0] > self.attempt.decided_at:
