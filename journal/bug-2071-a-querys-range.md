@@ -10,4 +10,4 @@
 
 **Cost.** A deploy in place whose very first reading is bad pages, and is rolled back a whole range later. New pods, and errors after a healthy reading, are not delayed. CPU was not timed.
 
-**Left open.** `rate_s` has the same fault if it had not fired before the deploy. That is bug 2250, in `tests/known_bugs/test_look_back.py`.
+`rate_s` had the same fault: see [bug 2250](bug-2250-a-rate-blames-the-hotfix.md).

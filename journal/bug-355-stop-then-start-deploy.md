@@ -26,3 +26,10 @@ pages. `tests/gate/deploys/test_samples_by_host.py` has both. Each entry that le
 log is then the same whether the old pods stopped while healthy, or failed with their samples delayed. A fix needs the inventory to keep a
 leaver's aliases for two minutes, on every gateway and across their restarts. That was not tried.
 Nor can the two minutes be saved: until they have passed, pods that stopped and pods whose bad samples are late give the same log.
+
+**Events that name an id** are never looked up among aliases, yet the loss of an alias made their wait endless too. An instance that has sent only
+JSON Lines with no labels is now awaited for two minutes, like one with no alias. Any other series may have named an alias, and is still only paged.
+
+**The two minutes stay.** `test_instances_that_stopped_and_instances_whose_errors_are_late_give_one_log_at_first` has two histories whose logs are the same for a minute
+after the new version fails. In one the old version had been failing too, so the rollback is a look-alike. Timely samples from the successors were
+considered as a sign that nothing is late. They are none, since each pod may have a sender or a queue of its own. Waiting, with a page at 60 s, is the default that never acts wrongly.

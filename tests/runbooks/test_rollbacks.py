@@ -1,5 +1,9 @@
 """Rollbacks that rest on a rate, or on a run with a span."""
 
+import random
+
+import pytest
+
 from galewatch.evidence.event import Event
 from tests.runbooks.site import Site
 
@@ -37,3 +41,35 @@ def test_a_span_is_counted_from_the_deploy():
     story = [("v1", 0, 30), ("v1", 9, 25), ("v2", 9, 25)]
     assert rollbacks(Site(POLICY % ("", "for_s: 30")), story) == []
     assert rollbacks(Site(POLICY % ("", "for_s: 30")), [("v1", 0, 30), ("v2", 9, 40)]) == [("v2", "v1")]
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_a_rate_blames_a_version_for_its_own_errors_alone_and_does_so_at_once(seed):
+    """The version before may have had a burst that was too brief to fire."""
+    r, is_bad = random.Random(seed), seed % 2
+    rate_s = r.choice([20, 60])
+    story = [("v1", 0, rate_s + r.randint(10, 30)), ("v1", r.choice([500, 5000]), r.randint(0, 2))]
+    story.append(("v2", 1000, 8) if is_bad else ("v2", r.choice([0, 0.5, 4]), rate_s + 20))
+    site = Site(POLICY % (f"rate_s: {rate_s}", ""))
+    assert rollbacks(site, story, is_counter=True) == [("v2", "v1")] * is_bad
+
+
+@pytest.mark.parametrize(("errors", "is_failing"), [(0, False), (1000, True)])
+def test_a_rates_verdict_on_a_brief_version_rests_on_its_own_errors(errors, is_failing):
+    site = Site(POLICY % ("rate_s: 60", ""))
+    rollbacks(site, [("v1", 0, 70), ("v1", 500, 2), ("v2", errors, 4), ("v3", 0, 1)], is_counter=True)
+    verdict = site._gate.shard.seen.notices("cart")[-1].before
+    assert (bool(verdict.failing), bool(verdict.doubted)) == (is_failing, not is_failing)
+
+
+@pytest.mark.parametrize(("line", "expected"), [("fine", 0), ("panic", 1)])
+def test_a_pattern_blames_a_version_for_its_own_lines_alone(line, expected):
+    site = Site(POLICY % ("pattern: panic, within_s: 60", "samples: 3"))
+    for version, text, seconds in ("v1", "fine", 10), ("v1", "panic", 1), ("v2", line, 10):
+        site.wait(0.5)
+        site.send([Event(site.time, "deploy", "cart", text=version)])
+        for _ in range(seconds):
+            site.wait(1)
+            lines = [(host, f"{text} {site.time} {n}") for host in ("h0", "h2", "h4") for n in range(6)]
+            site.send([Event(site.time, "errors", "cart", host, text=its) for host, its in lines])
+    assert len(site.actions) == expected

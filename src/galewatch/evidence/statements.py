@@ -8,7 +8,7 @@ import numpy as np
 
 from galewatch.evidence.answers import FAILED, Answered
 from galewatch.evidence.changes import Changes
-from galewatch.evidence.deploys import backlog
+from galewatch.evidence.deploys import backlog, copies
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.deploys.ledger import BLANK
@@ -18,6 +18,7 @@ from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.facts.book import FactBook
 from galewatch.evidence.facts.early import EARLY_S_MAX, Early, WaitingRoom, partition_of_key, spellings
 from galewatch.evidence.facts.facts import Facts
+from galewatch.evidence.frames.provenance import UNDATED
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import EARLY, UNLABELLED, Origin, origin_of
 from galewatch.evidence.readings import Readings
@@ -121,6 +122,8 @@ class Statements:
                 self._deploys.hole(series, Hole(event.ts, event.position, event.sent_ts), position)
         elif declared.role == "deploy" and event.version:
             notice = Notice(event.version, event.ts, event.position, event.sent_ts)
+            if event.kinship & UNDATED:
+                notice = copies.untimed(notice, self._seen.histories.by_series.get(series, ()))
             review_at = self._seen.histories.ledgers.get(series, BLANK).review_at
             if not self._deploys.take_if_idle(series, notice, position):
                 self._deploys.notice(series, notice, position)

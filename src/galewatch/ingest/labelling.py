@@ -52,7 +52,7 @@ class Labelling:
             labels[row], packed[row] = cast("dict[str, str]", msgspec.Raw(packed[row])), IN_DETAIL
         table = zstd.compressor.compress(pack_table(packed, kinships))
         kinships[self._is_labelled] |= provenance.LABELLED
-        kinships[self._is_placed] &= ~provenance.OF_LABELS
+        kinships[self._is_placed] &= ~provenance.OF_LABELS | provenance.UNDATED  # The fold reads that one.
         details = _with_labels(rows.details, labels) if labels else rows.details
         return replace(rows, details=details, kinships=kinships, label_table=table)
 

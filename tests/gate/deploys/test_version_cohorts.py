@@ -124,10 +124,33 @@ def test_instances_whose_late_samples_may_name_an_alias_are_not_taken_for_well()
     web.patch(
         updates=[{"service": "web", "instances": [listed(one) | {"aliases": [f"{one}:80"]} for one in V1]}]
     )
+    web.scrape(V1, variant=variant(Origin.SCRAPE, {"job": "web"}))
     web.wait(10)
     deploy(web, "v2", V1, V2)
     assert once_settled(web, V2) is None
     assert "deploy cannot tell" in web.pages
+
+
+def test_aliases_prolong_no_wait_for_instances_whose_events_name_their_ids():
+    web, instances = on_v1(), [listed(one) | {"aliases": [f"{one}:80"]} for one in V1]
+    web.patch(updates=[{"service": "web", "instances": instances}])
+    web.wait(10)
+    deploy(web, "v2", V1, V2)
+    assert once_settled(web, V2) == ("v2", "v1")
+
+
+@pytest.mark.parametrize(("had_failed", "expected"), [(False, ("v2", "v1")), (True, None)])
+def test_instances_that_stopped_and_instances_whose_errors_are_late_give_one_log_at_first(
+    had_failed, expected
+):
+    """So no rollback in the first minute can be right in both."""
+    web = on_v1()
+    last_heard = web.time
+    web.wait(10)
+    deploy(web, "v2", V1, V2)
+    assert after_bad_v3(web, V2, times=30) is None
+    web.scrape(bad=V1 * had_failed, age_s=web.time - last_heard)
+    assert once_settled(web, V2) == expected
 
 
 def test_a_failing_version_is_passed_over_though_it_was_scaled_down_to_one():

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from galewatch.evidence.deploys.holes import Hole
-from galewatch.evidence.deploys.releases import ANY_CONDITION, Waits
+from galewatch.evidence.deploys.releases import ANY_CONDITION, Notice, Waits
 from galewatch.evidence.deploys.traces import Trace
 from galewatch.evidence.retraction import Retraction
 
@@ -165,6 +165,8 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """As `lingering`, for instances with no listed version."""
     holes: tuple[Hole, ...] = ()
     """In order of `ts`."""
+    contradicted: Notice | None = None
+    """The last notice that is taken for a copy, unless its instances yet come. See `copies.py`."""
 
     def with_echoes(self, echoes: list[Echo], time: float) -> "Ledger":
         """One that has returned is kept until no run can still begin before its end."""

@@ -1,12 +1,15 @@
-"""A query such as `rate(errors[5m])` goes on showing errors for five minutes after they have stopped. This
-works out since when an instance's errors are certain, so that no version is blamed for an earlier one's."""
+"""A query such as `rate(errors[5m])` goes on showing errors for five minutes after they have stopped. So do
+a rate and a pattern, for their windows. This works out since when an instance's errors are certain, so that no
+version is blamed for an earlier one's."""
 
 import math
 from collections.abc import Sequence
 
 import numpy as np
 
+from galewatch.evidence.conditions.tables import METER
 from galewatch.evidence.deploys.census import Census, Instance, listing
+from galewatch.evidence.deploys.metered import errors_since
 from galewatch.evidence.deploys.traces import Standing, Trace, Word, traces_at
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import CLEAR
@@ -15,8 +18,19 @@ from galewatch.policy.schema import Policy
 
 
 def look_back_s(policy: Policy, condition: str) -> float:
-    query = policy.signals[policy.conditions[condition].signal].query
-    return outline_of(query).look_back_s if query else 0.0
+    signal = policy.signals[policy.conditions[condition].signal]
+    return outline_of(signal.query).look_back_s if signal.query else signal.window_s
+
+
+def metered_since(seen: Readings, condition: str, slot: int, trace: Trace, run: tuple[float, float]) -> float:
+    """As `errors_since`, for a signal that may have no meter."""
+    tables = seen.tables.by_signal[seen.world.policy.conditions[condition].signal]
+    if METER not in tables:
+        return -math.inf
+    # An alert is no rate of ours, and has its own date.
+    return (
+        run[0] if trace.is_alert else errors_since(tables[METER], tables[condition], slot, trace.variant, run)
+    )
 
 
 def error_dates(census: Census, witnesses: Sequence[Instance], seen: Readings) -> list[float]:
@@ -26,13 +40,15 @@ def error_dates(census: Census, witnesses: Sequence[Instance], seen: Readings) -
     if not (is_blame and (back_s := look_back_s(seen.world.policy, condition))):
         return census.dates(witnesses)
     series, pods = np.array([one.series for one in witnesses]), np.array([one.pod for one in witnesses])
-    traces = traces_at(seen.tables.by_condition[condition], seen.tables.slots_of(series).tolist())
-    dates = []
-    for one, its, dated in zip(
-        witnesses, traces, seen.run_dates(series, pods, condition).tolist(), strict=True
+    slots = seen.tables.slots_of(series).tolist()
+    traces, dates = traces_at(seen.tables.by_condition[condition], slots), []
+    for one, slot, its, dated in zip(
+        witnesses, slots, traces, seen.run_dates(series, pods, condition).tolist(), strict=True
     ):
         own = [trace for trace in its if trace.pod == one.pod]
-        since = [dated - back_s, *(_last_healthy(it, dated) for it in own if it.fired_ts < math.inf)]
+        since = [dated - back_s]
+        for it in (trace for trace in own if trace.fired_ts < math.inf):
+            since += _last_healthy(it, dated), metered_since(seen, condition, slot, it, (dated, it.heard))
         # A series that names its pod holds no other pod's errors.
         if one.pod or (listing(one.series, seen.world)[1] and not any(trace.by_host for trace in own)):
             since.append(min(map(_first_sample, own if one.pod else its), default=-math.inf))
@@ -40,12 +56,11 @@ def error_dates(census: Census, witnesses: Sequence[Instance], seen: Readings) -
     return sorted(dates)
 
 
-def without_echo(word: Word, trace: Trace, back_s: float, start: float, is_pod: bool) -> Word:
-    """A failure that may be what is left of errors from before `start` is no verdict on that period."""
-    if not back_s or word.standing is not Standing.FAILING:
-        return word
+def without_echo(word: Word, trace: Trace, since: float, start: float, is_pod: bool) -> Word:
+    """A failure that may be what is left of errors from before `start` is no verdict on that period. Its
+    errors are known to be no older than `since`."""
     born = _first_sample(trace) if is_pod and not trace.by_host else -math.inf
-    if max(word.dated - back_s, _last_healthy(trace, word.dated), born) >= start:
+    if max(since, _last_healthy(trace, word.dated), born) >= start:
         return word
     # A pod that fired before the period counts for the version that it ran then.
     return word if is_pod and word.fired_ts < start else Word(Standing.UNCLEAR, word.last)

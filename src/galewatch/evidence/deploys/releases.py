@@ -123,6 +123,10 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Where one of those, or the inventory, named its version, if that was before its own position."""
     is_unnamed: bool = False
     """It stands for a notice whose version is not known. It is a hole, unless the inventory has filled it."""
+    is_untimed: bool = False
+    """It came with no time, and is dated at its arrival."""
+    may_be_copy: bool = False
+    """So did an earlier one of its version, and the inventory has not shown a new deploy. See `copies.py`."""
 
     before: Verdict | None = None
     """On the service just before it. None until that has been judged."""
@@ -189,6 +193,8 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     """If the inventory brought it, and the last deploy with a date was of the same version: that date. Either
     the inventory was wrong in between, or a person went to and fro. Or the date of an unnamed notice."""
     is_unnamed: bool = False
+    may_be_copy: bool = False
+    """Its notice may be an old one that was sent again, so that the version before it still runs."""
 
     @property
     def fresh_from(self) -> float:
@@ -215,7 +221,8 @@ def current_release(
     if UNKNOWN in release.skipped:
         release = replace(release, skipped=tuple(one for one in release.skipped if one != UNKNOWN))
     # A source of the inventory that knows no version gives an empty one.
-    if release.in_doubt or release.last_good == "" or (release.last_good or "").startswith(_TOO_LONG):
+    is_unusable = release.last_good == "" or (release.last_good or "").startswith(_TOO_LONG)
+    if release.in_doubt or release.may_be_copy or is_unusable:
         return replace(release, last_good=None)
     return release
 
@@ -273,6 +280,8 @@ class _Walk:
         """The last that had a date."""
         self._may_be_a_deploy: float | None = None
         """The `ts` of the last return to a version in doubt. It was a rollback only if that one was good."""
+        self._sure_from = -math.inf
+        """Samples from before this do not clear the present release, since its notice may be a copy."""
 
     def roll_back(self, rollback: Rollback) -> None:
         old, undone = self.release, self._versions.get(rollback.position, self.release.version)
@@ -281,11 +290,11 @@ class _Walk:
         self._failed.pop(rollback.to, None)
         if undone == old.version:
             self.release = Release(rollback.to, position=old.position, skipped=(*old.skipped, undone))
-            self._came, self._undone = rollback.time, (undone, rollback)
+            self._came, self._undone, self._sure_from = rollback.time, (undone, rollback), -math.inf
         # Another version came while the rollback was under way, and that one is what runs.
         elif old.version == rollback.to and old.skipped[-1:] == (undone,):  # It was the rollback's doing.
             self.release = Release(rollback.to, position=rollback.position, skipped=old.skipped)
-            self._undone = undone, rollback
+            self._undone, self._sure_from = (undone, rollback), -math.inf
         elif undone == old.last_good:  # It was bad enough to be rolled back.
             last_good, skipped = None if rollback.to == old.version else rollback.to, (*old.skipped, undone)
             self.release = replace(
@@ -302,7 +311,12 @@ class _Walk:
                 self._back_by = notice.last_ts if is_merged else notice.ts
             else:
                 self._undone = None
-            self._came = notice.ts
+            # After a version that failed, the last good one is the one to go back to, whichever of them runs.
+            is_retreat = (
+                notice.version == old.last_good and not old.in_doubt and self._failed.get(old.version)
+            )
+            self._came, new = notice.ts, replace(new, may_be_copy=notice.may_be_copy)
+            self._sure_from = math.inf if notice.may_be_copy and not is_retreat else -math.inf
             if notice.sent_ts is not None:
                 self._dated = new
             elif notice.is_unnamed:
@@ -316,6 +330,8 @@ class _Walk:
         else:
             position = old.position if rollback else min(old.position, notice.first_known)
             new = replace(old, position=position, progress=max(old.progress, notice.progress))
+            if not notice.may_be_copy:
+                self._sure_from = min(self._sure_from, notice.ts)
         self.release, self._previous, self._versions[new.position] = new, notice, new.version
         if not notice.never_ready:
             self._ready.add(notice.version)
@@ -364,6 +380,8 @@ class _Walk:
         if notice.version == old.last_good:  # A person's rollback.
             self._may_be_a_deploy = ts if old.in_doubt else None
             return replace(new, skipped=skipped)
+        if self._sure_from > -math.inf and (failing or min([notice.ts, *calm_to.values()]) < self._sure_from):
+            return replace(new, last_good=old.version, in_doubt=old.version)
         if (failing and is_fresh) or has_crashed or heard is False or not was_ready:
             return replace(
                 new,

@@ -32,6 +32,7 @@ from galewatch.evidence.deploys.releases import History, Notice, Waits, bounded,
 from galewatch.evidence.deploys.stays import first_sample
 from galewatch.evidence.deploys.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.deploys.traces import LATE_S, Trace
+from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.readings import Readings
 from galewatch.native.table import Table
 from galewatch.policy.topology import Census, Count, Move, Touched
@@ -231,10 +232,11 @@ class Rollouts:
         ).due_by(time if is_news else time + KEPT_S)
 
     def _is_lost(self, service: int, slot: int, traces: dict[str, list[Trace]]) -> bool:
-        for its in traces.values():
-            for trace in its:
-                if trace.by_host and not self._on_its_host(service, slot):
-                    return True
+        every = [trace for its in traces.values() for trace in its]
+        if any(trace.by_host for trace in every) and not self._on_its_host(service, slot):
+            return True
+        if all(trace.variant == PLAIN for trace in every):  # Only labels are looked up among aliases.
+            return False
         return bool(self._touched.renamed) and self._world.catalog.services[service] in self._realiased
 
     def _early_traces(self, service: int, move: Move) -> dict[int, dict[str, list[Trace]]]:

@@ -60,6 +60,8 @@ def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
     undated = {one.position: one for one in history if one.sent_ts is None}
     found, explained = list(dated), _explanations(dated, shown)
     for at, place in explained.items():
+        if found[place].may_be_copy:
+            found[place] = replace(found[place], may_be_copy=False)
         if shown[at].position < found[place].first_known:
             found[place] = replace(found[place], known_at=shown[at].position)
         if (early := undated.get(shown[at].position)) and not found[place].before:

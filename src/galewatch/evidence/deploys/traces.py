@@ -316,7 +316,7 @@ def _word_of_samples(
             if fired == 0 and bad >= rule.samples and trace.heard > -math.inf:  # By a run of its own.
                 fired_ts = max(fired_ts, min(first.first, trace.born))
             return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
-        if calm_to > -math.inf and _most_bad_samples(before, start) >= rule.samples:
+        if calm_to > -math.inf and most_bad_samples(before, start) >= rule.samples:
             return Word(Standing.UNCLEAR, last, run=run, is_forgotten=True)
     standing = Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR
     return Word(
@@ -324,7 +324,7 @@ def _word_of_samples(
     )
 
 
-def _most_bad_samples(stretches: list[Stretch], start: Moment) -> int:
+def most_bad_samples(stretches: Sequence[Stretch], start: Moment) -> int:
     """How many there may be since `start`. A stretch that spans it does not say how many came after."""
     return sum(
         one.count - (one.samples_within(-math.inf, start[0]) if one.first < start[0] else 0)

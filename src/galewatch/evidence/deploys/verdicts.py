@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys.histories import longest_window_s
 from galewatch.evidence.deploys.ledger import KEPT_S, Ledger, Stay
-from galewatch.evidence.deploys.look_back import look_back_s, without_echo
+from galewatch.evidence.deploys.look_back import look_back_s, metered_since, without_echo
 from galewatch.evidence.deploys.releases import (
     UNKNOWN,
     Headcount,
@@ -29,7 +29,7 @@ from galewatch.evidence.deploys.releases import (
     failures,
     positions_after_reset,
 )
-from galewatch.evidence.deploys.stays import Pasts, all_traces, first_heard, opened
+from galewatch.evidence.deploys.stays import WHOLE_SERVICE, Pasts, all_traces, first_heard, opened
 from galewatch.evidence.deploys.traces import (
     DROPPED,
     LATE_S,
@@ -41,6 +41,7 @@ from galewatch.evidence.deploys.traces import (
     Word,
     awaited_until,
     continued,
+    most_bad_samples,
     word_of,
 )
 from galewatch.evidence.frames.variants import labels_of
@@ -91,6 +92,9 @@ class Judge:
             for one in sorted(pasts.of_instances(slots), key=attrgetter("slot"))
         ]
         self._whole = [pasts.of_service(service)]
+        self._own_slots = dict(zip(seen.fleet_instances(slots), slots, strict=True)) | {
+            WHOLE_SERVICE: service
+        }
         self._stays, successors = present, {one.slot: one for one in present}
         for one in reversed(ledger.departed):
             successors[one.slot] = _with_late_samples(opened(one, seen), successors.get(one.slot))
@@ -477,7 +481,15 @@ class Judge:
             is_pod = stay.version is None and (stay.is_named or trace.pod > 0)
             keeps_state = is_pod or not rule.is_reset_by_deploy
             word = word_of(trace, rule, start, end, keeps_state, retractions, after_reset)
-            word = without_echo(word, trace, back_s, start[0], is_pod)
+            if not keeps_state and self._inherits_an_older_failure(word, stay, trace, condition, start):
+                own = Standing.WELL if word.calm_to > -math.inf else Standing.UNCLEAR
+                is_silent = trace.heard == -math.inf
+                word = Word(Standing.UNHEARD) if is_silent else Word(own, word.last, word.calm_to, word.run)
+            if back_s and word.standing is Standing.FAILING:
+                since, run = word.dated - back_s, (word.dated, word.last)
+                if (slot := self._own_slots.get(stay.slot)) is not None:
+                    since = max(since, metered_since(self._seen, condition, slot, trace, run))
+                word = without_echo(word, trace, since, start[0], is_pod)
             if word.standing > Standing.UNHEARD:
                 by_pod[trace.pod].append((word, trace))
         newest = max(traces, key=lambda trace: trace.heard, default=Trace(()))
@@ -497,6 +509,23 @@ class Judge:
             if is_overdue and (stay.is_lost or self._misfiled_from < stay.left):
                 until = math.inf  # Its last samples may be known only by names that left with it.
             yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0), pod == DROPPED)
+
+    def _inherits_an_older_failure(
+        self, word: Word, stay: Stay, trace: Trace, condition: str, start: Moment
+    ) -> bool:
+        """Whether it fails only in the place of instances that fired before `start`, and that together with
+        it have had too few bad samples since to make a run."""
+        if word.standing is not Standing.FAILING or trace.fired_ts >= min(start[0], trace.born):
+            return False
+        line, came = [trace], {stay.since}
+        for one in self._stays:  # Those that have left are in order, the last first.
+            its = one.traces.get(condition, ()) if one.left in came else ()
+            if passed_on := [each for each in its if each.fired_ts == trace.fired_ts]:
+                line += passed_on
+                came.add(one.since)
+        is_whole = any(one.born <= one.fired_ts for one in line) and not any(one.is_alert for one in line)
+        bad = sum(most_bad_samples(one.stretches, start) for one in line if one.heard > -math.inf)
+        return is_whole and bad < self._seen.tables.by_condition[condition].rule.samples
 
 
 def _worst(variants: list[tuple[Word, Trace]]) -> tuple[Word, Trace]:

@@ -13,6 +13,7 @@ import msgspec
 
 from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.facts.facts import VARIANTS_MAX, Fact, Facts, Rules, Statement, heard, unheard, unkept
+from galewatch.evidence.frames.provenance import UNDATED
 from galewatch.evidence.frames.variants import MARKS, UNLABELLED, Origin, family_of, labels_of, origin_of
 from galewatch.evidence.rations import COMMON, Rations
 from galewatch.policy.aliases import without_port
@@ -62,7 +63,7 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def added_to(self, facts: Facts, rules: Rules) -> tuple[Facts, bool]:
         """As `facts.heard`."""
         statement = Statement(self.stated_ts, self.position, self.sent_ts, self.value)
-        return heard(facts, statement, self.variant, self.kinship, rules, self.target)
+        return heard(facts, statement, self.variant, self.kinship & ~UNDATED, rules, self.target)
 
 
 class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -127,6 +127,8 @@ class Unremedied:
             return "cut short", "its instances send bad samples, and are replaced before those make a run"
         if release.is_unnamed:
             return "cannot tell", "its notice named no version, or was lost"
+        if release.may_be_copy:
+            return "cannot tell", "its notice had no time, and may be a copy of an earlier one"
         if release.noticed > -math.inf:
             return (
                 "cannot tell",
@@ -153,7 +155,7 @@ class Unremedied:
             )
         looks_back = any(look_back_s(self._outline.policy, one.condition) for one in action.when)
         if level.symptoms and looks_back and level.symptoms.dated < release.ts:
-            return "too soon", "a query's range may still hold the errors of the version before it"
+            return "too soon", "its signal's range may still hold the errors of the version before it"
         if level.symptoms and level.symptoms.came_by < release.ts:
             return "too soon", "its errors began before it did"
         if self._clock.time > expires:
