@@ -1,6 +1,6 @@
 """A query such as `rate(errors[5m])` goes on showing errors for five minutes after they have stopped. So do
-a rate and a pattern, for their windows. This works out since when an instance's errors are certain, so that no
-version is blamed for an earlier one's."""
+a rate and a pattern, for their windows. This works out since when an instance's errors are certain, so that
+no version is blamed for an earlier one's."""
 
 import math
 from collections.abc import Sequence
