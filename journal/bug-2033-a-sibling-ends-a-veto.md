@@ -8,8 +8,8 @@
 
 **Fix.** A run confirms a recovery only if no other variant lacks one. A calm variant is excused if another was seen to fire and recover.
 
-**Open, as bug 2240.** The variant that fired is forgotten when its host leaves. If it has sent nothing by the time that its sibling has a whole run, the veto still ends. A fix must keep its identity through the absence.
+That left [bug 2240](bug-2240-a-returned-hosts-veto.md), in which the variant that fired has yet to report.
 
-**Test.** `tests/gate/orders/test_each_persons_word.py` `-k sibling`, and `tests/known_bugs/test_returned_hosts.py`.
+**Test.** `tests/gate/orders/test_each_persons_word.py` `-k sibling`.
 
 **Cost.** After a return, a variant that stays between the thresholds keeps the veto. Not timed beside 0.8.0.

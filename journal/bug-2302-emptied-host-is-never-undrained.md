@@ -6,7 +6,7 @@
 
 **Cause.** Since the fix of 2044, an undrain waits for the symptom of any action that took the host out. Here only instances could show it gone, and the drain had moved them.
 
-**Fix.** `Effects._is_hidden_by_the_drain` exempts a symptom that is read only from instances, once all of them have left or fallen silent. The checker requires the undrain of an empty host, and allows that of a silent one.
+**Fix.** `Effects._is_hidden_by` exempts a symptom that is read only from instances, once all of them have left or fallen silent. The checker requires the undrain of an empty host, and allows that of a silent one.
 
 **Test.** `tests/runbooks/test_undos_and_retries.py`.
 

@@ -1,9 +1,14 @@
-# Bug 2330: a host that never came back from its reboot is undrained
+# Bug 2330: a host that never came back from its reboot was undrained
 
-**Found by** a model-run tester, on real processes, in two runs of two. Open.
+**Found by** a model-run tester, on real processes, in two runs of two.
 
-**How it shows.** A host is drained for heat, and then power-cycled for its instances' errors, with 1,800 s to settle. It stays down, so its instances fall silent and it cools. It is undrained after `unknown_after_s`, which was 5 s. With the same symptom as a signal of the host, it stays drained.
+**How it showed.** A host was drained for heat, and then power-cycled for its instances' errors. It stayed down, so its instances fell silent and it cooled. It was undrained after `unknown_after_s`.
 
-**Cause.** The fix of 2302, `Effects._is_hidden_by_the_drain`, takes any silence of instances for the drain's doing. It does so even if they are still listed there, reported after the drain, and the reboot is still settling. `docs/policy.md` states the exemption and the checker allows it, but it reopens part of 2044: missing data counts as health.
+**Cause.** The fix of [2302](bug-2302-emptied-host-is-never-undrained.md) took any silence of instances for the drain's doing.
 
-**Test.** `tests/known_bugs/test_silent_hosts_and_constants.py`.
+**Fix.** The drain explains the silence of instances that are still listed only if it came after the other action, and one of them reported after that action too. To wait only for `settles_s` would have undrained the dead host later.
+
+**Test.** `tests/runbooks/test_undos_and_retries.py -k comes_back`.
+
+**Cost.** If a drained host is rebooted and its listed instances stay stopped, the undrain pages, until a person resolves the reboot. Not timed.
+A host whose instances have all left the inventory is still undrained by the drain's own symptom alone.

@@ -1,11 +1,15 @@
-# Bug 700: a recovery on a short-lived instance frees no budget
+# Bug 700: a recovery on a short-lived instance freed no budget
 
-**Found by** a model-run engineer, who traced seed 304 `blinks` of `tests.check.rehearsed`. **Open.** The gate errs by not acting.
+**Found by** a model-run engineer, who traced seed 304 `blinks` of `tests.check.rehearsed`. A model-run tester repeated it on real processes.
 
-**Cause.** An action with no undo counts until its symptom has gone. The host's only instance left, and a new one was listed from 24.5 s to 28.5 s. It sent a whole healthy run at 27 s.
-That changes no state, so the gate finds it only by looking, at growing intervals (`_next_reading` in `gate/shard/partition.py`). It looked at 25.4 s, and next after the instance had left.
-The host then had no instance to show anything, so the place stayed taken, and two other needs were blocked. An instance that outlives its run by ten seconds is always seen.
+**Cause.** An action with no undo counts until its symptom has gone. A new instance's healthy run changes no state, so the gate finds it only by looking, at intervals of up to ten seconds.
+The instance left between two looks, and its target then had none to show anything.
 
-**A fix** would read the needs that await a recovery before a patch forgets their instances.
+**Fix.** Before a patch, a shard reads those needs of its services that await a run (`Shard.before_patch`).
 
-**Test.** `tests/known_bugs/test_disagreements.py -k 700`, an expected failure.
+**A failed attempt** recorded the recovery at once. But a patch can still be refused, and separate shards never hear of that one, so the test of layouts found that they differed.
+The look now changes nothing until the patch is followed.
+
+**Test.** `tests/gate/actions/test_brief_recoveries.py`.
+
+**Cost.** One more reading of each waiting need that a patch names. Not timed.

@@ -10,11 +10,6 @@ def bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
 
 
-@bug("700: the gate misses a healthy run on an instance that leaves before its next look, and keeps a budget")
-def test_700_a_budget_comes_back_when_a_short_lived_instance_shows_the_symptom_gone():
-    assert judge(rehearse(304, blinks=True).record()).violations == []
-
-
 @bug("1150: the checker misses the recovery of a host that left under a veto and came back")
 def test_1150_the_gate_and_the_checker_agree_on_rival_causes():
     assert judge(rehearse(7109, rivals=True).record()).violations == []

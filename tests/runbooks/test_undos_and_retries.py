@@ -73,6 +73,7 @@ def test_an_undrain_does_not_wait_for_the_instances_that_its_drain_took_away(fat
     rig.move(service, "new", "h1")
     rig.send("busy", 50, 50, 50, service=service, host="new")
     rig.do("restart", "new")
+    rig.send("busy", 50, service=service, host="new")
     rig.fail("new")
     rig.do("drain", "new")
     if fate == "moved":
@@ -88,6 +89,26 @@ def test_an_undrain_does_not_wait_for_the_instances_that_its_drain_took_away(fat
         if fate == "still failing":
             rig.send("busy", 50, 50, 50, service=service, host="new")
     assert ("act" in rig.vote("undrain", "new")) == (fate != "still failing")
+
+
+@pytest.mark.parametrize("order", [("drain", "reboot", "a last sample"), ("reboot", "drain")])
+def test_a_host_stays_drained_until_it_comes_back_from_its_reboot(order):
+    text = FAULTY.replace("busy: {of: host}", "busy: {of: instance}")
+    reboot = f"reboot: {{{WHEN.replace('bad', 'busy')}, settles_s: 60}}"
+    rig = Rig(f"{text}  drain: {{{WHEN}}}\n  {UNDRAIN}\n  {reboot}\n".encode())
+    rig.patch(hosts=[{"id": "new", "rack": "r0"}])
+    service = min(rig.gate.world.targets["service"])
+    rig.move(service, "new", "h1")
+    for step in order:
+        rig.fail("new") if step == "drain" else rig.send("busy", 50, 50, 50, service=service, host="new")
+        if step != "a last sample":
+            rig.do(step, "new")
+    rig.wait(300)
+    rig.heal("new")
+    assert rig.vote("undrain", "new") == ["other_cause"]
+    rig.send("busy", 0, 0, 0, service=service, host="new")
+    rig.vote("undrain", "new")
+    assert rig.last_act().kind == "undrain"
 
 
 def test_a_ladder_goes_on_once_a_person_has_finished_a_drain_with_no_undo():

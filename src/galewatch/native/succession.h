@@ -24,15 +24,15 @@ struct scrapes {
 };
 
 struct handover {
-    struct scrapes old;
-    int64_t new_target;
-    double began;  // The `ts` of the new series' first sample.
-    double time, silence_s;
     bool are_kin;  // Their labels differ only in where their exporter runs.
     bool were_side_by_side;  // Their own samples show that they are two.
     bool holds;  // The old one owes a healthy run, or holds an action back.
     bool may_move;  // The policy follows moves, and their family has no second exporters.
     bool is_carried_on;  // The new one took up where the old one stopped.
+    struct scrapes old;
+    int64_t new_target;
+    double began;  // The `ts` of the new series' first sample.
+    double time, silence_s;
 };
 
 // Until when it counts as a target. A scraper that restarts sends no stale markers, so silence ends that too.

@@ -48,16 +48,16 @@ class Scrapes(NamedTuple):
 
 
 class Handover(NamedTuple):
-    old: Scrapes
-    new_target: int
-    began: float
-    time: float
-    silence_s: float
     are_kin: bool
     were_side_by_side: bool
     holds: bool
     may_move: bool
     is_carried_on: bool
+    old: Scrapes = Scrapes()
+    new_target: int = 0
+    began: float = 0.0
+    time: float = 0.0
+    silence_s: float = 0.0
 
     def judge(self) -> Succession:
         return Succession(_succession(ctypes.byref(_Handover(*self))))

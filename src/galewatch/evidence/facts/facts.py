@@ -150,11 +150,11 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """Whether it is surely the same exporter at a new address. The old one has stopped."""
         began = self.statements[0].ts
         handover = Handover(
-            old.scrapes,
-            self.scrapes.target,
-            began,
-            time,
-            rules.silence_s,
+            old=old.scrapes,
+            new_target=self.scrapes.target,
+            began=began,
+            time=time,
+            silence_s=rules.silence_s,
             are_kin=self.family != 0 and old.is_of(self.family, self.kinship),
             were_side_by_side=self.forgotten is not None or began <= old.heard,
             holds=old.value in rules.holding,

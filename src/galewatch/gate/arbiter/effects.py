@@ -90,7 +90,7 @@ class Effects:
                 return Block(OTHER_CAUSE, f"{force.by}'s {kind} is in force on {target}")
             if name in others and kind == own and self._lasts(Need(kind, target), force):
                 return Block(OTHER_CAUSE, f"the symptom of another {kind} on {target} ({force.action}) lasts")
-            if self._keeps_the_host_out(own, Need(kind, target), force):
+            if self._keeps_the_host_out(own, in_force.get(own + item), Need(kind, target), force):
                 reason = f"{kind} ({force.action}) took {target} out of service, and its symptom has not gone"
                 return _paging(need, reason)
         if item and self._another_item_ails(Need(own, target), item):
@@ -112,18 +112,24 @@ class Effects:
             if other != item
         )
 
-    def _keeps_the_host_out(self, own: str, other: Need, force: Force) -> bool:
+    def _keeps_the_host_out(self, own: str, drain: Force | None, other: Need, force: Force) -> bool:
         """An action with no undo, such as a reboot, does so while it is in force: until its symptom has gone.
         One that failed stays in force however well the host is, and so shows nothing."""
         return {own, other.kind} <= self._kinds.taking_out and not (
-            other.kind in self._kinds.lasting or force.half_done or self._is_hidden_by_the_drain(other, force)
+            other.kind in self._kinds.lasting or force.half_done or self._is_hidden_by(drain, other, force)
         )
 
-    def _is_hidden_by_the_drain(self, need: Need, force: Force) -> bool:
-        """A drain moves or stops a host's instances, so none can show a recovery until the host is back."""
+    def _is_hidden_by(self, drain: Force | None, need: Need, force: Force) -> bool:
+        """A drain moves or stops a host's instances, so none can show a recovery until the host is back.
+
+        But instances are silent too if their host never came back from a reboot. So the drain explains the
+        silence of those that are still listed only if it came after that action, as did a sample of theirs.
+        """
         policy, level = self._kinds.policy, self._cases[need].level.of(force.item)
+        came_back = drain is not None and drain.finished >= force.finished < level.last_heard
         return (
             level.is_silent
+            and (came_back or level.last_heard == NEVER)
             and level.shows is not FIRING
             and all(
                 policy.signals[policy.conditions[member].signal].of == "instance"

@@ -80,7 +80,7 @@ class Vetoes:
         is_edit = position in self._controls.policies_at[-1:]
         if item and not is_edit and level.of(item).went_at == position:
             return True
-        is_later = level.went_at > veto.position and level.went_ts >= veto.since
+        is_later = level.went_at > veto.position and level.owed_since < veto.since <= level.went_ts
         return is_later and self._ends_with_target(need, veto)
 
     def _ends_with_target(self, need: Need, veto: Placed) -> bool:

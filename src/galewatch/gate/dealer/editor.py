@@ -105,7 +105,7 @@ class Editor:
         return bool(closed)
 
     def follow_patch(self, patch: Patch, numbering: Numbering | None = None) -> Touched:
-        self._shards.before_edit(None)
+        self._shards.before_edit(patch)
         touched = self.world.apply(patch, self._clock.time, numbering)
         self._shards.follow_patch(patch, touched)
         self._note(touched, touched.closed)

@@ -23,8 +23,8 @@ class Hands(Link[ShardCue, Findings], Protocol):
     def reach(self, clock: Clock) -> None:
         """What follows takes effect here, after the rows so far."""
 
-    def before_edit(self, policy: Policy | None) -> None:
-        """The world is about to take this policy, or a patch."""
+    def before_edit(self, edit: Policy | Patch) -> None:
+        """The world is about to take it."""
 
     def follow_policy(self, world: World) -> None: ...
 
@@ -57,14 +57,15 @@ class WholeHand(Hands):
     def ask(self, cue: ShardCue) -> Findings:
         return self._end.ask(cue)
 
-    def before_edit(self, policy: Policy | None) -> None:
-        return
+    def before_edit(self, edit: Policy | Patch) -> None:
+        if isinstance(edit, Patch):
+            self._last_look = self._end.shard.before_patch(edit)
 
     def follow_policy(self, world: World) -> None:
         self._end.shard.follow_policy(world)
 
     def follow_patch(self, patch: Patch, touched: Touched) -> None:
-        self._end.shard.follow(touched)
+        self._end.shard.follow(touched, self._last_look)
 
     def after_round(self) -> None:
         return

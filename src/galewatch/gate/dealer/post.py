@@ -76,9 +76,10 @@ class Post:
         if clock.position != self._place.position or clock.time != self._place.time:
             self._place = cues.Reach(clock.position, clock.time, clock.steady)
 
-    def before_edit(self, policy: Policy | None) -> None:
+    def before_edit(self, edit: Policy | Patch) -> None:
         self._dealing.route_before(self._place.position + 1)
-        if policy and (reads_across(policy) or passes_debts_across(self._cutter.world.policy, policy)):
+        old = self._cutter.world.policy
+        if isinstance(edit, Policy) and (reads_across(edit) or passes_debts_across(old, edit)):
             self._share_out(shares_of(1))
 
     def follow_policy(self, world: World) -> None:

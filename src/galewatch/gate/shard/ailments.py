@@ -38,6 +38,18 @@ def _shown_by(census: Census, found: Premises, has_gone: bool) -> State:
     return UNKNOWN if census.agreeing <= too_few else FIRING
 
 
+def last_heard(found: Premises) -> float:
+    """As `Level.last_heard`."""
+    if found.action.target != "host" or found.action.undoes:
+        return -math.inf
+    each = (
+        found.seen.newest(series, census.premise.condition)
+        for census in symptom.censuses(found)
+        for series in census.instances
+    )
+    return max((ts for ts in each if not math.isnan(ts)), default=math.inf)
+
+
 def next_look(found: Premises, fired_at: float, ailed_ts: float) -> float:
     """For a symptom that has fired since then. Where nothing waits for it, rare samples mean rare looks."""
     time, fired_s = found.time, found.time - fired_at

@@ -42,7 +42,8 @@ class ShardEnd:
             case cues.SendNews(with_levels):
                 self._send(shard.step() if with_levels else shard.news({}))
             case cues.Patched(cut):
-                shard.follow(part.follow(cut, clock.time))
+                look = shard.before_patch(cut.patch)
+                shard.follow(part.follow(cut, clock.time), look)
             case cues.Seating():
                 cue.copy_to(self._roster)
                 shard.forget_voters()

@@ -111,10 +111,12 @@ def _level(found: Premises, was: Level = QUIET) -> Level:
     has_gone = seems_gone and not symptom.is_unobserved(found)
     shows = CLEAR if found.action.undoes else ailments.shown(found, has_gone)
     fired = [one.fired_ts for its in found.censuses[0].instances.values() for one in its]
+    is_blind = not (symptoms or has_gone) and found.is_blind()
     return Level(
         symptoms=symptoms,
         has_gone=has_gone,
-        is_blind=not (symptoms or has_gone) and found.is_blind(),
+        is_blind=is_blind,
+        last_heard=ailments.last_heard(found) if is_blind else QUIET.last_heard,
         failing_since=min(fired, default=NEVER),
         shows=shows,
         ailed_ts=ailments.ailed_ts(found) if shows is FIRING else QUIET.ailed_ts,

@@ -19,6 +19,7 @@ from galewatch.evidence.deploys import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.gate.levels import QUIET, Level, Persistence
+from galewatch.gate.shard.debtors import Debtors
 from galewatch.gate.shard.item_levels import NOTHING, Recalled
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
 from galewatch.gate.shard.watches import Watch, is_recovery, lacks_a_run
@@ -88,13 +89,24 @@ class Needs:
         watch, shard = self.watches.get(need), self._shard
         told = watch.told if watch else self._usual_level(need)
         is_news = not told.has_gone and (watch is None or watch.went_at == told.went_at)
-        if is_news and is_recovery(Premises(need, shard.seen, shard.time)):
+        if is_news and is_recovery(found := Premises(need, shard.seen, shard.time)):
             watch, ts = self._watch(need), shard.seen.newest(series)
             # An alert is called resolved only while it still is, however long ago that began.
             if ts >= shard.time - TIMELY_S or shard.seen.recovery_is_unproven(series, shard.time):
-                watch.went_at, watch.went_ts = position, NEVER
+                watch.went(found, position)
             else:
-                watch.went_at, watch.went_ts, watch.absent_since = position, ts, shard.time
+                watch.went(found, position, ts)
+                watch.absent_since = shard.time
+
+    def has_awaited_run(self, need: Need) -> bool:
+        """Whether a healthy run has come that its watch has yet to look for."""
+        since = watch.absent_since if (watch := self.watches.get(need)) else NEVER
+        return since < NEVER and is_recovery(Premises(need, self._shard.seen, self._shard.time), since)
+
+    def confirm_recovery(self, need: Need, position: int) -> None:
+        watch = self.watches[need]
+        watch.absent_since, watch.went_at, watch.went_ts = NEVER, position, NEVER
+        self.due.add(need)
 
     def repeated(self, need: Need) -> None:
         """A notice has only repeated the version of a rollback's service.
@@ -114,9 +126,8 @@ class Needs:
             watch.turn_at = max(earliest, time + wait_s)
         return watch.turn_at
 
-    def recovered(self, need: Need, position: int) -> None:
-        watch = self._watch(need)
-        watch.went_at, watch.went_ts = position, NEVER
+    def recovered(self, found: Premises, position: int) -> None:
+        self._watch(found.need).went(found, position)
 
     def may_wait(self, need: Need) -> bool:
         """Whether nothing that the arbiter has been told of it would have to be taken back."""
@@ -127,12 +138,14 @@ class Needs:
     def is_unrecovered(self, need: Need) -> bool:
         """Of a need with a watch: whether a veto may be waiting for its symptom to go."""
         watch = self.watches[need]
-        return (not watch.told.has_gone or watch.absent_since < NEVER) and self._usual_level(need) is QUIET
+        is_settled = watch.told.has_gone and watch.absent_since == NEVER and not watch.debtors
+        return not is_settled and self._usual_level(need) is QUIET
 
-    def await_recovery(self, need: Need, since: float) -> None:
+    def await_recovery(self, need: Need, since: float, debtors: Debtors | None = None) -> None:
         """For a symptom that was present at this time, of which the evidence may have no memory."""
         self.due.add(need)
         watch = self._watch(need)
+        watch.debtors = debtors or watch.debtors
         watch.absent_since = max(since, watch.absent_since) if watch.absent_since < NEVER else since
 
     def retell(self, need: Need) -> None:
@@ -300,7 +313,7 @@ class Needs:
         is_unproven = level.other_causes and any(
             cause.persistence is Persistence.UNPROVEN for cause in level.other_causes
         )
-        if is_unproven or level.unsettled_since < NEVER:
+        if is_unproven or level.unsettled_since < NEVER or watch.debtors:
             return found.time + RUN_EVERY_S_MAX
         if level.is_blind and found.need.kind in found.seen.world.undos:
             return found.time + BLIND_EVERY_S

@@ -29,6 +29,7 @@ from galewatch.gate.lasting import Table
 from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level, joined_targets, needs_touched
 from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
+from galewatch.gate.shard.debtors import Debtors, debtors_of
 from galewatch.gate.shard.health import health_by_rule
 from galewatch.gate.shard.line import Lines, Place
 from galewatch.gate.shard.needs import Needs
@@ -40,6 +41,7 @@ from galewatch.gate.state.roster import Roster, Worker, replica_name
 from galewatch.gate.support import Vote
 from galewatch.gate.timers import NEVER
 from galewatch.log.entries import Entry
+from galewatch.policy.inventory import Patch
 from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.schema import Action
 from galewatch.policy.slices.audience import reads_across
@@ -69,6 +71,14 @@ class _Reader(NamedTuple):
     awaited: str | None
 
 
+class LastLook(NamedTuple):
+    """What the evidence shows of the subjects that a patch is about to take away."""
+
+    recovered: list[Need]
+    """Those whose healthy run has come since they were last read."""
+    debtors: dict[Need, Debtors]
+
+
 def readable(entries: Sequence[Entry]) -> Samples | None:
     """Their events, or None if reading them fails."""
     try:
@@ -95,7 +105,7 @@ class Shard:
         self._common = state.common or Common()
         self.dismissals: dict[Need, Dismissal]
         self.dismissals = self._dismissals = Table(state.dismissals, 0, set())
-        self._lines, self._away = Lines(state.lines.values()), state.away
+        self._lines, self._away, self._debtors = Lines(state.lines.values()), state.away, state.debtors
         self.asked = set(state.watches)
         """Needs whose round or mood the replicas have yet to hear of."""
         self._voters: dict[str, int] = {}
@@ -141,7 +151,9 @@ class Shard:
     def state(self) -> ShardState:
         """All but the evidence."""
         due, lines = dict.fromkeys(self._needs.due), self._lines.places
-        own = ShardState(Observed(), self.dismissals, self.watches, due, lines, self._away, self._common)
+        own = ShardState(
+            Observed(), self.dismissals, self.watches, due, lines, self._away, self._common, self._debtors
+        )
         return ShardState.joined([own])
 
     # Questions
@@ -240,7 +252,7 @@ class Shard:
             if not found.notices and is_recovery(found):
                 self.dismissals.pop(need, None)
                 if since is not None and is_recovery(found, since):
-                    self._needs.recovered(need, position)
+                    self._needs.recovered(found, position)
 
     def salvage(self, samples: Samples | None, position: int) -> bool:
         """Takes the facts and notices of the entry that begins at this position, or None if it is unreadable.
@@ -291,10 +303,12 @@ class Shard:
     def forget_levels(self) -> None:
         """With the votes. `examine_all` and `retell` work them out again, but could not find the items."""
         self.asked.update(self.watches)
-        recalled = {need: one.recalled for need, one in self.watches.items() if one.recalled.traces}
-        self._needs = Needs(
-            self, {need: Watch(QUIET, Poll(), recalled=its) for need, its in recalled.items()}
-        )
+        kept = {
+            need: Watch(QUIET, Poll(), recalled=one.recalled, debtors=one.debtors)
+            for need, one in self.watches.items()
+            if one.recalled.traces or one.debtors
+        }
+        self._needs = Needs(self, kept)
 
     def examine_all(self) -> None:
         """Whatever the evidence shows to be unwell. An undo's level takes `retell`."""
@@ -394,12 +408,39 @@ class Shard:
         for need in [need for need in {*self.watches, *self.dismissals} if need.kind in gone]:
             self._needs.drop(need)
         self._needs.due = {need for need in self._needs.due if need.kind in old and need.kind not in gone}
-        self._away = {need: since for need, since in self._away.items() if need.kind not in gone}
+        self._keep_away({need: since for need, since in self._away.items() if need.kind not in gone})
         self._lines = Lines(one for one in self._lines.places.values() if one.need.kind not in gone)
 
-    def follow(self, touched: Touched) -> None:
+    def _keep_away(self, away: dict[Need, float]) -> None:
+        self._away, self._debtors = away, {need: its for need, its in self._debtors.items() if need in away}
+
+    def before_patch(self, patch: Patch) -> LastLook:
+        """For `follow`. It changes nothing, since the patch may yet be refused."""
+        world, look = self.seen.world, LastLook([], {})
+        if not self.watches:
+            return look
+        services = *(one.id for one in patch.services), *(one.service for one in patch.updates)
+        needs = set[Need]().union(*map(self._needs_reading_instances, (*services, *patch.remove.services)))
+        look.recovered.extend(filter(self._needs.has_awaited_run, needs))
+        for of, names in patch.removed().items():
+            for need in (need for name in names for need in world.needs_on(of, name) if need in self.watches):
+                if its := debtors_of(need, self.seen, self.watches[need].debtors, float(self._clock.time)):
+                    look.debtors[need] = its
+        return look
+
+    def _needs_reading_instances(self, service: str) -> set[Need]:
+        world = self.seen.world
+        needs = set(world.needs_on("service", service))
+        for signal in world.policy.signals if self._reads_across else ():
+            for series in world.series_about(signal, "service", service):
+                needs.update(world.needs_reading(series))
+        return needs
+
+    def follow(self, touched: Touched, look: LastLook) -> None:
         """A need with no watch stays as it was, unless the evidence says that its series moved."""
         world, position = self.seen.world, self._clock.position
+        for need in look.recovered:
+            self._needs.confirm_recovery(need, position)
         self._is_patching = True
         self.seen.follow(touched, position, self._clock.time)
         for health in self._health.values():
@@ -409,6 +450,8 @@ class Shard:
             of = world.policy.actions[need.kind].target
             if not (is_known := world.knows(need)) and self._needs.is_unrecovered(need):
                 self._away[need] = float(self._clock.time)
+                if need in look.debtors:
+                    self._debtors[need] = look.debtors[need]
             # Instances that come and go bear on their host only if its actions read them.
             if of == "service" or (of, need.target) in touched.given or self._reads_across or not is_known:
                 self._needs.patched(need, position)
@@ -443,7 +486,7 @@ class Shard:
         world, unsplit = self.seen.world, self._common.unsplit
         for need in world.needs_on_all(list(joined_targets(world, touched))):
             if (since := self._away.pop(need, None)) is not None:
-                self._needs.await_recovery(need, since)
+                self._needs.await_recovery(need, since, self._debtors.pop(need, None))
             elif unsplit and Need(need.kind, need.target.partition("/")[2]) in unsplit and self.owns(need):
                 self._needs.await_recovery(need, self._clock.time)
 
@@ -490,13 +533,17 @@ class Shard:
                 before // AWAY_EVERY_S != time // AWAY_EVERY_S
             ):  # A little after the arbiter ends their vetoes.
                 oldest = time - AWAY_S_MAX - 2 * AWAY_EVERY_S
-                self._away = {need: since for need, since in self._away.items() if since > oldest}
+                self._keep_away({need: since for need, since in self._away.items() if since > oldest})
         return news
 
     def _recoveries(self) -> News:
         """All that it tells while it is halted."""
         watches = sorted(self.watches.items())
-        return self.news({need: Level(went_at=one.went_at, went_ts=one.went_ts) for need, one in watches})
+        levels = {
+            need: Level(went_at=one.went_at, went_ts=one.went_ts, owed_since=one.owed_since)
+            for need, one in watches
+        }
+        return self.news(levels)
 
     def news(self, levels: dict[Need, Level]) -> News:
         """These levels, with the dismissals and polls that have changed since the last news."""

@@ -7,6 +7,7 @@ import msgspec
 
 from galewatch.evidence.rations import COMMON
 from galewatch.evidence.stored.observed import Observed
+from galewatch.gate.shard.debtors import Debtors
 from galewatch.gate.shard.line import Place
 from galewatch.gate.shard.polls import Dismissal
 from galewatch.gate.shard.watches import Watch
@@ -39,6 +40,8 @@ class ShardState(msgspec.Struct):
     away: dict[Need, float] = {}
     """The needs whose targets left the inventory with no recovery, and when."""
     common: Common | None = None
+    debtors: dict[Need, Debtors] = {}
+    """Of some of those that are `away`."""
 
     def by_partition(self, policy: Policy) -> defaultdict[int, "ShardState"]:
         """All but `observed`."""
@@ -62,7 +65,7 @@ class ShardState(msgspec.Struct):
         return whole
 
 
-_BY_NEED = "dismissals", "watches", "due", "lines", "away"
+_BY_NEED = "dismissals", "watches", "due", "lines", "away", "debtors"
 
 
 def partition_of_need(need: Need, policy: Policy) -> int:

@@ -26,6 +26,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, explaining_fact
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.shard import ailments, item_levels
+from galewatch.gate.shard.debtors import Debtors
 from galewatch.gate.shard.drain_causes import other_causes
 from galewatch.gate.shard.polls import Poll
 from galewatch.gate.timers import NEVER
@@ -127,6 +128,27 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """For a kind with items. The watch is kept while it has any."""
     turn_at: float = NEVER
     """For a rollback: when it is next read for the sake of repeated notices."""
+    debtors: Debtors | None = None
+    """From its target's last absence. The watch is kept while it has any."""
+
+    @property
+    def owed_since(self) -> float:
+        return self.debtors.left_at if self.debtors else QUIET.owed_since
+
+    def went(self, found: Premises, position: int, ts: float = NEVER) -> None:
+        """The evidence shows at this position that the symptom has gone."""
+        self.went_at, self.went_ts = position, ts
+        if self.debtors and self.debtors.have_paid(found.need, found.seen):
+            self.debtors = None
+
+    def look_for_a_run(self, found: Premises, position: int) -> None:
+        """The fold does not announce a healthy run that changes no state."""
+        if self.absent_since < NEVER:
+            if is_recovery(found, self.absent_since):
+                self.absent_since = NEVER
+                self.went(found, position)
+        elif self.debtors and self.debtors.have_paid(found.need, found.seen) and is_recovery(found):
+            self.went(found, position)
 
     def read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
         """The level, less the votes. `recalled` is its own, or for an undo that of its action's watch."""
@@ -134,7 +156,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         return level if found.is_selected or not level.notices else _with_no_failing_deploy(level)
 
     def _read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
-        if self.told.is_quiet and self.absent_since == NEVER and self._is_plainly_well(found):
+        is_settled = self.told.is_quiet and self.absent_since == NEVER and not self.debtors
+        if is_settled and self._is_plainly_well(found):
             self.failing_since = self.looks_at = NEVER
             return Level(
                 went_at=self.went_at,
@@ -153,14 +176,16 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
         seems_gone = symptoms is None and symptom.has_gone(found, had_come=not self.told.has_gone)
-        has_gone = seems_gone and (self.told.has_gone or not symptom.is_unobserved(found))
+        has_just_gone = self.went_at != self.told.went_at and self.absent_since == NEVER
+        has_gone = seems_gone and (self.told.has_gone or has_just_gone or not symptom.is_unobserved(found))
         if not seems_gone:
             self.absent_since = NEVER
         elif self.absent_since < NEVER:
-            if is_recovery(found, self.absent_since):
-                self.absent_since, self.went_at, self.went_ts = NEVER, position, NEVER
-        elif not has_gone or (not self.told.has_gone and self.went_at == self.told.went_at):
+            self.look_for_a_run(found, position)
+        elif not self.told.has_gone and (not has_just_gone or symptom.is_unobserved(found)):
             self.absent_since = found.time
+        elif self.debtors:
+            self.look_for_a_run(found, position)
         if items and any(one.shows is State.UNKNOWN and not one.has_gone for one in items.values()):
             self.went_at = self.told.went_at  # The health of the rest must end no veto of that item.
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
@@ -177,7 +202,9 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             has_gone=has_gone,
             went_at=self.went_at,
             went_ts=self.went_ts,
+            owed_since=self.owed_since,
             is_blind=is_unknown and not is_unsettled,
+            last_heard=ailments.last_heard(found) if is_unknown and not is_unsettled else QUIET.last_heard,
             unsettled_since=min(self.told.unsettled_since, found.time) if is_unsettled else NEVER,
             other_causes=other_causes(found) if symptoms else (),
             look_alike=because,

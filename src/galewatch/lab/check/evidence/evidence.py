@@ -480,6 +480,11 @@ class Evidence:
         """Whether nothing could show its symptom, as when that is about the instances of an empty host."""
         return not any(self._folds(kind, premise.condition, subject) for premise in kind.symptom)
 
+    def has_ailed(self, kind: Kind, subject: Subject) -> bool:
+        """Whether a series that it still has ever read other than healthy."""
+        folds = (fold for premise in kind.symptom for fold in self._folds(kind, premise.condition, subject))
+        return any(fold.was_unhealthy((-math.inf, 0), (math.inf, 0)) for fold in folds)
+
     def has_left(self, kind: Kind, subject: Subject) -> bool:
         """Whether an item has no instance left to be judged on."""
         return isinstance(kind, Narrowed) and not self._folds(kind, kind.own_condition, subject)

@@ -361,12 +361,19 @@ class World:
                 is_moot = each.failed or self.evidence.has_no_series(policy.actions[name], subject)
                 if policy.takes_out(name) and not (policy.shuts_off(name) or is_moot):
                     why = f"{each.action.id} keeps it out"
-                    binding = each not in ledger.maybe_over and not self._instances_may_have_stopped(each)
+                    binding = each not in ledger.maybe_over and not self._drain_may_hide(each, undone)
                     yield Conflict("other_cause", OtherCause(), why, binding)
 
-    def _instances_may_have_stopped(self, taken: Taken) -> bool:
-        """Whether only instances could show its symptom, and they may have fallen silent."""
-        kind = self.policy.kind_of(taken.remedy)
+    def _drain_may_hide(self, taken: Taken, undone: Remedy) -> bool:
+        """Whether only instances could show its symptom, and the drain may have silenced them."""
+        kind, drains = (
+            self.policy.kind_of(taken.remedy),
+            self.ledger.holders_of(undone.kind, taken.subject.id),
+        )
+        if all(each.position < taken.position for each in drains) and self.evidence.has_ailed(
+            kind, taken.subject
+        ):
+            return False
         sorts = {self.policy.signals[each.signal].of for each in self.policy.conditions_of(*kind.symptom)}
         return sorts == {"instance"} and bool(self.evidence.symptom(kind, taken.subject) & State.UNKNOWN)
 

@@ -1,0 +1,15 @@
+# Bug 2240: a healthy series ended a returned host's veto
+
+**Found by** the model-run fixer of bug 2033, in one process.
+
+**How it showed.** A host left the inventory under a veto, and came back. Another mount had a healthy run before the full one reported, and the veto ended.
+
+**Cause.** The evidence forgets a host that leaves, and with it which series had fired.
+
+**Fix.** A shard keeps those series' identities beside the need (`gate/shard/debtors.py`). No veto from before the absence ends until each of them, or its successor by
+[the table](one-table-for-succession.md), has had a healthy run. Later vetoes do not wait for them, since a host often leaves to have that very disk replaced.
+
+**Test.** `tests/gate/orders/test_returned_hosts.py`.
+
+**Cost.** If the series never returns, the veto stands until it is released, or for 30 days, and the need is read every ten seconds meanwhile. Not timed.
+It covers a target's own series, and not its instances'.
