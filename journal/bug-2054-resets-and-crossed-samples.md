@@ -17,7 +17,7 @@ A start time reaches the fold as the marker row that deltas already had, which 0
 | Any small fall is a crossing | A counter that restarts at each scrape with 300, 290, 280 would read as zero |
 | Any new start is a reset, as OTLP has it | An agent that passes on the kernel's counters would add the whole total each time it restarts |
 
-**What is left.** With no start time and no replica label, 100, 0, 100 may be one burst or two. It counts as two.
+**What is left.** With no start time and no replica label, 100, 0, 100 may be one burst or two. See [bug 2261](bug-2261-a-first-burst-counts-twice.md).
 
 **Tests.** `tests/runbooks/test_counter_resets.py`: 68 of its 95 failed before, among them all 24 seeds of the property test. Both cases and their controls pass.
 Remote write's two start fields were checked against published message definitions, and not against a real sender.

@@ -28,6 +28,7 @@ Both of these send `0 0 0 0 50 50 50 50`, 15 s apart, under the same labels and 
 
 The logs are the same, so any rule is wrong for one. Waiting for more samples only moves the pair: `k` servers repeat two readings `2k` times, and a steady fault would never fire.
 `scrape_interval_s` or a replica label supplies what the log lacks.
+`tests/runbooks/test_unlabelled_scrapers.py` plays both histories, and finds their logs equal byte for byte. The default fires: a lone scraper is the usual case, and two readings were truly bad in the other.
 
 ## The sender's address does not settle it
 

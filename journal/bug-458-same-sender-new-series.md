@@ -15,4 +15,8 @@ a pod's `host.name`. Those still start afresh at the upgrade, and page.
 
 **Cost.** Reading a new OTLP series whose point names a subject took 17 µs of CPU in place of 11 over 100,000 series, and 23 in place of 12 over 1,000, at a load of 29. The meaning is then kept. Others are unchanged.
 
-**Still open.** Those label sets. `test_458_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.
+**A pod's `host.name` beside `host`.** Such a point named no subject at all, in 0.8.0 too: its `host.name` outranked the resource's `host`, and was then set aside as the pod's own name.
+The outranked label now counts, which also gives 0.6.0's variant. Not timed.
+
+**Still open.** The other label sets. Of 3,000 dense random ones, 2,352 name the same host as under 0.6.0, and 26 of those have another variant. All 26 have the variant that 0.8.0 stored,
+so to hash them as 0.6.0 did would move this bug to the upgrade from 0.8.0. A fix needs two hashes for each row, and was not built. `test_458_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.

@@ -39,6 +39,6 @@ def test_472_a_shadow_with_a_lower_share_delays_no_real_rollback_of_entries_of_h
 
 
 @still_open("bug 458: some label sets are hashed otherwise than 0.6.0 did, and start afresh at the upgrade")
-def test_458_a_series_with_host_beside_its_pods_host_name_is_the_same_as_under_0_6_0():
-    resource, under_0_6_0 = {"service": "web", "host": "h0", "pod": "web-x7k2p"}, 1798711385797820417
-    assert decoded("error_rate", resource, {"host.name": "web-x7k2p"}).variants == [under_0_6_0]
+def test_458_a_series_with_an_exported_label_beside_a_points_own_is_the_same_as_under_0_6_0():
+    own, under_0_6_0 = {"exported_node": "h1", "host.name": "h0"}, 1798831279169863681
+    assert decoded("hw_errors", {"host.name": "h0"}, own).variants == [under_0_6_0]

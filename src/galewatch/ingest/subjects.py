@@ -155,7 +155,7 @@ class Reading:
         pod, host_key = self._value(roles.pod), roles.host
         # An SDK in a pod gives the pod's hostname as `host.name`.
         if pod and host_key and labels[host_key] == pod[:_HOSTNAME_MAX].rstrip("-."):
-            host_key = host_key if self._is_host(labels[host_key]) else ""
+            host_key = host_key if self._is_host(labels[host_key]) else self._host_beside_the_pod()
         if of == "host":
             return None, self._own_host(host_key or roles.node or roles.address, own), None, None
 
@@ -206,6 +206,12 @@ class Reading:
             if not self._may_run(self.labels[roles.service], prefix, names):
                 self._forget_beyond(level, ["service"])
         return names
+
+    def _host_beside_the_pod(self) -> str:
+        """The label that a pod's hostname outranks, if it is as near as the pod, and the only place."""
+        roles, outer = self.roles, self.roles.outer.get(self.roles.host, "")
+        is_the_pods = self._nearness(roles.pod) <= self._nearness(outer)
+        return outer if is_the_pods and not (roles.node or roles.address) else ""
 
     def _forget_beyond(self, level: int, roles: Iterable[str]) -> None:
         nearness = self.roles.nearness

@@ -41,6 +41,13 @@ POD = {"exported_pod": "web-x7k2p", "exported_instance": "h0:80", "host": "h0"}
             {},
         ),
         ("error_rate", {"service": "web"} | POD, {}, {}, POD),
+        (
+            "error_rate",
+            {"service": "web", "host": "h0", "pod": "web-x7k2p"},
+            {"host.name": "web-x7k2p"},
+            {},
+            {"pod": "web-x7k2p", "host.name": "web-x7k2p"},
+        ),
         ("launch", {"tenant": "t"}, {"namespace": "t"}, {"namespace": "t"}, {}),
         ("launch", {"tenant": "t", "exported_namespace": "t"}, {}, {"exported_namespace": "t"}, {}),
     ],

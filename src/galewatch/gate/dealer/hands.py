@@ -7,7 +7,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import messages as cues
 from galewatch.gate.messages import Findings, Link, ShardCue
 from galewatch.gate.shard.end import ShardEnd
-from galewatch.gate.shard.shard import readable
+from galewatch.gate.shard.shard import LastLook, readable
 from galewatch.gate.state.clock import Clock
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
@@ -41,6 +41,7 @@ class WholeHand(Hands):
 
     def __init__(self, end: ShardEnd) -> None:
         self._end, self._resolver = end, Resolver(Samples.read([]))
+        self._last_look = LastLook([], {})
 
     def take(self, samples: Samples) -> Samples:
         self._resolver = Resolver(samples)
