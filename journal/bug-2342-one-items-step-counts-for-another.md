@@ -6,4 +6,8 @@
 
 **Cause.** `Standings._skipped` builds `followed` from the trials of all items, with no `overlap`.
 
-**Test.** `tests/known_bugs/test_gaps_in_edits_and_ladders.py`.
+**Fix.** Only the trials of items that overlap count.
+
+**Test.** `tests/runbooks/test_steps_after_orders.py`.
+
+**Cost.** None.

@@ -6,6 +6,6 @@ A tenant was throttled while a database's only pod was in its grace period. 40 s
 
 `demands_in` leaves out pods that are ending, which a status counted. A StatefulSet makes the successor only afterwards, and `replacing` covers only an update. So its size is recorded too low, and nothing is lent.
 
-On real processes it failed with one pod and with three. 0.8.0 passes, and so does a deletion after the throttle. Test: `tests/known_bugs/test_what_actuators_fixes_left.py`.
+On real processes it failed with one pod and with three. 0.8.0 passes, and so does a deletion after the throttle. Test: `tests/actuators/kubernetes/test_throttle_sizes.py`.
 
-Commit `41b8f0a6` fixed it, and the script then passed once on real processes.
+**Fix.** A StatefulSet's or a DaemonSet's size now includes the pods that are ending, up to the number that it wants. That takes no further request.

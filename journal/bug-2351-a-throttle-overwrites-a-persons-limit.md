@@ -6,6 +6,6 @@ A person raised the quota from 3 to 10 to let some pods in, and set 3 again. Gal
 
 Until the first loan, `Throttle._was_outrun` takes any pods over the first limit for ones that got in before it was enforced.
 
-On real processes it failed twice. 0.8.0 passes, and so does setting 4. Test: `tests/known_bugs/test_what_actuators_fixes_left.py`.
+On real processes it failed twice. 0.8.0 passes, and so does setting 4. Test: `tests/actuators/kubernetes/test_throttle_sizes.py`.
 
-Commit `41b8f0a6` fixed it, and the script then passed once on real processes.
+**Fix.** The throttle now looks for such pods only until it first sees its quota enforced. That costs one more write for each throttle.

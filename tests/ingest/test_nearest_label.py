@@ -115,15 +115,14 @@ def test_a_sender_that_reports_on_its_own_pods_still_names_their_service(reader,
     assert subject(found) == {"service": "api", "host": "box7", "instance": "api-x2k4q"}
 
 
-@pytest.mark.parametrize(
-    "mark", ["galewatch_io_attempt", "label_galewatch_io_attempt", "galewatch.io/attempt"]
-)
-def test_the_actuators_label_leaves_a_series_in_its_family(reader, mark):
+@pytest.mark.parametrize("name", ["attempt", "written_on", "evicting-turn", "scaled_0a1b2c3d"])
+@pytest.mark.parametrize("prefix", ["galewatch_io_", "label_galewatch_io_", "galewatch.io/"])
+def test_the_actuators_label_leaves_a_series_in_its_family(reader, prefix, name):
     def family(labels):
         traits = reader.read("hw_errors", {"node": "box6", "disk": "a"} | labels, Origin.SCRAPE).traits
         return int.from_bytes(traits[:8], "little") >> 48
 
-    assert family({}) == family({mark: "1.7.1"}) != family({"disk": "b"})
+    assert family({}) == family({prefix + name: "1.7.1"}) != family({"disk": "b"})
 
 
 @pytest.mark.parametrize("route", [scraped, point, record])

@@ -19,7 +19,7 @@ _OF_A_DEVICES_USER = (
 )
 """What a device's exporter says of the workload that uses it, beside its pod and namespace. The last is how
 NVIDIA's exporter names its own pod."""
-_OWN_MARK = re.compile("galewatch[._]io[/_](attempt|last[-_]rollback)$")
+_OWN_MARK = re.compile("galewatch[._]io[/_](?!protected$)")
 """The Kubernetes actuator labels what it acts on, and a scraper may copy an object's labels to its series."""
 
 
