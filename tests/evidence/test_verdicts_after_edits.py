@@ -3,8 +3,9 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
-from tests.evidence.stage import Stage, edited
+from tests.evidence.stage import Stage, edited, fleet
 
 HOSTS = "h0", "h1", "h2"
 NEW_KIND = (
@@ -88,3 +89,31 @@ def test_no_edits_send_a_rollback_to_a_version_that_fails_the_present_policy(see
                 assert truth[to][0] <= fires
             if more and (to := goes_back_to(stage, "service_slow")):
                 assert truth[to][1] <= 500
+
+
+def test_a_version_is_not_well_on_a_signal_that_an_earlier_edit_added_after_it():
+    stage = Stage(edited(("  latency_ms:", "  # latency_ms:"), ("  service_slow:", "  # service_slow:")))
+    stage.errors(*[0] * 12, hosts=HOSTS)
+    stage.deploy("v2")
+    stage.errors(*[0] * 12, hosts=HOSTS)
+    for policy in edited(), edited(NEW_KIND):
+        stage.edit(policy)
+        serve(stage, latency=900)
+    assert goes_back_to(stage, "service_slow") is None
+
+
+@pytest.mark.parametrize("after_s", [0, 350])
+@pytest.mark.parametrize("old_errors", [0.0, 0.03, 0.3])
+def test_a_label_that_brings_a_stricter_override_reopens_a_verdict(old_errors, after_s):
+    stricter = "overrides: [{select: [tier=gold], fires: {above: 0.025}}], reset_by_deploy"
+    stage, listed = Stage(edited(("reset_by_deploy", stricter))), fleet()
+    serve(stage, old_errors)
+    stage.deploy("v2")
+    serve(stage, 0.03)
+    for _ in range(after_s // 50):
+        stage.expire(50)
+        serve(stage, 0.03, scrapes=1)
+    for tier, is_good in ("silver", old_errors < 0.05), ("gold", not (old_errors or after_s)):
+        stage.edit(inventory=replace(listed, services=[replace(listed.services[0], labels={"tier": tier})]))
+        serve(stage, 0.03)
+        assert goes_back_to(stage, "service_errors") == ("v1" if is_good else None)

@@ -1,12 +1,9 @@
-"""What the fixes of bugs 2072, 2282, 2303 and 2304 left open."""
+"""What the fixes of bugs 2282, 2303 and 2304 left open."""
 
 import pytest
-from msgspec.structs import replace
 
 from galewatch.gate import records
 from galewatch.matchers import Matcher
-from tests.evidence.stage import Stage, edited, fleet
-from tests.evidence.test_verdicts_after_edits import HOSTS, NEW_KIND, goes_back_to, serve
 from tests.runbooks.site import policy_of
 from tests.runbooks.test_episodes import climb, ladder, running
 from tests.runbooks.test_items import Fleet
@@ -15,30 +12,6 @@ from tests.runbooks.test_outcomes import FAULTY, rig_with
 
 def bug(number):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {number}")
-
-
-@bug(2340)
-def test_a_version_is_not_well_on_a_signal_that_an_earlier_edit_added_after_it():
-    stage = Stage(edited(("  latency_ms:", "  # latency_ms:"), ("  service_slow:", "  # service_slow:")))
-    stage.errors(*[0] * 12, hosts=HOSTS)
-    stage.deploy("v2")
-    stage.errors(*[0] * 12, hosts=HOSTS)
-    for policy in edited(), edited(NEW_KIND):
-        stage.edit(policy)
-        serve(stage, latency=900)
-    assert goes_back_to(stage, "service_slow") is None
-
-
-@bug(2341)
-def test_a_label_that_brings_a_stricter_override_reopens_a_verdict():
-    stricter = "overrides: [{select: [tier=gold], fires: {above: 0.025}}], reset_by_deploy"
-    stage, listed = Stage(edited(("reset_by_deploy", stricter))), fleet()
-    serve(stage, 0.03)
-    stage.deploy("v2")
-    serve(stage, 0.03)
-    stage.edit(inventory=replace(listed, services=[replace(listed.services[0], labels={"tier": "gold"})]))
-    serve(stage, 0.03)
-    assert goes_back_to(stage, "service_errors") is None
 
 
 def by_unit(*kinds):

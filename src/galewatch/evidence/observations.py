@@ -300,7 +300,7 @@ class Observations(Readings):
         self.tables.set_time(self.time)
         for series in list(self._changes.labels):
             self._changes.drop_needless_labels(series)
-        self.histories.carry(histories)
+        self.histories.carry(histories, self.tables)
         self._surveyor.go_by(self.survey() if self.stands_alone else self._surveyor.save(), self.tables)
         for series, its in doubts.items():
             self._book.keep(series, its)

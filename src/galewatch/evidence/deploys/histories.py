@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.ledger import BLANK, Echo, Ledger, Lingering, Rollout, Stay
 from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares, Standard, bounded, longest
 from galewatch.evidence.deploys.unasked import Unasked
@@ -100,7 +101,7 @@ class Histories:
                 del self._overdue[partition]
         return list(due)
 
-    def carry(self, old: Histories) -> None:
+    def carry(self, old: Histories, tables: Tables) -> None:
         """Takes over what was kept under another policy."""
         before, world, self.unlisted = old.world, self.world, old.unlisted
         was, now = rollback_symptoms(before.policy), rollback_symptoms(world.policy)
@@ -124,7 +125,7 @@ class Histories:
         heirs = _heirs(before.policy, world.policy, names)
         # A new condition may read the same rule as any old one.
         waits = {name: [one for one in now if one == name or one not in was] for name in was}
-        unasked = Unasked(before.policy, world.policy, was, now, names)
+        unasked = Unasked(before.policy, tables, was, now, names)
         for series in sorted(old.by_series.keys() | old.ledgers.keys()):
             if (moved := self.series_of(service := before.subject_name(series, "service"))) is None:
                 continue
@@ -136,8 +137,7 @@ class Histories:
             departed = tuple(_stay_renamed(one, names, same_layout) for one in ledger.departed)
             early = {slot: _renamed(its, names) for slot, its in ledger.early.items()}
             ledger = replace(ledger, departed=departed, early=early)
-            labels = world.topology.labels_of("service", service)
-            history, ledger = unasked.put_in_doubt(history, ledger, labels)
+            history, ledger = unasked.put_in_doubt(history, ledger, service)
             if history:
                 self.by_series[moved] = history
             self.put(moved, ledger)

@@ -32,6 +32,7 @@ from galewatch.evidence.deploys.releases import History, Notice, Waits, bounded,
 from galewatch.evidence.deploys.stays import first_sample
 from galewatch.evidence.deploys.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.deploys.traces import LATE_S, Trace
+from galewatch.evidence.deploys.unasked import after_relabelling
 from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.readings import Readings
 from galewatch.native.table import Table
@@ -96,6 +97,20 @@ class Rollouts:
                 self._pass_on_failures(move)
         if signal and touched.host_readiness:
             self._follow_unready_hosts()
+        for (of, name), old in touched.relabelled.items() if signal else ():
+            if of == "service" and name in slots:
+                self._follow_labels(name, old)
+
+    def _follow_labels(self, service: str, old: dict[str, str]) -> None:
+        histories = self._seen.histories
+        series = histories.series_of(service) or 0
+        was = histories.by_series.get(series, ()), histories.ledgers.get(series, BLANK)
+        history, ledger = after_relabelling(*was, self._seen.tables, self._deploys.shares, service, old)
+        if ledger != was[1]:
+            histories.put(series, ledger)
+        if history != was[0]:
+            histories.by_series[series] = history
+            self._changes.note(series, self._position)
 
     def _moves(self, reversioned: Iterable[int]) -> dict[int, Move]:
         """By slot, for each service of which the patch says anything."""

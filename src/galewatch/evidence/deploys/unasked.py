@@ -1,4 +1,4 @@
-"""What a new policy asks of replaced versions, and the old one did not. Never asked is not well.
+"""What a new policy or override asks of replaced versions, and the old one did not. Never asked is not well.
 
 Each verdict is put in doubt by the new standards. It is then taken again, if traces can still tell.
 """
@@ -9,10 +9,10 @@ from collections.abc import Iterable, Mapping
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.strictness import ALL_LEADS, Blur, blur_between
-from galewatch.evidence.conditions.tables import rules_for
+from galewatch.evidence.conditions.tables import Tables, rules_for
 from galewatch.evidence.deploys.ledger import Ledger, Stay
 from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares
-from galewatch.evidence.deploys.traces import Trace
+from galewatch.evidence.deploys.traces import Trace, traces_at
 from galewatch.policy.schema import Policy
 
 _NO_SERIES = -1
@@ -23,10 +23,11 @@ _Traces = dict[str, list[Trace]]
 
 class Unasked:
     def __init__(
-        self, old: Policy, new: Policy, was: Shares, now: Shares, names: dict[str, list[str]]
+        self, old: Policy, tables: Tables, was: Shares, now: Shares, names: dict[str, list[str]]
     ) -> None:
         """`names` has the conditions that take over each old one's failures and traces."""
-        self._old, self._new, self._now = old, new, now
+        new = tables.world.policy
+        self._old, self._new, self._now, self._tables = old, new, now, tables
         self._forerunners = {heir: name for name, heirs in names.items() for heir in heirs}
         self._old_rules = {name: rules_for(old, old.conditions[name].signal, name) for name in was}
         self._new_rules = {name: rules_for(new, new.conditions[name].signal, name) for name in now}
@@ -34,23 +35,23 @@ class Unasked:
         self._traced = {name for name in now if was and new.conditions[name].signal in same_signals}
         """Those whose tables have traces from before the edit."""
 
-    def put_in_doubt(
-        self, history: History, ledger: Ledger, labels: Mapping[str, str]
-    ) -> tuple[History, Ledger]:
-        """Of a service with these labels. Both already have the new policy's names."""
+    def put_in_doubt(self, history: History, ledger: Ledger, service: str) -> tuple[History, Ledger]:
+        """Both already have the new policy's names."""
+        labels = self._tables.world.topology.labels_of("service", service)
         blurs = {name: its for name in self._now if (its := self._blur(name, labels)) != Blur()}
-        standards = [
-            (name, share)
-            for name, shares in self._now.items()
-            for share in shares
-            if name in blurs and blurs[name].unsure
-        ]
-        if blurs:
-            departed = tuple(_stay_blurred(one, blurs) for one in ledger.departed)
-            early = {slot: _blurred(its, blurs) for slot, its in ledger.early.items()}
-            ledger = replace(ledger, departed=departed, early=early)
-        doubted = tuple(self._doubted(one, standards) for one in history)
-        return doubted, ledger if doubted == history else ledger.due_by(0.0)
+        read_from = {
+            name: self._read_from(name, service) for name, its in blurs.items() if history and its is _UNREAD
+        }
+        return _put_in_doubt(history, ledger, self._now, blurs, read_from)
+
+    def _read_from(self, name: str, service: str) -> float:
+        """When its traces begin. An earlier edit may have declared the signal only lately."""
+        if name not in self._traced:
+            return math.inf
+        tables, signal = self._tables, self._new.conditions[name].signal
+        slots = tables.slots_of(tables.world.series_about(signal, "service", service)).tolist()
+        traces = (one for its in traces_at(tables.by_condition[name], slots) for one in its)
+        return min((one.stretches[0].first for one in traces if one.stretches), default=math.inf)
 
     def _blur(self, name: str, labels: Mapping[str, str]) -> Blur:
         if name not in self._traced or (forerunner := self._forerunners.get(name)) is None:
@@ -62,26 +63,52 @@ class Unasked:
             self._old_rules[forerunner][old.choice_for(labels)], self._new_rules[name][new.choice_for(labels)]
         )
 
-    def _doubted(self, notice: Notice, standards: list[tuple[str, float]]) -> Notice:
-        if (verdict := notice.before) is None:
-            return notice
-        failed = {
-            (one.condition, one.share) for one in verdict.failing if one.version in (None, verdict.version)
-        }
-        doubts = [
-            Failure(name, version, share=share)
-            for name, share in standards
-            if (name, share) not in failed
-            for version in dict.fromkeys([None, *(one.version for one in verdict.headcounts)])
-        ]
-        if not doubts:
-            return notice
-        verdict = replace(
-            verdict, doubted=tuple(dict.fromkeys([*verdict.doubted, *doubts])), only_waits=False
-        )
-        if any(one.condition not in self._traced for one in doubts):  # An empty table would seem well.
-            verdict = replace(verdict, is_final=True, settles_at=-math.inf)
-        return replace(notice, before=verdict)
+
+def after_relabelling(
+    history: History, ledger: Ledger, tables: Tables, shares: Shares, service: str, old: Mapping[str, str]
+) -> tuple[History, Ledger]:
+    """For a service that had the labels `old`, and may now come under other overrides."""
+    world, blurs = tables.world, {}
+    new = world.topology.labels_of("service", service)
+    for name in shares:
+        was, now = map(world.policy.conditions[name].choice_for, (old, new))
+        rules = tables.by_condition[name].rules
+        if was != now and (blur := blur_between(rules[was], rules[now])) != Blur():
+            blurs[name] = blur
+    return _put_in_doubt(history, ledger, shares, blurs, {})
+
+
+def _put_in_doubt(
+    history: History, ledger: Ledger, shares: Shares, blurs: dict[str, Blur], read_from: Mapping[str, float]
+) -> tuple[History, Ledger]:
+    standards = [
+        (name, share) for name, its in shares.items() for share in its if name in blurs and blurs[name].unsure
+    ]
+    if blurs:
+        departed = tuple(_stay_blurred(one, blurs) for one in ledger.departed)
+        early = {slot: _blurred(its, blurs) for slot, its in ledger.early.items()}
+        ledger = replace(ledger, departed=departed, early=early)
+    doubted = tuple(_doubted(one, standards, read_from) for one in history)
+    return doubted, ledger if doubted == history else ledger.due_by(0.0)
+
+
+def _doubted(notice: Notice, standards: list[tuple[str, float]], read_from: Mapping[str, float]) -> Notice:
+    if (verdict := notice.before) is None:
+        return notice
+    failed = {(one.condition, one.share) for one in verdict.failing if one.version in (None, verdict.version)}
+    doubts = [
+        Failure(name, version, share=share)
+        for name, share in standards
+        if (name, share) not in failed
+        for version in dict.fromkeys([None, *(one.version for one in verdict.headcounts)])
+    ]
+    if not doubts:
+        return notice
+    verdict = replace(verdict, doubted=tuple(dict.fromkeys([*verdict.doubted, *doubts])), only_waits=False)
+    # An empty table would seem well.
+    if any(read_from.get(one.condition, -math.inf) >= verdict.end for one in doubts):
+        verdict = replace(verdict, is_final=True, settles_at=-math.inf)
+    return replace(notice, before=verdict)
 
 
 def _stay_blurred(stay: Stay, blurs: dict[str, Blur]) -> Stay:

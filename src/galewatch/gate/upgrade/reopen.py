@@ -103,6 +103,8 @@ class Reopening:
         parts = chain([saved.partition], checkpoint.partitions_in(upgraded))
         end = ShardEnd(Slice.whole(world), parts, checkpoint.EVERY_PARTITION, lambda _: None)
         self._shard, self._editor = end.shard, Editor(world, self.clock, WholeHand(end))
+        self._has_waiting = False
+        """Whether the open round has had a record."""
 
     @property
     def _world(self) -> World:
@@ -144,10 +146,17 @@ class Reopening:
             if ends_round := rounds.ends_round(entry, stepwise):
                 self._editor.survey_if_due(self.seen.time)
             if effect := entry.holds_record and self._noted.effects.get(entry.first):
-                self._repeat(records.unpack_record(entry.payload), effect)
+                record = records.unpack_record(entry.payload)
+                if ends_round and (self._has_waiting or isinstance(record, records.Configure)):
+                    self._step()  # As in `Dealer._end_round`.
+                self._repeat(record, effect)
+            self._has_waiting = not ends_round and (self._has_waiting or entry.holds_record)
             if ends_round:
-                self.seen.expire(self.clock.time, self.clock.position)
+                self._step()
         self.history.record_catalogs(self._editor.take_dealt().closed_catalogs)
+
+    def _step(self) -> None:
+        self.seen.expire(self.clock.time, self.clock.position)
 
     def _repeat(self, record: records.Record, effect: Effect) -> None:
         if effect.retraction:
