@@ -1,14 +1,15 @@
-# Bug 950: a reopening dates a verdict later than the running gate did
+# Bug 950: a reopening dated a verdict later than the running gate did
 
-**Open.** The simulator found it, with seed 9504 of `restores`.
+**Found by** the simulator, with seed 9504 of `restores` and seed 7000000 of `signals`.
 
-**Cause.** Past their ration, verdicts wait for a turn, and a shard hurries one when it looks at a failing need. A reopening folds the evidence and looks at no need.
-So there the verdict keeps its turn, or waits for another reason to review it, or for the reopened gate's first look at the need.
+**Causes.** Past their ration, verdicts wait for a turn, and a shard hurries one when it looks at a failing need. A reopening looked at no need, so there the verdict kept its turn.
+A running gate also moves the evidence's time on before an edit of the policy, and a reopening did so only after it.
 
-**Why it stays.** A verdict that waits is like that of a late notice: until it comes, nothing goes back to that version. Most of a storm's verdicts wait so in a running gate too.
-A fix must hurry verdicts by the evidence alone, which would bypass the line that rations a storm's failing deploys, or must note each hurry in the marks.
+**Fix.** A reopening takes needs from the same rationed lines, and hurries their verdicts (`Shard.refold`). It steps before an edit or a retraction wherever the dealer does.
+The second change alone left seed 9504 failing. Hurrying by the evidence alone was rejected, since it would bypass the ration in a running gate.
 
-**Test.** An expected failure in `tests/known_bugs/test_storms.py`. The simulator's message had blamed a NaN for being unequal to itself, and now names the real difference.
+**Tests.** `tests/gate/upgrade/test_hurried_verdicts.py`, which was the expected failure. Both seeds now pass. The step before an edit has no test of its own.
 
-**A second cause.** In `signals` seed 7000000 at 39ed4a00, the running gate moves the evidence's time on before an edit of the policy, and a reopening only after it. A review is then planned 0.1 s apart.
-That run also showed `backlog.put_off` taking a ledger's time for pruning as a verdict's turn, so a verdict was put off for 300 s in a small fleet. A failing service still has it at once. Neither is fixed.
+**Cost.** A reopening looks once at each need that moved. That was not timed.
+
+**Left.** `backlog.put_off` can take a ledger's time for pruning as a verdict's turn, and so put a verdict off for 300 s in a small fleet. A failing service still has it at once.

@@ -6,9 +6,7 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.log.entries import Kind
 from tests.cluster import small_inventory
-from tests.evidence.rationing import limit
 from tests.gate.rig import Rig
-from tests.gate.upgrade.test_reopening import reopened
 
 
 class UncheckedRig(Rig):
@@ -39,25 +37,3 @@ def test_190_every_rollback_of_a_bad_deploy_of_the_whole_fleet_has_its_slot_with
     if len(looked_at) < 4000:
         pytest.fail("not even a budget's worth has had its turn")
     assert len(looked_at) == len(inventory["services"])
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="bug 950: a reopening looks at no need, so it does not hurry the verdict of a failing deploy",
-)
-def test_950_a_reopening_dates_a_hurried_verdict_as_the_running_gate_did(monkeypatch):
-    def dated(gate):
-        if gate.shard.seen.notices(service)[-1].before is None:
-            pytest.fail("the deploy has no verdict")
-        return gate.shard.seen.changed_at(gate.shard.seen.histories.series_of(service))
-
-    limit(monkeypatch, "verdicts", 1, per_s=1 / 7)
-    rig = Rig()
-    service = min(rig.gate.world.topology)
-    rig.send("deploy", None, service=service, text="v2")
-    rig.wait(1)
-    rig.bad_deploy(service, "v3")
-    for _ in range(10):
-        rig.wait(30)
-    assert dated(reopened(rig.entries)[0]) == dated(rig.gate)

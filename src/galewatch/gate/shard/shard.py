@@ -506,6 +506,15 @@ class Shard:
         self.seen.expire(self.time, self._clock.position)
         self._count_health()  # Or the changes would pile up for as long as it is halted.
 
+    def refold(self) -> None:
+        """In place of `step`, in a reopening. It works out no level, but hurries the same verdicts."""
+        self.seen.expire(self._clock.time, self._clock.position)
+        if self._lines.places:
+            self.examine(self._lines.take(self.seen.rations, self._clock.time))
+        due, self._needs.due = self._needs.due, set()
+        for need in sorted(filter(self.seen.world.knows, due)):
+            backlog.hurry_if_failing(need, self.seen)
+
     def _count_health(self) -> dict[str, tuple[int, int]]:
         return {name: health.count(self.time) for name, health in self._health.items()}
 

@@ -148,15 +148,12 @@ class Reopening:
             if effect := entry.holds_record and self._noted.effects.get(entry.first):
                 record = records.unpack_record(entry.payload)
                 if ends_round and (self._has_waiting or isinstance(record, records.Configure)):
-                    self._step()  # As in `Dealer._end_round`.
+                    self._shard.refold()  # As in `Dealer._end_round`.
                 self._repeat(record, effect)
             self._has_waiting = not ends_round and (self._has_waiting or entry.holds_record)
             if ends_round:
-                self._step()
+                self._shard.refold()
         self.history.record_catalogs(self._editor.take_dealt().closed_catalogs)
-
-    def _step(self) -> None:
-        self.seen.expire(self.clock.time, self.clock.position)
 
     def _repeat(self, record: records.Record, effect: Effect) -> None:
         if effect.retraction:
