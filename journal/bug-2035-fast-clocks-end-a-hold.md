@@ -1,6 +1,6 @@
 # Bug 2035: clocks that step forwards end a hold
 
-**Found by** a model-run tester, on real processes. **Open.**
+**Found by** a model-run tester, on real processes.
 
 **How it showed.** Three clocks stepped 100 s, and a host was drained 3 s into a hold of 90 s.
 
@@ -9,6 +9,6 @@
 **An attempt.** The gate summed the jumps of log time over steady time under one leader, and put each expiry off by those. That passed the test below, and was taken out again:
 a pause of the whole cluster leaves the same jump in the log, and the checker could not follow the rule, since it sees neither steady time nor terms.
 
-**A fix** needs `/v1/log` to show steady time, and a decision on whether an outage should still count.
+**Fix.** That attempt is now in force, with the same rule in the checker, since `/v1/log` shows each tick's steady time. [The design](agreed-time.md) has the options, limits and cost.
 
-**Test.** `tests/known_bugs/test_stepped_clocks.py`, an expected failure.
+**Test.** `tests/gate/orders/test_stepped_clocks.py`, which grew from the expected failure.

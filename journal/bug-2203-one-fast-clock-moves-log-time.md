@@ -1,6 +1,6 @@
 # 2203. One clock that runs fast moves log time, and shortens holds and hold-downs
 
-Found by a model-run tester, on real processes. **Open.**
+Found by a model-run tester, on real processes.
 
 The leader's wall and monotonic clocks run fast, as with a miscalibrated oscillator. At 1.3 times, log time was 8.7 s ahead within a minute, a hold-down of 30 s took 25.8 s, and a host under a hold of 60 s was drained after 51.5 s.
 At twice the rate those were 27 s, 16.9 s and 33.9 s. Nothing pages. By reading, the error grows until the agent is blind (bug 235), and retention is hastened too.
@@ -9,4 +9,6 @@ At twice the rate those were 27 s, 16.9 s and 33.9 s. Nothing pages. By reading,
 
 **Runs.** It failed 2 runs of 2. With a follower's clocks at twice the rate, the figures were -0.1 s, 30.4 s and 60.3 s.
 
-**Test.** `tests/known_bugs/test_one_wrong_clock.py`, which is expected to fail.
+**Fix.** The leader scales its monotonic clock to the median rate of the members' clocks. [The design](agreed-time.md) has the options, limits and cost.
+
+**Test.** `tests/log/test_agreed_time.py`, which grew from the expected failure.

@@ -94,9 +94,9 @@ def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
 
 def test_node_conditions_are_repeated_only_when_the_source_has_confirmed_them(monkeypatch):
     now = 0
-    monkeypatch.setattr(follower, "time", SimpleNamespace(time=lambda: now, monotonic=lambda: now))
+    monkeypatch.setattr(follower, "time", SimpleNamespace(monotonic=lambda: now))
     policy = policy_of("signals: {kubernetes_node_condition: {of: host}}\nconditions: {}")
-    one = follower.Follower("session", b"", AsyncMock(), AsyncMock())
+    one = follower.Follower("session", b"", AsyncMock(), AsyncMock(), lambda: now)
     one._logged = SimpleNamespace(fleet=Table(), policy=policy, version=0, read_at=0, is_compared=True)
     one._send = AsyncMock()
     for now in range(60):  # The node fails at 25 s, and the server freezes a second later.

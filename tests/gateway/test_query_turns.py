@@ -29,7 +29,6 @@ class Cluster:
         self.now, self.asked, self.stored, self.pages, self.answers = 0.0, [], [], {}, {}
         self.cut, self.hung, self.refused, self.warnings = set(), set(), set(), []
         self.result = [{"metric": {"host": "h1"}, "value": [0, "50"]}]
-        monkeypatch.setattr(promql, "time", SimpleNamespace(time=lambda: START + self.now))
         monkeypatch.setattr(promql, "Caller", lambda **_: AsyncMock(call=self._prometheus))
         monkeypatch.setattr(promql.credentials, "resolve", lambda name, _: URL(f"http://{name}?key={SECRET}"))
         monkeypatch.setattr(promql, "reader_of", lambda _: SeriesReader(POLICY, Directory()))
@@ -63,7 +62,7 @@ class Cluster:
         return SimpleNamespace(
             site=SimpleNamespace(machine=machine, folder=machine.name),
             settings=SimpleNamespace(policy=POLICY, machines=MEMBERS, controls=SimpleNamespace(setting=str)),
-            log=SimpleNamespace(status=status),
+            log=SimpleNamespace(status=status, clock=SimpleNamespace(time=lambda: START + self.now)),
             gates=SimpleNamespace(ask_any=latest),
             names=SimpleNamespace(load_directory=latest),
             warn=AsyncMock(side_effect=self.pages.__setitem__),

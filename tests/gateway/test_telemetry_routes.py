@@ -1,6 +1,7 @@
 """What the routes for other systems' telemetry answer, with the log left out."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager
 from unittest import mock
 
@@ -29,6 +30,7 @@ async def gateway():
     app[BACKEND], app[INTAKE] = mock.Mock(warn=mock.AsyncMock()), mock.MagicMock(store_rows=mock.AsyncMock())
     app[BACKEND].settings.configure_mock(policy=POLICY, controls=Controls())
     app[BACKEND].names.configure_mock(directory=Directory(), index=SeriesIndex(Catalog(), {}))
+    app[BACKEND].log.clock = time
     app[BACKEND].names.load_directory = mock.AsyncMock()
     app[BACKEND].siblings.ups, app[INTAKE].pace.gateways = Ups(), 2
     app[bodies.UPLOADS] = Transfers(1 << 20)

@@ -65,8 +65,15 @@ class _Logged:
 
 
 class Follower:
-    def __init__(self, session: str, notes: bytes, log_client: LogClient, gates: GateClient) -> None:
-        """`notes` are those that the turn before left in the log."""
+    def __init__(
+        self,
+        session: str,
+        notes: bytes,
+        log_client: LogClient,
+        gates: GateClient,
+        now: Callable[[], float] = time.time,
+    ) -> None:
+        """`notes` are those that the turn before left in the log. `now` gives Unix time."""
         self.session, self.guard = session, Guard(notes)
         self.is_current = False
         self.stepped_at = time.monotonic()
@@ -76,7 +83,7 @@ class Follower:
         self.unnoticed_s = 0.0
         """How long before that its source may have stopped answering."""
         self.source_is_busy = False
-        self._log, self._gates = log_client, gates
+        self._log, self._gates, self._now = log_client, gates, now
         self._logged: _Logged | None = None
         self._found: Found | None = None
         self._is_unguarded = True
@@ -141,7 +148,7 @@ class Follower:
             await self._write(logged, await self._patch_for(found, logged), found.deploys, AUTHOR)
             self._logged, logged.is_compared, self._is_unguarded = logged, True, False
             if found.node_conditions and node_conditions.are_read_by(logged.policy):
-                due = self._conditions.due(found.node_conditions, time.time(), found.nodes_confirmed_at)
+                due = self._conditions.due(found.node_conditions, self._now(), found.nodes_confirmed_at)
                 await self._send(logged, due)
             if self.guard.job_sizes != self._reported_sizes or (
                 self._reported_at < found.answered_at
@@ -157,7 +164,7 @@ class Follower:
             return patch
         missing = missing_from(found.fleet, logged.fleet)
         acted_on = await self._acted_on(logged, missing) if missing else set()
-        admitted = self.guard.admit(found.fleet, logged.fleet, acted_on, time.time())
+        admitted = self.guard.admit(found.fleet, logged.fleet, acted_on, self._now())
         if (self.guard.peak, self.guard.losses) != self._reported:
             # Only the notes tell the next follower how large the inventory was, and what people were shown.
             await self._report()

@@ -1,5 +1,6 @@
 """Choose a source by its setting."""
 
+import time
 from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import unquote
@@ -30,7 +31,12 @@ def check_source(setting: str) -> None:
         raise InvalidInput(f"the inventory's source {path} is not a file")
 
 
-def open_source(setting: str, url: Callable[[], URL], job_sizes: dict[str, int] | None = None) -> Source:
+def open_source(
+    setting: str,
+    url: Callable[[], URL],
+    job_sizes: dict[str, int] | None = None,
+    now: Callable[[], float] = time.time,
+) -> Source:
     """It connects to nothing until it is read. `url` gives an HTTP source's, with its credentials.
 
     `job_sizes` are those that the follower before found, if the source is a Prometheus.
@@ -39,7 +45,7 @@ def open_source(setting: str, url: Callable[[], URL], job_sizes: dict[str, int] 
         # Its client library takes a second to import and 60 MB to hold, which only the follower pays.
         from galewatch.discovery.kubernetes.source import KubernetesSource
 
-        return KubernetesSource(*kubernetes)
+        return KubernetesSource(*kubernetes, now)
     return FileSource(path) if (path := _file_in(setting)) else UrlSource(url, job_sizes)
 
 

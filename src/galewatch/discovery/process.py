@@ -102,11 +102,12 @@ class DiscoveryServer:
         log.info("%s now follows %s", self._name, credentials.address_of(turn.source))
         self._turns.see(turn, time.monotonic())
         url = partial(credentials.resolve, self._site.folder, turn.source)
+        now = self._log.clock.time
         follower = self._follower = Follower(
-            turn.session, self._settings.controls.source_notes, self._log, self._gates
+            turn.session, self._settings.controls.source_notes, self._log, self._gates, now
         )
         task = tasks.create_task(
-            follower.run(partial(open_source, turn.source, url), lambda: self._settings.version)
+            follower.run(partial(open_source, turn.source, url, now=now), lambda: self._settings.version)
         )
         while self._settings.controls.following == turn.session:
             if (step_s := time.monotonic() - follower.stepped_at) > SLOW_STEP_S:

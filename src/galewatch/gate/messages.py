@@ -258,6 +258,12 @@ class Absence(Cue, frozen=True):
     is_paged: bool
 
 
+class ClockStep(Cue, frozen=True):
+    """Most members' wall clocks have stepped forwards, and log time with them."""
+
+    by_s: int
+
+
 class NewEra(Cue, frozen=True):
     era: str
 
@@ -430,7 +436,7 @@ class Inquire(Cue, frozen=True):
 
 
 _EachRound = Advance | Answered | OutlineChange | Chores | Attendance | Hear | Settle | Close | Bulletin
-_Rare = Seating | Absence | NewEra | Judge | Adopt | BeginGeneration | Hindsight | Inquire
+_Rare = Seating | Absence | ClockStep | NewEra | Judge | Adopt | BeginGeneration | Hindsight | Inquire
 ArbiterCue = _EachRound | _Rare | Skip | StayHaltedOrResume | HearAfresh
 
 

@@ -76,6 +76,8 @@ class FromLeader(msgspec.Struct, frozen=True, array_like=True):
     members: Members | None = None
     replaced: bool = False
     wait_s: float = 0.0
+    agreed_time: float = 0.0
+    """It comes with a head. See `agreed_clock.py`."""
 
 
 class Read(msgspec.Struct, frozen=True, array_like=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 from functools import partial
 from typing import TypeVar
@@ -11,6 +12,7 @@ import msgspec
 from galewatch.cluster.config import ZONES, Machine, Site
 from galewatch.errors import Expired, Unavailable
 from galewatch.log import api
+from galewatch.log.agreed_clock import AgreedClock
 from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
 from galewatch.log.ledger.attestations import Attested
@@ -43,6 +45,8 @@ class LogClient:
     """
 
     def __init__(self, site: Site) -> None:
+        self.clock = AgreedClock(time)
+        """Each barrier sets it."""
         self._site = site
         self._router = Router(site)
         self._shunned_until: dict[str, float] = {}
@@ -199,8 +203,10 @@ class LogClient:
         """A round serves only those who asked before it began. Later callers share the next one."""
         while self._barriers:
             callers, self._barriers = self._barriers, []
+            asked_at = time.monotonic()
             try:
-                head = _present((await self._router.call(api.Barrier(), True, callers[0][0])).head)
+                answer = await self._router.call(api.Barrier(), True, callers[0][0])
+                head = _present(answer.head)
             except Unavailable as error:
                 patient = _now() + _RETRY_GAP_S
                 self._barriers[:0] = [caller for caller in callers[1:] if caller[0] > patient]
@@ -208,6 +214,7 @@ class LogClient:
                     if (number == 0 or deadline <= patient) and not future.done():
                         future.set_exception(Unavailable(str(error)))
             else:
+                self.clock.hear(answer.agreed_time, asked_at)
                 for _, future in callers:
                     if not future.done():
                         future.set_result(head)

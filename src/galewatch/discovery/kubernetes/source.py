@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, NoReturn
@@ -63,7 +64,9 @@ _KINDS = (
 
 
 class KubernetesSource:
-    def __init__(self, kubeconfig: Path, keys: LabelKeys) -> None:
+    def __init__(self, kubeconfig: Path, keys: LabelKeys, now: Callable[[], float] = time.time) -> None:
+        self._now = now
+        """The Unix time, which dates deploys and their progress."""
         self._connector, self._fleet = Connector(kubeconfig), Fleet(keys)
         self._tasks: list[asyncio.Task[NoReturn]] = []
         self._unlisted = {kind.name for kind in _KINDS}
@@ -85,7 +88,7 @@ class KubernetesSource:
             if self._failures:
                 raise min(self._failures.values(), key=str).with_traceback(None)
             if not self._unlisted:
-                found = self._fleet.find(logged, time.time())
+                found = self._fleet.find(logged, self._now())
                 return msgspec.structs.replace(
                     found,
                     answered_at=min(self._answered_at.values()),
@@ -155,7 +158,7 @@ class KubernetesSource:
                 cursor.hear_listed(page.items, page.metadata.resource_version)
                 for item in page.items:
                     missing.discard(item.key)
-                    self._fleet.put(kind.name, item, time.time())
+                    self._fleet.put(kind.name, item, self._now())
         for key in missing:
             self._fleet.remove(kind.name, key)
         self._fleet.note_listing()
@@ -176,7 +179,7 @@ class KubernetesSource:
             if what == "DELETED":
                 self._fleet.remove(kind.name, found.key)
             elif what != "BOOKMARK":
-                self._fleet.put(kind.name, found, time.time(), is_news)
+                self._fleet.put(kind.name, found, self._now(), is_news)
 
         while True:
             try:

@@ -122,6 +122,8 @@ class ArbiterEnd:
         match cue:
             case cues.Absence():
                 self._note_absence(cue)
+            case cues.ClockStep(by_s):
+                self._unsent.ordered |= arbiter.holds.put_off(by_s)
             case cues.NewEra(era):
                 memory.totals.era = era
             case cues.Judge(order):

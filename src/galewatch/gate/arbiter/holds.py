@@ -85,6 +85,16 @@ class Holds:
             self._stir(ended)
         return bool(ended)
 
+    def put_off(self, step_s: float) -> bool:
+        """Moves each expiry along with clocks that have stepped. Returns whether there may be any."""
+        for name, its in self._controls.holds.items():
+            self._controls.holds[name] = tuple(
+                replace(one, hold=replace(one.hold, expires=at + step_s)) if (at := one.hold.expires) else one
+                for one in its
+            )
+        self._list_expiries()
+        return bool(self._expiries)
+
     def follow(self, change: OutlineChange) -> None:
         """A patch makes its own targets due. A host's new labels also bear on the instances there."""
         if self.coverage.has_selectors("host") and any(of == "host" for of, _, _ in change.details):

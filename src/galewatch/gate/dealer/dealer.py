@@ -87,6 +87,8 @@ class Dealer:
         for entry, before in self._editor.walk(entries, samples, unlabelled_through):
             if before:
                 self._note_any_absence(*before)
+                if (step_s := self.clock.take_step_s()) and entry.index > self.decides_after:
+                    self._tell(cues.ClockStep(step_s))
                 self._follow(entry)
             elif entry.kind is Kind.MARK and self._terms.unseen_stop:
                 self._read_mark(entry)

@@ -12,6 +12,8 @@ LAG_ENTRIES_MAX = 500
 LAG_S_MAX = 2.0
 DOWN_S = 5.0
 """A gap between two leaders that is longer than any failover: the cluster had no majority."""
+STEP_S_MIN = 2
+"""A smaller jump of log time may come from a delay in reading the members' clocks."""
 
 
 class Moment(NamedTuple):
@@ -42,18 +44,26 @@ class Clock(msgspec.Struct):
     """The first position and the time of this term's entries of the last `LAG_S_MAX`, oldest first."""
     resumed: float = -math.inf
     """The time of the first entry since the cluster was last down."""
+    stepped_s: int = 0
+    """How far log time has jumped under a leader that saw no such time pass, since this was last taken."""
 
     def advance(self, entry: Entry) -> None:
         if entry.term != self.term:
             # Nobody knows how long the gap between two leaders was.
             self.recent.clear()
             self.resumed = entry.time if entry.time - self.time > DOWN_S else self.resumed
+        elif (step_s := round((entry.time - self.time) - (entry.steady - self.steady))) >= STEP_S_MIN:
+            self.stepped_s += step_s
         self.index, self.term, self.position = entry.index, entry.term, entry.last
         self.time, self.steady = entry.time, entry.steady
         if entry.count:
             self.recent.append((entry.first, entry.time))
         while self.recent and self.time - self.recent[0][1] > LAG_S_MAX:
             del self.recent[0]
+
+    def take_step_s(self) -> int:
+        step_s, self.stepped_s = self.stepped_s, 0
+        return step_s
 
     def since(self, position: int) -> Lapse:
         added = self.recent[bisect_right(self.recent, (position, math.inf)) :]

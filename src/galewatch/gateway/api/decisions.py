@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from typing import Annotated, get_args
 
 import msgspec
@@ -107,7 +106,7 @@ def _filter(request: web.Request) -> api.Filter | None:
 def _time(request: web.Request, name: str) -> float:
     text = request.query[name]
     if text[-1:].isalpha() and (ago_s := duration_s(text)) is not None:
-        return time.time() - ago_s
+        return request.app[BACKEND].log.clock.time() - ago_s
     if (moment := unix_time(text)) is not None:
         return moment
     try:

@@ -221,7 +221,7 @@ async def _render(
 
 def _describe(entry: Entry) -> dict[str, object]:
     if entry.kind is Kind.TICK:
-        return {"type": "tick", "term": entry.term}
+        return {"type": "tick", "term": entry.term, "steady": entry.steady}
     if entry.kind is Kind.MEMBERS:
         return {"type": "members", "members": members_in(entry)}
     # Untyped, so that a record of an earlier release reads as it was written.

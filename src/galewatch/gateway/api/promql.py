@@ -9,7 +9,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import time
 from typing import NoReturn
 
 from galewatch.actuators import credentials
@@ -134,7 +133,7 @@ class Queries:
 
     async def _ask_and_store(self, name: str, query: Query, turn: Turn, slow: SlowScrapes) -> str:
         """Returns why the query failed, or "" if it did not."""
-        backend, ts, follows, failure = self._backend, time.time(), turn.last_ts, ""
+        backend, ts, follows, failure = self._backend, self._backend.log.clock.time(), turn.last_ts, ""
         try:
             measured = await ask(backend, self._caller, query, PATIENCE_S)
             await backend.catch_up()
@@ -167,7 +166,7 @@ class Queries:
 async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float) -> list[Measurement]:
     if (setting := backend.settings.controls.setting("prometheus")) is None:
         raise InvalidInput("no server is set. Run `galewatch settings set prometheus URL`")
-    base, ts = credentials.resolve(backend.site.folder, setting), time.time()
+    base, ts = credentials.resolve(backend.site.folder, setting), backend.log.clock.time()
     async with asyncio.timeout(patience_s):
         elements = await send_query(caller, base, query.with_dates(), elements_of)
     return await asyncio.to_thread(query.measurements, elements, ts)

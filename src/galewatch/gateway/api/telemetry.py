@@ -6,7 +6,6 @@ sample is stored again, and the gate counts it once.
 
 import asyncio
 import re
-import time
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -87,7 +86,7 @@ async def post_metrics(request: web.Request) -> web.StreamResponse:
 
 @routes.post("/v1/logs")
 async def post_logs(request: web.Request) -> web.StreamResponse:
-    decode = partial(decode_logs, now=time.time())
+    decode = partial(decode_logs, now=request.app[BACKEND].log.clock.time())
     return await _otlp(request, decode, ExportLogsServiceResponse(), "rejected_log_records")
 
 

@@ -96,6 +96,17 @@ class Member:
         return self._role.times if isinstance(self._role, Leader) else None
 
     @property
+    def agreed_time(self) -> float:
+        """For dating evidence, or 0 if this member does not lead or has yet to hear a majority's clocks.
+
+        It is never after log time. Unlike that, it falls back as soon as fast clocks are put right.
+        """
+        state, times = self.state, self.times
+        if not (times and state.wall_clock()):
+            return 0.0
+        return min(times[0], state.median_wall_clock()) + state.clock.monotonic() - state.now
+
+    @property
     def members(self) -> Members:
         return self.state.members if self._rejoin.done else self._rejoin.members
 

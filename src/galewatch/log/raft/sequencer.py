@@ -97,7 +97,7 @@ class Sequencer:
     def times(self) -> tuple[float, float]:
         """The log time and the steady time that an entry would get now."""
         state, last = self._state, self._state.store.tail.last
-        passed = state.now - state.appended_at if last.index else 0.0
+        passed = (state.now - state.appended_at) * state.pace.rate if last.index else 0.0
         return max(state.wall_clock(), last.time + passed * _SLOWEST_RATE), last.steady + passed
 
     def committed(self, entries: list[Entry]) -> None:

@@ -8,12 +8,14 @@ it was made under is not on disk (`take_messages`), and no entry is acknowledged
 import math
 import random
 from collections import deque
+from statistics import median_high
 from typing import Protocol
 
 from galewatch.cluster.config import Machine
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.messages import Message
+from galewatch.log.raft.pace import Pace
 from galewatch.log.requests import Requests
 from galewatch.log.settings import Settings
 from galewatch.log.storage.store import Store
@@ -63,6 +65,7 @@ class State:
         """When it last committed an entry that has a position."""
         self.appended_at = self.now
         """The last entry was stamped no later than this, leaving out the leaps of this clock since."""
+        self.pace = Pace()
         self.on_trial_until, self.trial_s = -math.inf, 0.0
         """See `slow_leader.py`."""
         self.configured = founders
@@ -152,6 +155,8 @@ class State:
         if asked_at >= max(self._leapt_at, self._wall_clocks.get(name, _NEVER_READ)[0]):
             self._wall_clocks[name] = asked_at, wall - self.now
             self._wall_clock = None
+            if name != self.name:
+                self.pace.note(name, wall, asked_at, self.now)
 
     def wall_clock(self) -> float:
         """The latest time that a majority of the voters' clocks has reached: the median, if all are heard.
@@ -169,7 +174,18 @@ class State:
         if last and wall - self.now - last[1] > _GAP_S_MAX:
             self._forget_wall_clocks()
         self.note_wall_clock(self.name, wall, self.now)
-        members = self.members
-        readings = (self._wall_clocks.get(voter.name, _NEVER_READ) for voter in members.voters)
-        offsets = sorted(offset for asked_at, offset in readings if self.now - asked_at < READING_LASTS_S)
-        return self.now + offsets[-members.majority] if len(offsets) >= members.majority else 0.0
+        offsets, majority = self._offsets(), self.members.majority
+        return self.now + offsets[-majority] if len(offsets) >= majority else 0.0
+
+    def median_wall_clock(self) -> float:
+        """Of those that `wall_clock` has found. So one slow clock is outvoted even with two members down."""
+        return self.now + median_high(self._offsets())
+
+    def _offsets(self) -> list[float]:
+        """From `now`, of the voters' clocks that were lately read. Each has gone on at the common pace."""
+        readings = (self._wall_clocks.get(voter.name, _NEVER_READ) for voter in self.members.voters)
+        return sorted(
+            offset - (1 - self.pace.rate) * age_s
+            for asked_at, offset in readings
+            if (age_s := self.now - asked_at) < READING_LASTS_S
+        )

@@ -383,7 +383,7 @@ class _Process:
             case Head() if caller.wants_members:
                 caller.reply.set_result(api.FromLeader(members=member.store.ledger.members or member.members))
             case Head():
-                caller.reply.set_result(api.FromLeader(head=answer))
+                caller.reply.set_result(api.FromLeader(head=answer, agreed_time=member.agreed_time))
             case Declined():
                 caller.reply.set_result(api.FromLeader(answer))
             case Unknown(reason):

@@ -27,6 +27,7 @@ from galewatch.lab.check.api import (
     Stop,
 )
 from galewatch.lab.check.fleet import Subject
+from galewatch.lab.check.reading import clock_steps
 from galewatch.lab.check.reading.coverage import Coverage, Held, Selector
 from galewatch.lab.check.reading.edits import Edits
 
@@ -97,6 +98,7 @@ class Orders:
         edits: Edits,
         time_at: Callable[[int], float],
         round_end_at: Callable[[float], int],
+        jumps: list[clock_steps.Step],
     ) -> None:
         """`round_end_at` gives the end of the first round whose log time is at least that late."""
         self.all: list[Ordered] = []
@@ -128,7 +130,7 @@ class Orders:
         self.cancellers: dict[str, str] = {}
         """Who first cancelled each action."""
         self._expires_at: dict[tuple[Held | Selector, str], int] = {}
-        self._coverage = Coverage(edits)
+        self._coverage, self._jumps = Coverage(edits), jumps
         self._edits, self._time_at, self._round_end_at = edits, time_at, round_end_at
         keys: set[str] = set()
         generation = 0
@@ -244,7 +246,7 @@ class Orders:
             self._holders[held := switch_of(logged)].setdefault(logged.author, set())
             self._expires_at.pop((held, logged.author), None)
             if logged.expires_s:
-                expires = self._time_at(position) + logged.expires_s
+                expires = clock_steps.end_of_wait(position, logged.expires_s, self._jumps, self._time_at)
                 self._expires_at[held, logged.author] = self._round_end_at(expires)
         elif isinstance(logged, Hold):
             whose, held = self._only_for(logged), switch_of(logged)

@@ -28,6 +28,7 @@ from galewatch.lab.check.api import (
 from galewatch.lab.check.fleet import Series
 from galewatch.lab.check.policy import Signal
 from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.reading.clock_steps import Tick, steps_among
 from galewatch.lab.check.reading.controls import Orders
 from galewatch.lab.check.reading.edits import Edits
 from galewatch.lab.check.reading.readers import Meters, Readers
@@ -109,6 +110,7 @@ class Log:
         sieve = Sieve(self.series, self.edits.policies)
         sieve.keep_all(self._of_failed_actions(record))
         notes: list[tuple[int, Note]] = []
+        ticks: list[Tick] = []
         set_aside = record.all(SetAside)
         is_event, lines, events = bytearray(1), bytearray(4), bytearray(4)  # These grow in place.
         for page in scan(Wanted(blocks, noticed - routed, routed), record.log, workers):
@@ -124,6 +126,7 @@ class Log:
             self.notices += page.notices
             self._round_ends += page.round_ends
             notes += page.notes
+            ticks += page.ticks
             is_event += page.is_event.data
             lines += page.line_hashes.data
             events += page.event_hashes.data
@@ -131,8 +134,9 @@ class Log:
         self._readers.finish(findings)
         self.copies = self._readers.copies
         self.first_heard = sieve.first_heard
+        steps = list(steps_among(ticks, self.time_at))
         self.orders = Orders(
-            notes, self.edits, self.time_at, lambda time: self.round_end(self.first_at(time))
+            notes, self.edits, self.time_at, lambda time: self.round_end(self.first_at(time)), steps
         )
         self._round_results: dict[tuple[str, int], str] = {}
         for (action, position), outcome in self.orders.results.items():

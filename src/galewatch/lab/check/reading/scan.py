@@ -21,6 +21,7 @@ from xxhash import xxh3_64_intdigest
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Event, Hashes, Note, event_hashes, hash_lines
 from galewatch.lab.check.fleet import Block
+from galewatch.lab.check.reading.clock_steps import Tick
 from galewatch.lab.check.record import Page, read_page
 
 SAMPLE = np.dtype(
@@ -79,13 +80,15 @@ class Columns:
     strays: list[Stray]
     notices: list[Notice]
     notes: list[tuple[int, Note]]
+    ticks: list[Tick]
 
 
 _ENTRIES = msgspec.json.Decoder(_Entry)
 _NOTE = msgspec.json.Decoder(Note)
-_EVENT, _NOTED = 1, 2
+_TICKS = msgspec.json.Decoder(Tick)
+_EVENT, _NOTED, _TICK = 1, 2, 3
 _ROUTINE = frozenset({"report", "join", "claim", "result", "steps", "change", "paged"})
-_TYPES = {"event": _EVENT} | {shape.__struct_config__.tag: _NOTED for shape in get_args(Note)}
+_TYPES = {"event": _EVENT, "tick": _TICK} | {shape.__struct_config__.tag: _NOTED for shape in get_args(Note)}
 
 
 def scan_page(wanted: Wanted, page: Page) -> Columns:
@@ -94,6 +97,7 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
         entries, lines = _ENTRIES.decode_lines(text), text.splitlines()
         types = _codes(_TYPES, map(attrgetter("type"), entries))
         notes = [(entries[row].position, _NOTE.decode(lines[row])) for row in np.flatnonzero(types == _NOTED)]
+        ticks = [_TICKS.decode(lines[row]) for row in np.flatnonzero(types == _TICK)]
     except (msgspec.DecodeError, zstandard.ZstdError) as error:
         raise InvalidInput(f"{'a page of the log' if isinstance(page, bytes) else page}: {error}") from None
     positions = np.fromiter(map(attrgetter("position"), entries), np.int64, len(entries))
@@ -141,6 +145,7 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
         strays,
         notices,
         notes,
+        ticks,
     )
 
 

@@ -1,0 +1,18 @@
+# No one machine's clock dates evidence or times a hold
+
+Bugs 2201 to 2203 each trusted one machine's clock. Bug 2035 took a step of most clocks for time that had passed. Only the kept options were built.
+
+| problem | option | verdict |
+|---|---|---|
+| Dating | The fold gives undated rows their entry's log time | It misses discovery, queries and tokens, which need the time before they write |
+| | Every process follows log time | After fast clocks are put right it stays ahead, so a deploy would be dated after its own samples |
+| | The leader answers each barrier with its members' median, capped at log time | **Kept.** A process holds its own clock within the answer's round trip. 0.8.0 ignores the extra field |
+| Pace | Drop log time's floor of 90% | Log time would stand still under one slow clock with two members down |
+| | Scale the leader's monotonic clock by the median of the members' rates | **Kept.** It takes two spans of 1 s to notice, so each new leader at twice the rate gains about 1 s |
+| Holds | Require steady time too | No outage would count, and it is promised to |
+| | Put expiries off by each jump of log time over steady time under one leader | **Kept.** Jumps are rounded to seconds, so that the checker finds the same from ticks alone. One under 1.5 s is ignored |
+
+**Limits.** A step while there is no leader leaves the same log as an outage, and counts. A pause of all members that keeps the leader leaves the same log as a step, and does not.
+While log time runs at 90% to come back, a hold lasts up to a ninth longer. A step still expires a wait for approval or a token early, which starts no action.
+
+**Cost.** One float in each answer of the leader, and no further message. It was not timed.
