@@ -79,7 +79,8 @@ def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
     hung.source_is_busy = False
     hung.failure, now = (unnoticed_s, "timed out"), PROMISED_S - GRACE_S - 1
     monkeypatch.setattr(process, "time", clock)
-    for name, stand_in in ("Follower", hung), ("LogClient", None), ("GateClient", None), ("Fanout", None):
+    monkeypatch.setattr(process, "LogClient", MagicMock())
+    for name, stand_in in ("Follower", hung), ("GateClient", None), ("Fanout", None):
         monkeypatch.setattr(process, name, MagicMock(return_value=stand_in))
 
     async def troubles():

@@ -155,7 +155,8 @@ def test_a_follower_whose_source_is_busy_keeps_its_turn(monkeypatch, is_busy, ke
     follower.failure, follower.source_is_busy = (0, "it answered"), is_busy
     monkeypatch.setattr(process, "time", clock)
     monkeypatch.setattr(process, "asyncio", SimpleNamespace(sleep=ten_seconds_pass))
-    for name, stand_in in ("Follower", follower), ("LogClient", None), ("GateClient", None), ("Fanout", None):
+    monkeypatch.setattr(process, "LogClient", MagicMock())
+    for name, stand_in in ("Follower", follower), ("GateClient", None), ("Fanout", None):
         monkeypatch.setattr(process, name, MagicMock(return_value=stand_in))
 
     async def take_a_turn():
