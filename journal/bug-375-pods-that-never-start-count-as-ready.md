@@ -21,5 +21,5 @@ The seeded test of bad deploys in `tests/discovery/test_unheard_services.py` hol
 
 **No guess makes an instance ready.** Dead successors were still listed as ready, beside the mark. Now only those that were ready stay so.
 Making those unready too was rejected: an outage of the scrapes would then count against a fresh version.
-The change first cost a service whose pods never answer a scrape its rollbacks, since no version had been ready. So verdicts go by the old presumption (`scrapes.presumed_census`).
+The change first cost a service whose pods never answer a scrape its rollbacks, since no version had been ready. So verdicts go by the old presumption (`presumed_census`).
 The tests are in `tests/discovery/test_absent_targets.py` and `test_unheard_services.py`.

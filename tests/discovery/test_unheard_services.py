@@ -181,3 +181,18 @@ def test_the_host_of_an_instance_that_is_only_kept_widens_no_budget(monkeypatch)
     rig = Followed(monkeypatch, MACHINES + web("here", range(3)) + web("there", range(20, 80)))
     rig.read(MACHINES + web("here", range(3)))
     assert set(rig.gate.world.topology.unlisted["host"]) == {f"box{n}" for n in range(20, 80)}
+
+
+@pytest.mark.parametrize("pods", ["", "web-"])
+def test_a_service_that_reports_by_another_route_than_its_scrapes_is_still_rolled_back(monkeypatch, pods):
+    listed = web("blue", range(3), "down", pods)
+    rig, each = Followed(monkeypatch, MACHINES + listed), [one["labels"] for one in listed]
+    for step in range(10):
+        if step == 5:
+            rig.send("deploy", None, service="web", text="v2")
+        rig.read(MACHINES + listed)
+        for one in each:
+            rig.send(
+                "error_rate", 0.5 * (step >= 5), service="web", host=one["host"], instance=one.get("pod")
+            )
+    assert "act" in rig.vote("rollback_deploy", "web", params={"from": "v2", "to": "v1"})

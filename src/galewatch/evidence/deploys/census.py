@@ -13,7 +13,7 @@ Invariant: a census that was kept says the same as a new one would. So none is e
 import math
 from bisect import bisect_left, insort
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -31,7 +31,7 @@ from galewatch.evidence.deploys.releases import (
 )
 from galewatch.evidence.readings import Readings
 from galewatch.policy.schema import Premise, share_of
-from galewatch.policy.topology import TARGETS, Touched
+from galewatch.policy.topology import TARGETS, Count, Topology, Touched
 from galewatch.policy.world import Need, World
 
 NARROW_SERIES_MAX = 16
@@ -332,3 +332,11 @@ def _versions(notices: Sequence[Notice]) -> tuple[list[tuple[str, float]], bool]
     """All that decides which version a named pod keeps."""
     deploys = *notices[:1], *changes(without_echoes(notices))
     return [(notice.version, notice.ts) for notice in deploys], notices[-1].sent_ts is None
+
+
+def presumed_census(topology: Topology, service: int) -> Mapping[str | None, Count]:
+    """Its instances by version. If none was ever seen to serve, only their samples say whether they do."""
+    counts = topology.census(service)
+    if service not in topology.unconfirmed or any(count.ready for count in counts.values()):
+        return counts
+    return {version: Count(count.total, count.total) for version, count in counts.items()}

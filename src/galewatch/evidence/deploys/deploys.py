@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
 from galewatch.evidence.deploys import copies, repeats, timeline
-from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing
+from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing, presumed_census
 from galewatch.evidence.deploys.histories import longest_window_s, rollback_symptoms
 from galewatch.evidence.deploys.holes import Hole, with_hole
 from galewatch.evidence.deploys.ledger import BLANK, EMPTY, KEPT_S, RULE_WINDOW_S, Echo, Ledger
@@ -161,7 +161,7 @@ class Deploys:
         service, topology = self._world.subject_name(series, "service"), self._world.topology
         census = topology.census(slot := topology.targets["service"][service])
         history, ledger = timeline.arranged(*copies.with_confirmed(history, ledger, census, self._seen.time))
-        listed = census if topology.lists_instances(slot) else None
+        listed = presumed_census(topology, slot) if topology.lists_instances(slot) else None
         history = timeline.with_rollouts(history, ledger, listed, self.window_s)
         history, is_unjudged = _with_standing_verdicts(history)
         self._histories.put(series, ledger.due_by(self._seen.time) if is_unjudged else ledger)
