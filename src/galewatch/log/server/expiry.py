@@ -11,6 +11,8 @@ from galewatch.log.ledger.retention import Expire, may_expire
 from galewatch.log.raft.member import Member
 
 _ENDS_KEPT = 256
+_LABELS_OF_0_8_0_S = 900.0
+"""A sample that 0.8.0 stored may point at labels that are this much older."""
 
 
 class Expiry:
@@ -29,12 +31,17 @@ class Expiry:
         low, middle, high = 0, 0, len(indexes)  # The oldest comes first, because it is mostly too young.
         while low < high:
             end = await self._end_at(indexes[middle])
-            if end is None or may_expire(store.ledger.retention, store.ledger.attested, end, *times):
+            if end is None or self._is_due(end, *times):
                 found, low = end or found, middle + 1
             else:
                 high = middle
             middle = (low + high) // 2
         return Expire(found) if found else None
+
+    def _is_due(self, end: Horizon, time: float, steady: float) -> bool:
+        ledger = self._member.store.ledger
+        spared_s = _LABELS_OF_0_8_0_S * (end.index < ledger.attested.taken_over_at)
+        return may_expire(ledger.retention, ledger.attested, end, time - spared_s, steady - spared_s)
 
     async def _end_at(self, index: int) -> Horizon | None:
         if index not in self._ends:
