@@ -9,3 +9,7 @@
 **Test.** `tests/actuators/kubernetes/test_own_objects.py`, and `test_interleavings.py`.
 
 **Cost.** See the guard's entry. The only ready pod of a workload is no longer deleted, even at a person's request.
+
+**A variant** outlasted that fix: a pod that came after the last bad sample, but before the decision. An action for an item now carries that sample's time, and fails for a pod that is no older.
+A successor that is sick too goes for its own samples. The test is in `tests/actuators/kubernetes/test_delete_pod.py`. It costs one number in each action, and was not timed.
+A series that stays bad under the pod's name, such as a rate over minutes, still counts against the successor.

@@ -1,9 +1,11 @@
-# Bug 2353: after a deploy, one scale's undo takes away another's
+# Bug 2353: after a deploy, one scale's undo took away another's
 
-Found by a model-run tester. 0.8.0 has it too.
+**Found by** a model-run tester, on a real control plane. One kind scaled from 3 to 5, a deploy set 3, and another kind scaled to 5. The first one's undo went to 3.
 
-One kind scales from 3 to 5, a deploy sets 3, and another kind scales to 5. The first one's undo gives 3, while the second is in force and its symptom fires.
+**Cause.** An undo compared only its own step with the count.
 
-`Scale._left_to_undo` sees only its own step. A later step that began lower shows that this one had gone.
+**Fix.** A new step first cuts earlier ones down to the count that it finds (`actuators/kubernetes/steps.py`).
 
-On real processes it failed twice, and passes without the deploy. Test: `tests/known_bugs/test_what_actuators_fixes_left.py`.
+**Test.** `tests/actuators/kubernetes/test_undoing_scales.py` mixes scales, undos and deploys from 60 seeds.
+
+**Cost.** No further request. Not timed.

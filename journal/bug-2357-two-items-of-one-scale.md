@@ -1,9 +1,11 @@
-# Bug 2357: of two items' scales of one kind, only one is undone
+# Bug 2357: of two items' scales of one kind, only one was undone
 
-Found by a model-run tester. It is a neighbour of [bug 2320](bug-2320-two-scales-are-not-undone.md), and was in no release.
+**Found by** a model-run tester, on a real control plane. Two queues fell behind and recovered, and the count went 3, 5, 7, 5, 5.
 
-A kind with a parameter from a label adds 2 replicas for each queue. Two queues fire and recover: 3, 5, 7, 5. It stays there, with no page.
+**Cause.** The object kept one step for each kind, so the first undo passed for both.
 
-The step's label is for the kind, and not the item. The first undo writes `undone`, and `Scale.tend` then reports the other as reverted.
+**Fix.** Each item has its own label. Past 64 labels, those of undone steps are dropped.
 
-On real processes it failed twice. 0.8.0 ends at 3, and so does one queue after the other. Test: `tests/known_bugs/test_what_actuators_fixes_left.py`.
+**Test.** `tests/actuators/kubernetes/test_undoing_scales.py`.
+
+**Cost.** No further request. Not timed.

@@ -11,7 +11,7 @@ A `delete_pod` names its pod on the workload before it looks for a peer, as a dr
 |---|---|
 | Carry the UID from discovery to the action | Not built. An inventory from a file or from Prometheus has no UIDs |
 | Take the decision's time from the fence | Only for actions of earlier releases. A fence can be given again at the claim |
-| Compare the pod's age with the last bad sample that the arbiter knows | Not built. That time lags, so a successor that is sick too would be spared |
+| Compare the pod's age with the last bad sample that the arbiter knows | At first rejected, since that time lags. But for an instance it lags by 5 s at most, so it was added for a pod that comes before the decision |
 | Store the decision's time, and compare it with the pod's age | Chosen. The API server's `Date` header bounds its clock's error, and a doubt fails the action |
 
 **Cost.** Seconds for one call of the actuator on a real control plane, in three alternating runs at a load average of about 45. It was not timed through a whole cluster.
@@ -23,6 +23,5 @@ A `delete_pod` names its pod on the workload before it looks for a peer, as a dr
 | Scale of 41 replicas | 0.08, 0.07, 0.09 | 0.10, 0.12, 0.11 |
 
 **Limits.** A label that is put on a workload or a namespace between the guard's reads and its request is missed, since an eviction can be conditional only on its pod.
-A pod that replaces a sick one before the decision, and has yet to be scraped, is taken for it.
 
 **Test.** `tests/actuators/kubernetes/test_interleavings.py` has 800 seeded runs with people's edits and lost answers. Both of its properties fail on the earlier actuator.

@@ -1,7 +1,6 @@
 """Neighbours of the fixes to throttles, scales, copied workloads and logins."""
 
 import asyncio
-from dataclasses import replace
 
 import pytest
 from aiohttp import web
@@ -14,7 +13,7 @@ from galewatch.executor.targets import Targets
 from galewatch.runner.server import _password_in
 from tests.actuators.kubernetes.fake import NOW, FakeServer
 from tests.actuators.kubernetes.scene import action, allow
-from tests.actuators.kubernetes.test_own_objects import delete, replicas, scale
+from tests.actuators.kubernetes.test_own_objects import scale
 from tests.known_bugs.test_what_fixes_left import still_open
 
 QUOTA = "resourcequotas", "galewatch-throttle"
@@ -51,31 +50,6 @@ def test_2351_a_limit_that_a_person_puts_back_stays(server):
         server.edit(*QUOTA)["spec"]["hard"]["pods"] = limit
         limits.append(limit_after_tending(server, throttle))
     assert limits == ["2", "3", "2"]
-
-
-@still_open("bug 2352: only a workload that wants one pod is spared the wait")
-def test_2352_a_delete_pod_does_not_hold_its_service_while_the_other_pod_is_broken(server):
-    server.edit("pods", "db-1")["status"]["conditions"] = [{"type": "Ready", "status": "False"}]
-    server.ask("execute", attempt := delete())
-    assert server.ask("settle", attempt).outcome is not Outcome.RUNNING
-
-
-@still_open("bug 2353: an undo counts another kind's replicas as its own")
-def test_2353_an_undo_after_a_deploy_leaves_another_kinds_scale(server):
-    for kind in "busy", "behind":
-        server.edit("statefulsets", "db")["spec"]["replicas"] = 2
-        server.ask("execute", replace(scale(2), kind=kind, verb="scale"))
-    server.ask("execute", replace(scale(-2), kind="not_busy", verb="scale", undoes="busy"))
-    assert replicas(server) == 4
-
-
-@still_open("bug 2357: a kind has one step, however many of its items are in force")
-def test_2357_the_scales_of_two_items_are_both_undone(server):
-    for by, kind, undoes in (2, "add", ""), (-2, "undo", "add"):
-        for queue in "a", "b":
-            attempt = action(kind, "shop/db", by=by, max=20, queue=queue)
-            server.ask("execute", replace(attempt, verb="scale", undoes=undoes, decided_at=NOW))
-    assert replicas(server) == 2
 
 
 @still_open("bug 2356: a copy on another control plane has its original's path")

@@ -71,6 +71,13 @@ class Attempt:
     """Log time. An object that was made later is not the one that was meant, whatever its name."""
     undoes: str = ""
     """The kind whose effect it takes back, if it is an undo."""
+    undone: str = ""
+    undone_params: Mapping[str, object] = field(default_factory=dict)
+    """The id and parameters of that kind's action."""
+    item: str = ""
+    """The part of the target that it is for, if its kind has items. An undo has its action's."""
+    ailed_ts: float = math.inf
+    """Of the item's last bad sample before the decision. Nothing is known against a pod made later."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -377,6 +377,10 @@ class Executor:
             act.verb,
             act.decided_at or given_at(act.fence),
             act.undoes,
+            act.undone,
+            act.undone_params,
+            act.item,
+            act.ailed_ts or math.inf,
         )
         return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 

@@ -1,18 +1,39 @@
 """Evict one pod of a workload.
 
 The mark is on the workload, which outlives the pod. The decision names the pod, and a StatefulSet gives that
-name to later ones. So `edit` takes only a pod that is older than the decision, and stores its UID.
+name to later ones. So `edit` takes only a pod that is older than its last bad sample, and stores its UID.
+
+While it waits, its service can have no other action. So it waits only for pods that are still starting: a
+broken one may need a rollback, or its own `delete_pod`.
 """
+
+import time
+from datetime import datetime
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
 from galewatch.actuators.kubernetes.api import ApiError, Object, Page
-from galewatch.actuators.kubernetes.change import Declined, checked, is_overdue, is_serving, labels
+from galewatch.actuators.kubernetes.change import (
+    LIVE_PODS,
+    Declined,
+    checked,
+    controller,
+    is_overdue,
+    is_serving,
+    is_terminating,
+    labels,
+)
 from galewatch.actuators.kubernetes.eviction import Guard
 from galewatch.actuators.kubernetes.owners import EVICTING_LABEL, TURN_LABEL, Peers
 from galewatch.actuators.kubernetes.workloads import WorkloadChange
 
 GENERATED_PREFIX_MAX = 58
 """How much of its owner's name a pod's generated name keeps."""
+WAITING_LABEL = "galewatch.io/evicting-since"
+"""The Unix time at which it began to wait for another ready pod."""
+PEER_PATIENCE_S = 120
+FIRST_STATUS_S = 2
+"""A kubelet first calls a pod unready within this long of its `startTime`."""
+STARTING_REASONS = None, "ContainerCreating", "PodInitializing"
 
 
 class DeletePod(WorkloadChange):
@@ -29,7 +50,7 @@ class DeletePod(WorkloadChange):
             raise Declined(stranger)
         if pod is None or (target["kind"] == "StatefulSet" and self._is_successor(pod)):
             return Reply(Outcome.DONE, f"{name} had gone already")
-        labels(target).pop(TURN_LABEL, None)
+        await self.finish(target)  # An earlier one may never have been finished.
         peers = Peers(self.api, pod, target)
         family = await peers.family()
         if family is None or family.workload != target["metadata"]["uid"]:
@@ -38,8 +59,8 @@ class DeletePod(WorkloadChange):
             raise Declined(f"{name} is on {node or 'no node'}, and not on {host!r}")
         if not self.attempt.by_person and (why := await peers.protection(family)):
             raise Declined(f"{name} {why}")
-        # No other pod is on its way, and a wait would hold up the service's other actions.
-        if target["spec"].get("replicas") == 1 and is_serving(pod) and not await peers.peer_in(family):
+        is_last = is_serving(pod) and not await peers.peer_in(family)
+        if is_last and await self._broken_beside(pod, target) >= target["spec"]["replicas"] - 1:
             raise Declined(f"{name} is its workload's last ready pod")
         labels(target)[EVICTING_LABEL] = pod["metadata"]["uid"]
         return Reply(Outcome.RUNNING)
@@ -51,15 +72,39 @@ class DeletePod(WorkloadChange):
             return Reply(Outcome.RUNNING, f"{BLOCKED}{self._pod_name} has not ended in its grace period")
         if TURN_LABEL not in labels(target):
             await self._take_turn(target)
-        obstacle = await Guard(self, target).evict(pod)
+        guard = Guard(self, target)
+        obstacle = await guard.evict(pod)
+        if await self._waits_in_vain(guard, pod, target):
+            return Reply(Outcome.FAILED, obstacle)
         return Reply(Outcome.RUNNING, f"{BLOCKED}{obstacle}" if obstacle else f"{self._pod_name} is ending")
 
     async def cut_short(self, target: Object, reason: str) -> Reply:
         return await super().cut_short(target, reason) if await self._doomed(target) else Reply(Outcome.DONE)
 
     async def finish(self, target: Object) -> None:
-        labels(target).pop(EVICTING_LABEL, None)
-        labels(target).pop(TURN_LABEL, None)
+        for label in EVICTING_LABEL, TURN_LABEL, WAITING_LABEL:
+            labels(target).pop(label, None)
+
+    async def _broken_beside(self, pod: Object, target: Object) -> int:
+        """How many of the workload's other pods are."""
+        if (family := await Peers(self.api, pod, target).family()) is None:
+            return 0
+        path = f"api/v1/namespaces/{self._namespace}/pods"
+        pods = await self.api.items(path, labelSelector=family.selector, fieldSelector=LIVE_PODS)
+        others = (one for one in pods if one["metadata"]["uid"] != pod["metadata"]["uid"])
+        return sum(controller(one).get("uid") in family.owners and _is_broken(one) for one in others)
+
+    async def _waits_in_vain(self, guard: Guard, pod: Object, target: Object) -> bool:
+        if not guard.lacks_peer:
+            return bool(guard.refused_under and await self._broken_beside(pod, target))
+        others = max(1, target["spec"]["replicas"] - 1)  # A pool's member has none, and still has peers.
+        return await self._broken_beside(pod, target) >= others or await self._is_out_of_patience(target)
+
+    async def _is_out_of_patience(self, target: Object) -> bool:
+        if not labels(target).get(WAITING_LABEL, "").isdecimal():
+            labels(target)[WAITING_LABEL] = str(int(time.time()))
+            await self.store(target)
+        return time.time() >= int(labels(target)[WAITING_LABEL]) + PEER_PATIENCE_S
 
     async def _take_turn(self, target: Object) -> None:
         """Without the right to list nodes it gets none, and relies on no pod that another action takes."""
@@ -81,6 +126,10 @@ class DeletePod(WorkloadChange):
                 f"{self._pod_name} was made at about the time of the decision, so it may be a later pod of"
                 " that name"
             )
+        if self.attempt.ailed_ts < latest <= self.attempt.decided_at:
+            raise Declined(
+                f"{self._pod_name} is no older than its last bad sample, which may be an earlier pod's"
+            )
         return earliest > self.attempt.decided_at
 
     async def _doomed(self, target: Object) -> Object | None:
@@ -92,3 +141,25 @@ class DeletePod(WorkloadChange):
     async def _pod(self) -> Object | None:
         path, name = f"api/v1/namespaces/{self._namespace}/pods", f"metadata.name={self._pod_name}"
         return next(iter(await self.api.items(path, fieldSelector=name)), None)
+
+
+def _is_broken(pod: Object) -> bool:
+    """It is not ready, and that is not because it is starting or ending."""
+    if is_serving(pod) or is_terminating(pod):
+        return False
+    status = pod["status"]
+    for one in *status.get("initContainerStatuses", ()), *status.get("containerStatuses", ()):
+        if (
+            one.get("restartCount")
+            or one.get("state", {}).get("waiting", {}).get("reason") not in STARTING_REASONS
+        ):
+            return True
+    if status.get("phase") != "Running":
+        return False
+    ready = next((one for one in status.get("conditions", ()) if one["type"] == "Ready"), dict[str, str]())
+    started, changed = status.get("startTime"), ready.get("lastTransitionTime")
+    if not (started and changed):
+        return True
+    return (
+        datetime.fromisoformat(changed) - datetime.fromisoformat(started)
+    ).total_seconds() > FIRST_STATUS_S

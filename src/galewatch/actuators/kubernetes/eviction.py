@@ -33,6 +33,8 @@ class Guard:
         self._change, self._api, self._target = change, change.api, target
         self._force, self._is_first = force, is_first
         self._is_over = False
+        self.lacks_peer = False
+        """Whether a pod has stayed because it is its workload's last ready one."""
         self.refused_under: Object | None = None
         """If a budget or a webhook has refused an eviction: the target, as it was read just before."""
 
@@ -62,6 +64,7 @@ class Guard:
         if latest is None or _as_judged(latest) != _as_judged(pod):
             return ""
         if needs_peer and not (peer and is_serving(peer)):
+            self.lacks_peer = True
             return f"evicting {name} could take its workload's last ready pod"
         return await self._send(latest, target, asked + CHECK_LIFETIME_S)
 

@@ -56,6 +56,16 @@ def hand_back_count(scaled: Object) -> bool:
     return bool(ours)
 
 
+def another_set_count(scaled: Object) -> bool:
+    """Whether someone else was the last to change the number that a `scale` sets."""
+    managers = {
+        entry.get("manager")
+        for entry in scaled["metadata"].get("managedFields", ())
+        if COUNTS & entry.get("fieldsV1", {}).get("f:spec", {}).keys()
+    }
+    return bool(managers) and FIELD_MANAGER not in managers
+
+
 def note_as_applied(workload: Object, restored: Object) -> None:
     """Has the next client-side `kubectl apply` remove what the rollback brings back and the fix lacks.
 

@@ -4,33 +4,34 @@ The mark goes on the object that is edited, and autoscalers come and go. So an a
 and moves to an autoscaler only by *pinning* that one's UID on the workload. A pin is written like a mark, so
 an attempt is either void, made on the workload, or pinned, and every machine finds the same.
 
-The edited object also keeps each kind's last *step*, so that an undo takes back just that, and only once.
+The edited object also keeps each action's step (`steps.py`), so that an undo takes back just that, once.
 """
 
 import copy
 import re
+from collections.abc import Mapping
 
 from galewatch.actuators.base import Outcome, Reply, Standing
+from galewatch.actuators.kubernetes import steps
 from galewatch.actuators.kubernetes.api import Object
 from galewatch.actuators.kubernetes.change import Declined, Deleted, annotations, hashed, labels
 from galewatch.actuators.kubernetes.mark import MARK_LABEL, NOTE_ANNOTATION, Mark
-from galewatch.actuators.kubernetes.ownership import hand_back_count
+from galewatch.actuators.kubernetes.ownership import another_set_count, hand_back_count
+from galewatch.actuators.kubernetes.steps import STEP_LABEL, UNDONE, Step
 from galewatch.actuators.kubernetes.workloads import WorkloadChange
 from galewatch.policy.verbs import scaling_problem
 
 PIN_LABEL = "galewatch.io/pinned-attempt"
 """A mark. It is void, since that attempt can no longer be made on the workload itself."""
 AUTOSCALER_LABEL = "galewatch.io/pinned-to"
-STEP_LABEL = "galewatch.io/scaled-"
-"""With a hash of the kind. Its value is such as `4.7`, and `UNDONE` after the undo."""
-UNDONE = "undone"
+NOTE = re.compile(r"\w+ went from (\d+) to (\d+)")
 
 
 class Scale(WorkloadChange):
     async def read(self) -> Object:
         workload = await super().read()
         attempt, mark, pin = self.attempt, Mark.on(workload), Mark.on(workload, PIN_LABEL)
-        self._was_scaled = pin is not None or _step_label(attempt.undoes) in labels(workload)
+        self._was_scaled = pin is not None or self._label in labels(workload)
         if mark and mark.records(attempt):
             return workload
         pinned = labels(workload).get(AUTOSCALER_LABEL, "") if pin and pin.records(attempt) else None
@@ -57,13 +58,13 @@ class Scale(WorkloadChange):
         attempt, spec = self.attempt, target["spec"]
         if problem := scaling_problem(attempt.params):
             raise Declined(problem)
-        by, most = (int(float(str(attempt.params[name]))) for name in ("by", "max"))
+        by, most = _amounts(attempt.params)
         field = "maxReplicas" if "maxReplicas" in spec else "replicas"
-        old, least = spec[field], max(1, spec.get("minReplicas", 1))
+        old, least = spec[field], _least(target)
         if attempt.undoes:
-            by = self._left_to_undo(target, old, by)
-            _shift_later_steps(target, _step_label(attempt.undoes), by)
-            labels(target)[_step_label(attempt.undoes)] = UNDONE
+            step = self._left_to_undo(target, old, by)
+            by = min(0, max(by, -step.size)) if by < 0 else max(0, min(by, -step.size))
+            steps.remove(target, self._label, attempt.undone, step, by)
             if not by:
                 return Reply(Outcome.DONE, f"{field} is {old}, and nothing is left to undo")
         if not old:
@@ -73,7 +74,7 @@ class Scale(WorkloadChange):
             raise Declined(f"{field} is {old}, and may go no {'higher' if by > 0 else 'lower'} than {new}")
         spec[field] = new
         if not attempt.undoes:
-            labels(target)[_step_label(attempt.kind)] = f"{old}.{new}"
+            steps.add(target, self._label, Step(old, new))
         return Reply(Outcome.DONE, f"{field} went from {old} to {new}")
 
     async def tidy(self) -> None:
@@ -81,25 +82,52 @@ class Scale(WorkloadChange):
             await self.store(target)
 
     async def tend(self, target: Object, standing: Standing) -> str | None:
-        steps = {
-            labels(one).get(_step_label(standing.kind)) for one in (target, *await self._autoscalers(target))
+        found = [labels(one) for one in (target, *await self._autoscalers(target))]
+        of_kind = {
+            one[name].partition(".")[0] for one in found if (name := steps.label_for(standing.kind)) in one
         }
-        return "its undo has run already" if steps - {None} == {UNDONE} else None
+        is_undone = of_kind == {UNDONE} or any(steps.undone(standing.id) in one.values() for one in found)
+        return "its undo has run already" if is_undone else None
 
-    def _left_to_undo(self, target: Object, count: int, by: int) -> int:
-        """As much of `by` as the step added, and no more than leads back to where that began."""
-        step = labels(target).get(_step_label(self.attempt.undoes))
-        if step == UNDONE or not count:
-            return 0
-        # Releases up to 0.8.0 recorded a step only in their note.
-        found = re.search(r"(\d+)(?:\.| to )(\d+)$", step or annotations(target).get(NOTE_ANNOTATION, ""))
-        if not found and self._was_scaled:
-            return 0  # The step was made on another object: an autoscaler has come or gone since.
-        if not found:
-            raise Declined("nothing shows that this object was scaled: it may have replaced the one that was")
-        before, after = map(int, found.groups())
-        bounds = by, before - after, before - count
-        return min(0, max(bounds)) if by < 0 else max(0, min(bounds))
+    def _left_to_undo(self, target: Object, count: int, by: int) -> Step:
+        if self._label in labels(target):
+            return steps.in_force(target).get(self._label, Step(count, count)).left_at(count)
+        if step := self._unlabelled_step(target, count, by):
+            return step.left_at(count)
+        if self._was_scaled:  # On another object: an autoscaler has come or gone since.
+            return Step(count, count)
+        raise Declined(
+            "what is left of the scale is unknown: someone has set the count, or replaced the object"
+        )
+
+    def _unlabelled_step(self, target: Object, count: int, by: int) -> Step | None:
+        """Releases up to 0.8.0 kept a step only in the object's note, which the next action replaces.
+
+        An earlier step is still whole if nobody else has set the count, and its bound cannot have cut it short.
+        """
+        if (mark := Mark.on(target)) is None:
+            return None
+        found = NOTE.fullmatch(annotations(target).get(NOTE_ANNOTATION, ""))
+        noted = Step(int(found[1]), int(found[2])) if found and mark.state is Outcome.DONE else None
+        if noted and noted.size * by < 0 and not any(name.startswith(STEP_LABEL) for name in labels(target)):
+            labels(target)[STEP_LABEL + mark.action] = str(noted)  # Its kind is not known.
+        later = steps.in_force(target)
+        if (own := STEP_LABEL + hashed(self.attempt.undone)) in later:
+            del labels(target)[own]
+            return later[own]
+        if another_set_count(target) or scaling_problem(self.attempt.undone_params):
+            return None
+        size, most = _amounts(self.attempt.undone_params)
+        after = count - sum(one.left_at(count).size for one in later.values() if one.size * size > 0)
+        if after >= most if size > 0 else after <= _least(target):
+            raise Declined(
+                "the scale may have stopped at its bound, and an earlier release kept no record of that"
+            )
+        return Step(after - size, after)
+
+    @property
+    def _label(self) -> str:
+        return steps.label_for(self.attempt.undoes or self.attempt.kind, self.attempt.item)
 
     @property
     def _scalers(self) -> str:
@@ -113,17 +141,9 @@ class Scale(WorkloadChange):
         ]
 
 
-def _shift_later_steps(target: Object, undone: str, by: int) -> None:
-    """Steps that were made on top of an undone one now begin that much further back."""
-    steps = {
-        name: (int(found[1]), int(found[2]))
-        for name, step in labels(target).items()
-        if name.startswith(STEP_LABEL) and (found := re.fullmatch(r"(\d+)\.(\d+)", step))
-    }
-    for name, (before, after) in steps.items() if undone in steps else ():
-        if name != undone and (before - steps[undone][1]) * by <= 0:
-            labels(target)[name] = f"{before + by}.{max(0, after + by)}"
+def _amounts(params: Mapping[str, object]) -> tuple[int, ...]:
+    return tuple(int(float(str(params[name]))) for name in ("by", "max"))
 
 
-def _step_label(kind: str) -> str:
-    return STEP_LABEL + hashed(kind)
+def _least(target: Object) -> int:
+    return max(1, int(target["spec"].get("minReplicas", 1)))

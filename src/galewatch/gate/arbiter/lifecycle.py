@@ -85,6 +85,7 @@ class Lifecycle:
         """Starts the action of the decision that is about to be put out."""
         clock, is_shadow = self._clock, self._targets.is_shadow(need, planned.item)
         declared = self._outline.policy.actions[need.kind]
+        undone = undone_by(self._outline, self._targets[self._outline.key_of(need)], need.kind, planned.item)
         act = Act(
             id=self._sequence.next_action_id(self._memory.cluster),
             number=self._sequence.next_number,
@@ -100,6 +101,9 @@ class Lifecycle:
             known_bad=planned.known_bad,
             verb=declared.verb or "",
             undoes=declared.undoes or "",
+            undone=undone.action if undone else "",
+            undone_params=undone.params if undone else {},
+            ailed_ts=self._ailed_ts(need, planned.item) if planned.item and by == AGENT else 0.0,
             decided_at=clock.time,
             templates=self._templates(need) if declared.reverts_deploy_within_s else {},
             waiting_since=clock.time,
@@ -121,6 +125,10 @@ class Lifecycle:
         else:
             self._targets.begin(key, self._with_approval(act), tuple(past))
         return Ordered(act.id, act.kind, act.target, act.params)
+
+    def _ailed_ts(self, need: Need, item: Item) -> float:
+        level = self._cases.level(*need).of(item)
+        return max(level.ailed_ts, 0.0)
 
     def _templates(self, need: Need) -> dict[str, str]:
         return dict(self._outline.fleet.details("service", need.target).templates)

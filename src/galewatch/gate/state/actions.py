@@ -46,6 +46,11 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """As the policy had it at the commit, so that an edit changes no attempt."""
     undoes: str = ""
     """The kind whose effect it takes back, if it is an undo."""
+    undone: str = ""
+    undone_params: Params = {}
+    """The id and parameters of that kind's action, if one is in force."""
+    ailed_ts: float = 0.0
+    """If the agent took it for an item: of the last bad sample that it knew of. Otherwise 0."""
     decided_at: float = 0.0
     """The log time of its commit. 0 in one from a release up to 0.8.0."""
     state: State = "pending"
