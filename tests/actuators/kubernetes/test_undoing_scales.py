@@ -127,6 +127,15 @@ def test_2361_a_scale_of_0_8_0_is_not_taken_from_a_count_that_a_person_has_set(p
     assert plane.get("deployment/web", "-n", name)["spec"]["replicas"] == 4
 
 
+def test_a_step_on_an_autoscaler_that_has_gone_is_not_taken_for_one_of_0_8_0():
+    server = Scaled()
+    server.add_autoscaler("db", 9)
+    up = server.up("some", 3)
+    server.restart()
+    del server.objects["horizontalpodautoscalers", "db"]
+    assert (server.undo(up), replicas(server)) == (Outcome.DONE, 4)
+
+
 def test_a_scale_of_0_8_0_is_not_undone_on_a_later_workload():
     server = Scaled()
     up = server.up("some", 3, is_by_0_8_0=True)

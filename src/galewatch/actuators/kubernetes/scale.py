@@ -31,7 +31,7 @@ class Scale(WorkloadChange):
     async def read(self) -> Object:
         workload = await super().read()
         attempt, mark, pin = self.attempt, Mark.on(workload), Mark.on(workload, PIN_LABEL)
-        self._was_scaled = pin is not None or self._label in labels(workload)
+        self._is_pinned, self._is_on_workload = pin is not None, self._label in labels(workload)
         if mark and mark.records(attempt):
             return workload
         pinned = labels(workload).get(AUTOSCALER_LABEL, "") if pin and pin.records(attempt) else None
@@ -92,9 +92,10 @@ class Scale(WorkloadChange):
     def _left_to_undo(self, target: Object, count: int, by: int) -> Step:
         if self._label in labels(target):
             return steps.in_force(target).get(self._label, Step(count, count)).left_at(count)
-        if step := self._unlabelled_step(target, count, by):
+        is_elsewhere = self._is_on_workload if "maxReplicas" in target["spec"] else self._is_pinned
+        if not is_elsewhere and (step := self._unlabelled_step(target, count, by)):
             return step.left_at(count)
-        if self._was_scaled:  # On another object: an autoscaler has come or gone since.
+        if is_elsewhere or self._is_pinned:  # An autoscaler has come or gone since the step.
             return Step(count, count)
         raise Declined(
             "what is left of the scale is unknown: someone has set the count, or replaced the object"
@@ -103,7 +104,7 @@ class Scale(WorkloadChange):
     def _unlabelled_step(self, target: Object, count: int, by: int) -> Step | None:
         """Releases up to 0.8.0 kept a step only in the object's note, which the next action replaces.
 
-        An earlier step is still whole if nobody else has set the count, and its bound cannot have cut it short.
+        An earlier step is whole if nobody else has set the count, and its bound cannot have cut it short.
         """
         if (mark := Mark.on(target)) is None:
             return None
