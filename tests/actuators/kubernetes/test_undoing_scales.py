@@ -116,12 +116,13 @@ def test_2361_the_last_scale_of_0_8_0_gives_back_only_what_its_bound_let_it_add(
 @pytest.mark.parametrize("is_put_back", [False, True])
 def test_2361_a_scale_of_0_8_0_is_not_taken_from_a_count_that_a_person_has_set(plane, name, is_put_back):
     deploy(plane, name, "v1", replicas=4)
-    up, undo = (action("scale", f"{name}/web", by=by, max=20) for by in (3, -3))
+    up = action("scale", f"{name}/web", by=3, max=20)
     patch = {"metadata": {"labels": {MARK_LABEL: str(Mark.of(up, Outcome.DONE))}}, "spec": {"replicas": 7}}
     plane.kubectl("patch", "deployment/web", "-n", name, "--field-manager=galewatch", "-p", json.dumps(patch))
     assert execute(plane, action("restart", f"{name}/web")) is Outcome.RUNNING
     if is_put_back:
         plane.kubectl("scale", "deployment/web", "-n", name, "--replicas=4")
+    undo = action("scale", f"{name}/web", by=-3, max=20)
     outcome = execute(plane, replace(undo, undoes="more", undone=up.id, undone_params=up.params))
     assert outcome is (Outcome.REFUSED if is_put_back else Outcome.DONE)
     assert plane.get("deployment/web", "-n", name)["spec"]["replicas"] == 4
