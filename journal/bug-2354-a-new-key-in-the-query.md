@@ -1,9 +1,11 @@
-# Bug 2354: after a webhook's key in the query is changed, a stop does not reach its action
+# Bug 2354: after a key in a webhook's query changed, a stop did not reach its running action
 
-Found by a model-run tester. 0.8.0 has it too.
+**Found by** a model-run tester. The drain ran on, and only `former_actuator` was paged.
 
-`Targets._successor` wants the same query, so the attempt is asked about with the revoked key, and pages `former_actuator`.
+**Cause.** A denied attempt took a new password, but not a new query, which [may name another account](bug-313-drill-with-another-query.md).
 
-The manual promises the new login only for a password, though it advises putting a key in the query. Another key may be another account, so the right fix may be a sentence there.
+**Fix.** It takes the new query too, to settle and abort. Action ids are unique, so another account can answer only `void`, and that answer is not believed. No `execute` is sent with such a login.
 
-On real processes it failed twice, and passes with a password. Test: `tests/known_bugs/test_what_actuators_fixes_left.py`.
+**Test.** `tests/executor/test_changed_keys.py`.
+
+**Cost.** An attempt that truly is void then becomes `unknown`, and pages. Only a denied call takes this path, so nothing was timed.

@@ -47,6 +47,8 @@ class Target:
         self.calls = 0
         self.login = setting
         """The setting whose credentials it uses: its own, until the target denies those."""
+        self.may_be_stranger = False
+        """That login has another query, which may hold a new key, or may name another account."""
         self.is_denied = False
         self._surprise = ""
 
@@ -105,6 +107,8 @@ class Targets:
         target = self._targets.get(call.actuator)
         if target is None or target.actuator is None:
             return Reply(Outcome.UNSENT)
+        if (may_be_stranger := target.may_be_stranger) and call.verb == "execute":
+            return Reply(Outcome.UNSENT)  # It is then claimed anew, for the present setting.
         target.calls, login = target.calls + 1, target.login
         try:
             if call.verb == "abort":
@@ -119,6 +123,8 @@ class Targets:
             reply = Reply(Outcome.LOST, target.surprised_by(error))
         finally:
             target.calls -= 1
+        if may_be_stranger and reply.outcome is Outcome.VOID:
+            reply = Reply(Outcome.CANNOT_SETTLE, "only the new key was asked, which may be another account's")
         target.is_denied = reply.is_denied
         self._renew_login(target)
         if reply.is_denied and target.login != login and call.verb != "execute":
@@ -170,20 +176,23 @@ class Targets:
             await actuator.close()
 
     def _renew_login(self, target: Target) -> None:
-        if target.is_denied:
-            target.login = self._successor(target.setting) or target.login
+        if target.setting in self._current.values():
+            target.login, target.may_be_stranger = target.setting, False
+        elif target.is_denied and (found := self._successor(target.setting)):
+            target.login, target.may_be_stranger = found
 
-    def _successor(self, former: str) -> str | None:
-        """The setting that replaced this one, if only its password differs.
+    def _successor(self, former: str) -> tuple[str, bool] | None:
+        """The setting that replaced this one, if only its password or query differs. And if the query does.
 
         Another account at the same address has its own records, and would call this one's attempts void.
         """
         successors = self._wanted.get(former, set())
-        if former in self._current.values() or len(successors) != 1:
+        if len(successors) != 1:
             return None
         (successor,) = successors
         with suppress(InvalidInput):
             old, new = (credentials.resolve(self._folder, one) for one in (former, successor))
+            has_other_query, old, new = old.query != new.query, old.with_query(None), new.with_query(None)
             if new.with_user(None) == old or new.with_password(None) == old.with_password(None):
-                return successor
+                return successor, has_other_query
         return None

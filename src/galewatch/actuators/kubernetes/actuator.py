@@ -35,7 +35,13 @@ from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object,
 from galewatch.actuators.kubernetes.change import Change, Declined, Deleted, annotations, labels
 from galewatch.actuators.kubernetes.delete_pod import DeletePod
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
-from galewatch.actuators.kubernetes.mark import MARK_LABEL, NOTE_ANNOTATION, Mark
+from galewatch.actuators.kubernetes.mark import (
+    ACTION_ANNOTATION,
+    MARK_LABEL,
+    NOTE_ANNOTATION,
+    Mark,
+    annotated_action,
+)
 from galewatch.actuators.kubernetes.restart import Restart
 from galewatch.actuators.kubernetes.rollback import Rollback
 from galewatch.actuators.kubernetes.scale import Scale
@@ -43,7 +49,6 @@ from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
 
 T = TypeVar("T")
 
-ACTION_ANNOTATION = "galewatch.io/action"  # The mark has only a hash of the id.
 NOTE_CHARS_MAX = 1000
 WRITE_TRIES = 8  # Status updates change an object's version too, so a conflict is routine.
 
@@ -219,7 +224,7 @@ async def _tidied(change: Change, reply: Reply) -> Reply:
 
 def _action_behind(mark: Mark, target: Object) -> str | None:
     """None if the annotation is gone, or is an older one that `kubectl rollout undo` has put back."""
-    action = annotations(target).get(ACTION_ANNOTATION, "").partition(" ")[2].rpartition(": ")[0]
+    action = annotated_action(target)
     return action if mark.is_of(action) else None
 
 
