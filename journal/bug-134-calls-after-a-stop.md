@@ -30,20 +30,20 @@ The tests are `tests/operations/test_open_attempts.py` and `test_a_stop_voids_th
 
 ## Bounded in 0.9.0
 
-"No check can close it" is true of checks, but the kernel can act while the process is stopped. The executor now sets a timer for 2 s after its last check, around the write of each `execute`.
-The timer's signal goes to the writing thread, and a handler in C shuts the socket for writing before that thread's next instruction. Others take 6 s to give an action up as `unknown`, so a paused process can no longer send a call that a person has resolved.
+"No check can close it" is true of checks, but the kernel can act while the process is stopped. The executor now sets a timer for 3 s after its last check, around the write of each `execute`.
+The timer's signal goes to the writing thread, and ends the process before that thread's next instruction. Others take 6 s to give an action up as `unknown`, so a paused process can no longer send a call that a person has resolved.
 
 | rejected | why |
 |---|---|
 | A second look at the clock, or a handler in Python | The pause may come after the last bytecode before the write |
-| A timer that kills the process | It loses the answers to all its other calls |
+| A handler in C that only shuts the socket (`experiments/socket-deadline/`) | It passed the same test, and keeps the answers to other calls. But native code is kept for hot loops, and the pause must fall within microseconds of the write |
 | Shutting the socket both ways | If the pause came just after the write, that loses the answer |
 
 `tests/executor/test_lease.py` stops a process inside the transport's write, with and without the lease.
 
-A call can still follow a stop within those 2 s, and later if the network holds it or the whole machine is paused. The sender then sees just what it sees with no stop, so only the target can refuse it.
+A call can still follow a stop within those 3 s, and later if the network holds it or the whole machine is paused. The sender then sees just what it sees with no stop, so only the target can refuse it.
 Requests to Kubernetes have no lease. Their attempt's label shuts a late edit out.
-The lease takes 8 µs of each call, at a load average of 36. Whole calls were not timed beside 0.8.0.
+The rival in C took 8 µs of each call, at a load average of 36. The lease takes 11 µs, at a load of over 50. Whole calls were not timed beside 0.8.0.
 
 ## Test
 

@@ -10,14 +10,14 @@ import time
 
 import pytest
 
-from galewatch.native.deadline import writable_until
+from galewatch.executor import lease
 
 CALLER = """
 import functools, os, signal, sys, time, uvloop, yarl
 from aiohttp.http import StreamWriter
 from galewatch.actuators.base import Attempt
 from galewatch.actuators.webhook import Webhook
-from galewatch.native.deadline import writable_until
+from galewatch.executor import lease
 
 url, lease_s = yarl.URL(sys.argv[1]), float(sys.argv[2])
 
@@ -31,7 +31,7 @@ StreamWriter._write = after_a_pause(StreamWriter._write)
 StreamWriter._writelines = after_a_pause(StreamWriter._writelines)
 
 async def permit():
-    return lambda socket: writable_until(time.monotonic() + lease_s, socket)
+    return lambda: lease.until(time.monotonic() + lease_s)
 
 async def call():
     webhook = Webhook(lambda: url)
@@ -49,17 +49,14 @@ def test_a_call_does_not_leave_after_its_lease(lease_s, received):
         caller = cleanup.enter_context(subprocess.Popen([sys.executable, "-c", CALLER, url, str(lease_s)]))
         cleanup.callback(caller.kill)
         assert os.WIFSTOPPED(os.waitpid(caller.pid, os.WUNTRACED)[1])
-        time.sleep(3.5)
+        time.sleep(3.5 + lease.GRACE_S)
         caller.send_signal(signal.SIGCONT)
         assert cleanup.enter_context(listener.accept()[0]).recv(4) == received
 
 
-def test_a_lease_that_has_run_out_allows_no_write_and_one_that_was_left_shuts_nothing():
-    ours, theirs = socket.socketpair()
-    with ours, theirs:
-        with writable_until(time.monotonic() + 3, ours.fileno()):
-            pass
-        time.sleep(3.5)
-        assert ours.send(b"x") == 1
-        with pytest.raises(TimeoutError), writable_until(time.monotonic(), ours.fileno()):
-            pass
+def test_a_lease_that_has_run_out_allows_no_write_and_one_that_was_left_ends_nothing():
+    with lease.until(deadline := time.monotonic() + 3):
+        pass
+    time.sleep(3.5 + lease.GRACE_S)
+    with pytest.raises(TimeoutError), lease.until(deadline):
+        pass

@@ -16,8 +16,8 @@ from typing import Literal, Protocol
 BLOCKED = "blocked: "
 """Begins the note of a running attempt that something holds up. A minute of the same note pages."""
 
-Lease = Callable[[int], AbstractContextManager[None]]
-"""Entered with a socket's descriptor around a write, it keeps that from leaving long after its permit."""
+Lease = Callable[[], AbstractContextManager[None]]
+"""Entered around a write, it keeps that from leaving long after its permit."""
 
 Permit = Callable[[], Awaitable[Lease | None]]
 """Returns if an effect is allowed at this moment, and raises `Withheld` if not."""

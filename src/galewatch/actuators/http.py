@@ -100,8 +100,7 @@ class _PermittedBody(aiohttp.BytesPayload):
             self.refusal = refusal
             raise
         assert isinstance(writer, StreamWriter)
-        socket = lease and writer.transport and writer.transport.get_extra_info("socket")
-        with lease(socket.fileno()) if lease and socket else contextlib.nullcontext():
+        with lease() if lease else contextlib.nullcontext():
             self.is_kept_back = False
             # This hands the request to the kernel at once, and lets no other task run.
             await writer.write(self._value, drain=False)

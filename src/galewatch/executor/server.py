@@ -13,6 +13,7 @@ from galewatch.actuators.base import Lease, Outcome, Reply
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Malformed, Unavailable
+from galewatch.executor import lease
 from galewatch.executor.core import Call, Executor
 from galewatch.executor.forgotten import recognise, report_refusal
 from galewatch.executor.former_members import keep_stopping
@@ -27,7 +28,6 @@ from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Claim, Result, Steps
 from galewatch.log.client import LogClient
-from galewatch.native.deadline import writable_until
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Server
 
@@ -37,7 +37,7 @@ STEP_EVERY_S = 0.1
 STOPS_EVERY_S = 1.0
 LOSSES_EVERY_S = 0.5
 LEASE_S = 2.0
-"""A call to `execute` leaves within this long of the last check for new orders, or not at all."""
+"""A call to `execute` begins to leave within this long of the last check for new orders, or never."""
 
 
 async def serve(site: Site) -> None:
@@ -151,7 +151,7 @@ class ExecutorServer:
         attempt = call.attempt
         objection, host = partial(self._objection, call), str(attempt.params.get("host", ""))
         checked = await self._view.confirm(attempt.target, attempt.id, objection, host)
-        return partial(writable_until, checked + LEASE_S) if call.verb == "execute" else None
+        return partial(lease.until, checked + LEASE_S) if call.verb == "execute" else None
 
     async def _objection(self, call: Call) -> str | None:
         return None if self._core.still_wants(call) else "the action has been aborted, taken over or ended"

@@ -3,6 +3,4 @@
 The wrapper answers for types, lengths and contiguity. The C checks every index that comes from data,
 allocates nothing and keeps no state. Its results are the same on every machine, and `tests/native/` compares
 them with plain Python's.
-
-`deadline.c` is no such loop. It is in C because Python runs a signal's handler too late.
 """
