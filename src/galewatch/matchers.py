@@ -29,9 +29,9 @@ _DOUBTS_IF_BARE = {
     ): "Check its quotes, and what is in and after them",
     re.compile(r"^(?:[^,;{[]|\{[^}]*\}|\[[^]]*\])*[,;]"): _LIST,
 }
-_DOUBTS_IF_BARE_TEXT = _DOUBTS_IF_BARE | {re.compile(r"[,|*]|^[!~]|}$|^[[(].*[])]$"): _LIST}
+_DOUBTS_IF_BARE_TEXT = _DOUBTS_IF_BARE | {re.compile(r"[,|*]|^[!~]|}$|^[(\[].*[])]$"): _LIST}
 _DOUBTS_IF_BARE_REGEX = _DOUBTS_IF_BARE | {
-    re.compile(r"^(\[[^][]*[,\s][^][]*\]|\{.*\})$|[[(|][\"'`]|\s\||\|\s"): _LIST,
+    re.compile(r"^(\[[^][]*[,\s][^][]*\]|\{.*\})$|[(\[|][\"'`]|\s\||\|\s"): _LIST,
 }
 """What a person may have meant otherwise than it reads, each with the advice."""
 
