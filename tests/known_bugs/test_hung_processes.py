@@ -4,12 +4,8 @@ import asyncio
 from types import SimpleNamespace
 from unittest import mock
 
-import msgspec
-
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import Unavailable
 from galewatch.executor import health
-from galewatch.gate.crew.api import READY, Errand
-from galewatch.gate.crew.child import _Child
 from galewatch.gateway.backend.siblings import MISSED_REPORTS_MAX, Report, Siblings
 from tests.executor.test_health import answering
 from tests.executor.test_settings import site_in
@@ -40,14 +36,3 @@ def test_2083_a_hung_second_gateway_is_restarted(tmp_path, has_reported):
     supervisor = mock.AsyncMock()
     asyncio.run(watch())
     assert mock.call("gateway", 1) in supervisor.run.call_args_list
-
-
-@with_control("error", Unavailable, InvalidInput, "2086: a read's error ends the part that it was put to")
-def test_2086_a_read_that_fails_is_answered_with_its_error(error):
-    async def read():
-        part = mock.Mock(_plumbing=SimpleNamespace(line=0))
-        _Child._begin(part, Errand(1, [0], READY.name, msgspec.msgpack.encode(None)), {READY: failing})
-        return await asyncio.gather(*part._tasks.create_task.call_args.args, return_exceptions=True)
-
-    failing = mock.AsyncMock(side_effect=error("planted"))
-    assert asyncio.run(read()) == [None]

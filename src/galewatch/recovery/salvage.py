@@ -227,7 +227,7 @@ def _rewound(later: Attested, index: int) -> Attested:
         confirmed=confirmed,
         digest=digest,
         set_aside=set_aside,
-        stepwise=[(after, min(last, index)) for after, last in later.stepwise if after < index],
+        stepwise=later.stepwise_through(index),
         seals=seals,
         taken_over_at=min(later.taken_over_at, index),
     )

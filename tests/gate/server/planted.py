@@ -11,6 +11,8 @@ import sys
 from pathlib import Path
 
 HERE = Path(__file__).parent
+DEADLY = 137
+"""An event with this value ends the process that reads it in a batch that is set aside."""
 
 
 def plant_in_gate(name):
@@ -70,6 +72,11 @@ def plant_in_gate(name):
             raise OverflowError("planted")
         examine(shard, needs)
 
+    def planted_salvage(shard, samples, position, salvage=Shard.salvage):
+        if samples and DEADLY in samples.value:
+            os._exit(137)
+        return salvage(shard, samples, position)
+
     def planted_load(content):
         if upgraded and (HERE / "cannot-load").exists():
             raise ValueError("planted")
@@ -102,6 +109,7 @@ def plant_in_gate(name):
 
     handover.load, Slots.consider, Shard.examine = planted_load, planted_consider, planted_examine
     sizing.processes, layout.YOUNG_S, checkpoint.arbiters_state = planted_sizing, 0, planted_state
+    Shard.salvage = planted_salvage
     Dealer.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
 
 

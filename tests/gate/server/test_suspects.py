@@ -1,5 +1,7 @@
 """The note from which a gate learns which entry its last process died on."""
 
+import random
+
 import pytest
 
 from galewatch.gate.server.suspects import Suspects
@@ -29,3 +31,34 @@ def test_each_deadly_entry_is_blamed_after_three_deaths(tmp_path, reads, deadly)
     for _ in range(3 * len(deadly) + 1):
         fold_until_death(tmp_path, reads, left)
     assert not left
+
+
+def test_deaths_from_before_an_entry_was_set_aside_do_not_count_against_what_is_left_of_it(tmp_path):
+    for _ in range(3):
+        fold_until_death(tmp_path, READS[0], [5])
+    assert Suspects(tmp_path).is_fatal(5)
+    (suspects := Suspects(tmp_path)).enter(1)
+    assert not suspects.is_fatal(5)
+
+
+@pytest.mark.parametrize(("has_died", "tries"), [(False, 2), (True, 3)])
+@pytest.mark.parametrize("first", [range(5, 6), range(3, 9)])
+@pytest.mark.parametrize("last_read", [range(0), range(5, 6), range(1, 20)])
+def test_a_parts_error_must_repeat_once_and_its_death_twice(tmp_path, has_died, tries, first, last_read):
+    Suspects(tmp_path).note(last_read)
+    suspects = Suspects(tmp_path)
+    for epoch in range(2):
+        suspects.enter(epoch)
+        blamed = [suspects.blame(one, has_died) for one in [first] + [range(5, 6)] * 3]
+        assert blamed == [False] * (tries - 1) + [True] * (5 - tries)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_kills_blame_no_entry_that_is_folded_between_them(tmp_path, seed):
+    rng, suspects = random.Random(seed), Suspects(tmp_path)
+    for _ in range(100):
+        hit = range(first := rng.randint(1, 3), first + rng.choice([1, 1, 3]))
+        assert not suspects.blame(hit, has_died=True)
+        for index in range(1, 7):
+            with suspects.folding(range(index, index + 1)):
+                pass

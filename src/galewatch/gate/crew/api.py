@@ -65,6 +65,8 @@ class Reply(msgspec.Struct, frozen=True, array_like=True, tag=True):
     number: int
     answer: bytes
     error: str | None = None
+    is_invalid: bool = False
+    """The error is the request's own fault."""
 
 
 class Raised(msgspec.Struct, frozen=True, array_like=True, tag=True):

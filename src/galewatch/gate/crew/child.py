@@ -1,7 +1,7 @@
 """The process of a dealer, a shard or an arbiter. It follows one stream of messages, strictly in order.
 
-It keeps nothing on disk but its share of seals, and mends nothing. After any error it tells the history,
-which ends all its children and starts over.
+It keeps nothing on disk but its share of seals, and mends nothing. After an error in folding it tells the
+history, which ends all its children and starts over.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ import msgspec
 
 from galewatch.capture import Section
 from galewatch.cluster.config import Site
-from galewatch.errors import Unavailable
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import checkpoint, messages
 from galewatch.gate.crew import api
@@ -137,15 +137,18 @@ class _Child:
             self._board.reach(self._plumbing.line, clock().position, clock().time)
 
     def _begin(self, errand: Errand, handlers: Handlers) -> None:
-        """A handler sees this moment's state until it first waits."""
+        """A handler sees this moment's state until it first waits. It only reads, so it may fail safely."""
 
         async def answer() -> None:
             method = next(one for one in handlers if one.name == errand.method)
             try:
                 answered = await handlers[method](method.request.decode(errand.request))
                 reply = Reply(errand.number, _encode(answered))
-            except (Unavailable, OSError) as error:
-                reply = Reply(errand.number, b"", str(error) or repr(error))
+            except (InvalidInput, Unavailable, OSError) as error:
+                reply = Reply(errand.number, b"", str(error) or repr(error), isinstance(error, InvalidInput))
+            except Exception as error:
+                log.exception("cannot answer a request for %s", method.name)
+                reply = Reply(errand.number, b"", f"the gate cannot answer {method.name!r}: {error!r}")
             self._parent.send(_encode(reply))
 
         if self._plumbing.line in errand.lines:

@@ -20,7 +20,7 @@ import msgspec
 import psutil
 
 from galewatch.cluster.config import Site
-from galewatch.errors import Malformed, Unavailable
+from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.gate.api import PartStatus
 from galewatch.gate.crew.api import PLUMBING, READY, Errand, Plumbing, Raised, Reply, Role, Run, Start
 from galewatch.gate.crew.board import Board
@@ -220,10 +220,14 @@ class Answers(Generic[Rep]):
     def have_come(self) -> bool:
         return all(reply.done() for reply in self._replies)
 
+    async def wait(self, timeout_s: float) -> None:
+        await asyncio.wait(self._replies, timeout=timeout_s)
+
     async def all(self) -> list[Rep]:
         replies = [await reply for reply in self._replies]
-        for error in filter(None, (reply.error for reply in replies)):
-            raise Unavailable(error)
+        for reply in replies:
+            if reply.error:
+                raise (InvalidInput if reply.is_invalid else Unavailable)(reply.error)
         return [self._decode(reply.answer) for reply in replies]
 
 

@@ -32,10 +32,11 @@ HEAVY_STATEMENTS = 5000
 class Failed(Restart):
     """The gate raised an error on one of these entries."""
 
-    def __init__(self, indexes: range, cause: str, has_waiting: bool) -> None:
-        """`has_waiting` says that records before them were waiting for their round's end."""
+    def __init__(self, indexes: range, cause: str, has_waiting: bool, has_died: bool = False) -> None:
+        """`has_waiting` says that records before them were waiting for their round's end. `has_died` says
+        that one of the gate's other processes ended without an error, as when it is killed."""
         super().__init__(cause)
-        self.indexes, self.has_waiting = indexes, has_waiting
+        self.indexes, self.has_waiting, self.has_died = indexes, has_waiting, has_died
 
 
 class Pass(NamedTuple):
@@ -133,6 +134,10 @@ class Course:
     def is_set_aside(self, index: int) -> bool:
         return index in self._set_aside
 
+    def to_fold(self, one: Pass) -> list[Entry]:
+        first = one.entries[0]
+        return [self.attested.remains_of(first)] if self.is_set_aside(first.index) else one.entries
+
     def take(self, one: Pass, fold: Callable[[], Output]) -> Output:
         """`fold` brings the view to the pass's end. After `Failed`, the gate's state is undefined."""
         view, has_waiting = self.view, self.view.has_waiting
@@ -174,5 +179,5 @@ class Fold(Course):
 
     def apply(self, one: Pass, samples: Samples | None = None) -> Output:
         if self.is_set_aside(one.entries[0].index):
-            return self.take(one, lambda: self.gate.set_aside(one.entries[0]))
+            return self.take(one, lambda: self.gate.set_aside(*self.to_fold(one)))
         return self.take(one, lambda: self.gate.apply(one.entries, samples))

@@ -51,6 +51,7 @@ class Follower(ABC):
         self, fold: Course, desk: Desk, log: LogClient, files: Files, repair: Repair, suspects: Suspects
     ) -> None:
         self.fold, self.desk, self._log, self._suspects = fold, desk, log, suspects
+        suspects.enter(fold.confirmer.epoch)
         self.bell = Bell()
         """It rings when the gate has folded or released something."""
         self.feeds = Feeds(fold.view)
@@ -111,8 +112,7 @@ class Follower(ABC):
 
     @contextlib.contextmanager
     def _folding(self, one: Pass) -> Iterator[None]:
-        first = one.entries[0].index
-        if self._suspects.is_fatal(first) and first not in self.fold.attested.set_aside:
+        if self._suspects.is_fatal(one.entries[0].index):
             raise Failed(one.indexes, "the gate's process died on it", self.fold.view.has_waiting)
         self.sound = False
         with self._suspects.folding(one.indexes):

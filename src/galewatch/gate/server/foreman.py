@@ -26,6 +26,7 @@ PASS_POSITIONS_MAX, PASS_RECORDS_MAX = 200_000, 128
 PASSES_UNDER_WAY_MAX = 16
 """Shards can be so far apart, which evens out their lumpy work. It also bounds every queue between parts."""
 SEALS_UNDER_WAY_MAX = 2
+SEAL_WAIT_S = 30.0
 PROMPT_S = 0.5
 
 
@@ -60,7 +61,7 @@ class Foreman(Follower):
         if fall.is_frozen or not self._under_way:
             raise PartDown(fall.cause)
         indexes = range(self._under_way[0].one.indexes.start, self._under_way[-1].one.indexes.stop)
-        raise Failed(indexes, fall.cause, self.fold.view.has_waiting)
+        raise Failed(indexes, fall.cause, self.fold.view.has_waiting, has_died=not fall.has_raised)
 
     async def _hand_on(self, one: Pass) -> None:
         """A suspect is under way by itself, so that a failure can be laid to it."""
@@ -68,7 +69,9 @@ class Foreman(Follower):
         room = 1 if fold.is_alone(first) or fold.is_alone(first - 1) else PASSES_UNDER_WAY_MAX
         while not await self.bell.wait(lambda: len(under_way) < room, api.WAIT_S):
             pass
-        self._crew.deal(Run(one.entries, fold.is_set_aside(first)))
+        for seal in self._writing if self._suspects.has_ended_a_part(first) else ():
+            await seal.wait(SEAL_WAIT_S)  # Writing it may be what takes too much memory.
+        self._crew.deal(Run(fold.to_fold(one), fold.is_set_aside(first)))
         under_way.append(_UnderWay(one, time.monotonic(), []))
         if one.period:
             await self._seal_if_due(one.period, one.entries[-1].index)

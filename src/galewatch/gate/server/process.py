@@ -285,15 +285,14 @@ class GateProcess:
         first, last = failed.indexes[0], failed.indexes[-1]
         log.error("failed on entries %d to %d", first, last, exc_info=failed.__cause__)
         self._set_back(f"it cannot fold the log's entry {first}: {failed}"[:REASON_CHARACTERS_MAX])
-        second_try = first == last and first in self._suspects.indexes
         with contextlib.suppress(Unavailable):
-            if not second_try:
-                self._suspects.indexes = failed.indexes
+            if not self._suspects.blame(failed.indexes, failed.has_died):
                 await attest(self._log, Mark(self._name, epoch, wanted=last))
                 await asyncio.sleep(SECOND_TRY_AFTER_S)
                 return
             reason = str(failed)[:REASON_CHARACTERS_MAX]
-            await attest(self._log, Failure(self._name, epoch, first, reason, failed.has_waiting))
+            failure = Failure(self._name, epoch, first, reason, failed.has_waiting)
+            await attest(self._log, (await self._attested()).to_log(failure))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FAILED_WAIT_S):
                     while (attested := await self._attested()).epoch == epoch and attested.sealed < first:

@@ -134,7 +134,7 @@ class Reopening:
         stepwise = [(0, sys.maxsize if self._is_up_to_0_7_0 else attested.taken_over_at), *attested.stepwise]
         for is_skipped, run in groupby(entries, lambda entry: entry.index in attested.set_aside):
             if is_skipped:
-                for entry in run:
+                for entry in map(attested.remains_of, run):
                     # Releases that ignored labels took nothing from it.
                     (self.clock.advance if self.ignored_labels else self._editor.salvage)(entry)
             else:

@@ -49,7 +49,9 @@ class Era(NamedTuple):
         return gate
 
     def fold(self, gate: Gate, entry: Entry) -> Output:
-        return gate.set_aside(entry) if entry.index in self.attested.set_aside else gate.apply([entry])
+        if entry.index in self.attested.set_aside:
+            return gate.set_aside(self.attested.remains_of(entry))
+        return gate.apply([entry])
 
 
 def eras(entries: list[Entry]) -> Iterator[Era]:
@@ -118,7 +120,7 @@ class GateAudit:
             while (done := gate.clock.index) < index:
                 stop = min(index, done + rng.choice([1, 1000]), *(i - 1 for i in set_aside if i > done))
                 if stop == done:
-                    gate.set_aside(era.entries[done + 1 - first])
+                    era.fold(gate, era.entries[done + 1 - first])
                 else:
                     gate.apply(era.entries[done + 1 - first : stop + 1 - first])
             if b"".join(captured) != before:

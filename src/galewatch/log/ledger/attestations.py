@@ -13,6 +13,9 @@ A record is partly handled at its round's end, so a later entry may fail in its 
 records wait therefore set nothing aside. They make every unconfirmed record a round by itself, and the entry
 that fails next is the one to blame.
 
+Gates still read a little of an entry that is set aside, such as a batch's facts. If two fail on that too, the
+entry is left *unread*: it is passed as if it had no payload.
+
 The log's ledger keeps the result, so that a wiped member knows it before it folds anything. A gate starts
 from the ledger's copy, and applies the entries that it reads to that.
 
@@ -30,7 +33,7 @@ from operator import itemgetter
 import msgspec
 
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.ledger.rounds import Span
+from galewatch.log.ledger.rounds import UNREAD, Span
 
 VOTES_TO_SEAL = 3
 RULES_OF_0_5_0 = 5
@@ -124,7 +127,7 @@ class Attested(msgspec.Struct):
     set_aside: list[int] = []
     """The indexes of the entries that no gate or replica may fold."""
     stepwise: list[Span] = []
-    """Where gates have failed in mid-round, so that each record ends a round."""
+    """Where gates have failed in mid-round, so that each record ends a round. See also `to_log`."""
     seals: list[Seal] = []
     """Oldest first, and all under the present rules."""
     marked_under: int = RULES_OF_0_5_0
@@ -166,6 +169,34 @@ class Attested(msgspec.Struct):
         """Whether three members wait with the same later rules. Meanwhile nothing more is confirmed."""
         rules = [one.rules for one in self.waiting.values()]
         return any(rules.count(one) >= VOTES_TO_SEAL for one in rules)
+
+    def to_log(self, failure: Failure) -> Failure:
+        """What a gate should log. A failure on an entry that is set aside is restated, to leave it unread.
+
+        Members of 0.8.0 may share the log, and their ledgers must stay equal to this one. They ignore such a
+        failure. But two in mid-round, at `UNREAD` plus the index, make every ledger begin an epoch and note
+        that number in `stepwise`, together with what was confirmed by then.
+        """
+        index = failure.index
+        if index <= self.confirmed or index not in self.set_aside or self.is_unread(index):
+            return failure
+        return msgspec.structs.replace(failure, index=UNREAD + index, has_waiting=True)
+
+    def is_unread(self, index: int) -> bool:
+        """Not if two other gates had first confirmed what they read of it."""
+        return any(last == UNREAD + index and confirmed < index for confirmed, last in self.stepwise)
+
+    def remains_of(self, entry: Entry) -> Entry:
+        """As much as gates may read of an entry that is set aside."""
+        return msgspec.structs.replace(entry, payload=b"") if self.is_unread(entry.index) else entry
+
+    def stepwise_through(self, index: int) -> list[Span]:
+        """What `stepwise` says of the entries up to this one."""
+        return [
+            (after, last if last > UNREAD else min(last, index))
+            for after, last in self.stepwise
+            if after < index and last <= UNREAD + index
+        ]
 
     def apply(self, entry: Entry) -> None:
         self.index = entry.index

@@ -13,6 +13,8 @@ _ROUTINE = frozenset({b"report", b"join", b"claim", b"result", b"steps", b"chang
 
 Span = tuple[int, int]
 """The indexes after the first, up to and including the second."""
+UNREAD = 1 << 62
+"""Past every index. A span that ends beyond it is not about rounds: see `Attested.to_log`."""
 
 
 def is_routine(kind: Kind, payload: bytes) -> bool:
@@ -28,6 +30,6 @@ def ends_round(entry: Entry, stepwise: Iterable[Span] = ()) -> bool:
     if entry.count > 0 and not is_routine(entry.kind, entry.payload):
         return True
     for after, last in stepwise:
-        if after < entry.index <= last:
+        if after < entry.index <= last < UNREAD:
             return entry.holds_record
     return False
