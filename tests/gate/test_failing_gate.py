@@ -91,7 +91,8 @@ def test_a_person_gets_the_gates_out_of_any_error_while_deciding(monkeypatch, ow
     assert any("stopped until you resume" in page.summary for page in rig.pages.values())
 
     hold = records.Hold("host", "h15", True)
-    assert (rig.record(hold) or rig.record(hold)).error is None  # The first may be the entry that halts it.
+    first = rig.record(hold)  # It may be the entry that halts the gates.
+    assert (rig.record(hold) if "set aside" in first.message else first).error is None
     assert rig.configure(default_policy_text()).error is None
     assert rig.record(records.Stop(False)).error is None
     rig.rejoin()

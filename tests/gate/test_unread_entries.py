@@ -49,7 +49,8 @@ def test_gates_pass_a_batch_that_ends_their_processes(rig, monkeypatch, shards, 
                 rig.take(fold.apply(*fold.cut([entry])))
                 break
             two_fail(attested, entry.index)
-    assert rig.gate.clock.index == entry.index and rig.gate.memory.controls.stop
+    assert rig.gate.clock.index == entry.index
+    assert "could not be read: send them again" in rig.gate.memory.controls.stop.reason
     rig.gate = Gate(rig.gate.checkpoint())
     resume(rig)
     assert is_drained(rig, "h6")

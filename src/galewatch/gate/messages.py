@@ -321,9 +321,9 @@ open_piece = msgspec.msgpack.Decoder(OutlineChange).decode
 
 
 class Judge(Cue, frozen=True):
-    """An order that the dealer carries out, unless it is a repeat or the arbiter refuses it."""
+    """An order that the dealer carries out or sets aside, unless it is a repeat or the arbiter refuses it."""
 
-    order: records.Configure | records.Enlist | records.Retract
+    order: records.AnyOrder
     verdict: Answer | None
     """Given if the dealer has found a reason not to carry it out."""
     retraction: Retraction | None = None
@@ -417,6 +417,7 @@ class Skip(Cue, frozen=True):
 
     position: int
     is_report: bool
+    has_lost_facts: bool
 
 
 class StayHaltedOrResume(Cue, frozen=True):

@@ -344,6 +344,8 @@ class ArbiterEnd:
         earlier = [then for then in controls.set_aside_at if now - then < FAILURES_WITHIN_S]
         controls.set_aside_at = (*earlier, now)[-FAILURES_TO_HALT:]
         cause = f"the entry at position {skip.position} could not be handled, and was set aside"
+        if skip.has_lost_facts:
+            cause += ". Any facts and deploy notices in it could not be read: send them again first"
         if skip.is_report and not earlier:
             self.arbiter.pages.notify(Cause(key, f"A report was lost: {cause}", {}))
         else:

@@ -25,6 +25,7 @@ from galewatch.gate.checkpoint import Effect
 from galewatch.gate.dealer import outlining
 from galewatch.gate.dealer.editor import Dealt, Editor
 from galewatch.gate.dealer.hands import Hands
+from galewatch.gate.dealer.set_aside import verdict_on
 from galewatch.gate.messages import ArbiterCue, Link, Ruling
 from galewatch.gate.state.answers import PatchAnswers, refusal
 from galewatch.gate.state.clock import DOWN_S
@@ -98,18 +99,31 @@ class Dealer:
 
     def set_aside(self, entry: Entry) -> Dealt:
         """Passes an entry that gates have failed to fold, and assumes the worst of it."""
-        if self._editor.salvage(entry) or entry.kind is Kind.EVENTS:
+        is_batch, is_unread = entry.kind is Kind.EVENTS, entry.kind is not Kind.TICK and not entry.payload
+        if self._editor.salvage(entry) or is_batch or is_unread:
             self.roster.end_sessions()  # Workers read all of it, so they take the evidence afresh.
         self.round_index = entry.index
         if worker := self.roster.workers.get(records.reporter(entry) or ""):
             worker.session = None  # Its report may have withdrawn a vote.
         self._share_attendance()
-        if self._ask(cues.Skip(entry.first, is_report=bool(worker))).terms.unseen_stop == entry.index:
+        if judged := verdict_on(entry):
+            self._leave_receipt(judged)
+        skip = cues.Skip(entry.first, is_report=bool(worker), has_lost_facts=is_batch and is_unread)
+        if self._ask(skip).terms.unseen_stop == entry.index:
             self.state.stop_seen_at = 0
             if self._terms.is_halted:
                 self._shards.tell(cues.ForgetLevels())
         self._close()
         return self._end_pass()
+
+    def _leave_receipt(self, judged: cues.Judge) -> None:
+        """If an earlier copy of the order has an answer, that one stands."""
+        match judged.order:
+            case records.Change() | records.Refused(order=records.Change()):
+                answer = self._answers.once(judged.order, lambda: judged.verdict)
+                self._arbiter.tell(cues.Answered(self.clock.position, answer))
+            case _:
+                self._tell(judged)
 
     def take_over(self) -> Dealt:
         """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""

@@ -205,9 +205,6 @@ class Queries:
 
     async def _logged_answer(self, lookup: api.Lookup) -> Answer | None:
         await self._reach(lookup.index)
-        if lookup.index in self._fold.attested.set_aside:
-            cause = "the gates failed on this order, so it was set aside and all actions were stopped"
-            return Answer(error="invalid", message=cause)
         return self._view.answers.get(lookup.number)
 
     async def _news(self, wanted: api.NewsWanted) -> dict[str, msgspec.Raw]:
