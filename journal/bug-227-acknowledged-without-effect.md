@@ -60,7 +60,11 @@ in the order 0, 1 where the log has 1, 0, also when the sender's times differed.
 Folding it in its own place would change decisions that were seen. Leaving out only the failing events was not built: a gate's state is
 undefined after a failure, so each halving is a restart from a seal, on which two gates must agree in the log.
 
-**Why each stays.** These are arguments.
+**Folding the samples around the failure** was built, as `experiments/samples-set-aside.patch`: each sample of a batch that is set aside is folded, and an error skips only the rest of that sample's work.
+The expected failure then passes. But the condition has already stepped when the error comes, so the host is firing and nothing was told of it. In the patch's test its later bad samples changed nothing, and it was never drained.
+Today it is. Against a crash or a hang the patch would also cost the batch's facts, which would be [left unread](bug-2205-set-aside-batch-kills-gates-again.md). Samples come again with the next scrape and facts may not, so it was not kept.
+
+**Why each stays.** These are arguments. For producers, `tests/known_bugs/test_long_histories.py` has the expected failure, and two histories with one ledger.
 
 - *Producers.* After k names, a ledger of b bits is in the same state for two different sets of them once k is large enough. Batch 1 under a name in only one set must be stored in one history and not in the other.
   The whole log does hold the answer. But each new producer's first batch would then wait for a search of it, or of an index that grows for ever, and fail while the archive is down.
