@@ -9,8 +9,6 @@
 **Fix.** An undo carries its action's id and parameters, and the upgrade adds them to an unfinished one. The note counts only for the action that wrote it. Any other step is taken to be whole,
 if `managedFields` shows that nobody else has set the count, and the count is short of the step's bound. Otherwise its size is unknown, so the undo fails and pages.
 
-**Limit.** If someone reset the count and a later scale then changed it, `managedFields` no longer shows the reset, and the whole step is taken back, as 0.8.0 would have done.
-
 **Test.** `tests/actuators/kubernetes/test_undoing_scales.py`.
 
 **Cost.** No further request. Not timed.

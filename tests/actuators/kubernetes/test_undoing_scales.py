@@ -122,10 +122,11 @@ def test_2361_a_scale_of_0_8_0_is_not_taken_from_a_count_that_a_person_has_set(p
     assert execute(plane, action("restart", f"{name}/web")) is Outcome.RUNNING
     if is_put_back:
         plane.kubectl("scale", "deployment/web", "-n", name, "--replicas=4")
+    assert execute(plane, action("scale", f"{name}/web", by=2, max=20)) is Outcome.DONE
     undo = action("scale", f"{name}/web", by=-3, max=20)
     outcome = execute(plane, replace(undo, undoes="more", undone=up.id, undone_params=up.params))
     assert outcome is (Outcome.REFUSED if is_put_back else Outcome.DONE)
-    assert plane.get("deployment/web", "-n", name)["spec"]["replicas"] == 4
+    assert plane.get("deployment/web", "-n", name)["spec"]["replicas"] == 6
 
 
 def test_a_step_on_an_autoscaler_that_has_gone_is_not_taken_for_one_of_0_8_0():

@@ -24,6 +24,8 @@ from galewatch.policy.verbs import scaling_problem
 PIN_LABEL = "galewatch.io/pinned-attempt"
 """A mark. It is void, since that attempt can no longer be made on the workload itself."""
 AUTOSCALER_LABEL = "galewatch.io/pinned-to"
+RESET_LABEL = "galewatch.io/scaled-over"
+"""Someone else had set the count. It is noted because a `scale` erases that from `managedFields`."""
 NOTE = re.compile(r"\w+ went from (\d+) to (\d+)")
 
 
@@ -73,6 +75,8 @@ class Scale(WorkloadChange):
         if (new - old) * by <= 0:  # A count that is beyond its bound already is never moved the other way.
             raise Declined(f"{field} is {old}, and may go no {'higher' if by > 0 else 'lower'} than {new}")
         spec[field] = new
+        if MARK_LABEL in labels(target) and another_set_count(target):
+            labels(target)[RESET_LABEL] = "true"
         if not attempt.undoes:
             steps.add(target, self._label, Step(old, new))
         return Reply(Outcome.DONE, f"{field} went from {old} to {new}")
@@ -116,7 +120,8 @@ class Scale(WorkloadChange):
         if (own := STEP_LABEL + hashed(self.attempt.undone)) in later:
             del labels(target)[own]
             return later[own]
-        if another_set_count(target) or scaling_problem(self.attempt.undone_params):
+        was_reset = another_set_count(target) or RESET_LABEL in labels(target)
+        if was_reset or scaling_problem(self.attempt.undone_params):
             return None
         size, most = _amounts(self.attempt.undone_params)
         after = count - sum(one.left_at(count).size for one in later.values() if one.size * size > 0)
