@@ -38,6 +38,7 @@ from galewatch.gate.upgrade import steps as upgrades
 from galewatch.gate.upgrade.from_0_5.recall import Recollection
 from galewatch.gate.upgrade.from_0_7 import look_for_second_exporters
 from galewatch.gate.upgrade.from_0_8.episodes import give_steps_their_episodes
+from galewatch.gate.upgrade.from_0_8.undos import name_what_undos_undo
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, MarkWithRows
@@ -186,6 +187,7 @@ class Reopening:
         self._world.topology.former.expire(self.clock.time)
         memory.follows_unlabelled = self.ignored_labels or self.clock.index < self._unlabelled_through
         give_steps_their_episodes(self._world.policy, self.targets)
+        name_what_undos_undo(self._world.policy, self.targets)
         if self._is_up_to_0_7_0:
             look_for_second_exporters(self._shard.seen)
         if self.ignored_labels:
