@@ -67,16 +67,28 @@ def deploy(cluster):
     cluster.send([Event(cluster.time, "deploy", "s1", text="v2")])
 
 
-@with_control("calls_back", [], ["s1"], "231: in a cycle, either service may be the cause")
-def test_231_a_harmless_deploy_stays_when_its_dependency_fails(calls_back):
-    inventory, dependants = small_inventory(), (1, 16, 21, 26, 31)
-    for number in dependants:
-        inventory["services"][number]["depends_on"] = ["s11"]
-    inventory["services"][11]["depends_on"] = calls_back
+@with_control(
+    "lead_s", 6, 12, "231: until an outage shows elsewhere, its first victim looks like a bad deploy"
+)
+def test_231_a_harmless_deploy_stays_when_it_shows_an_outage_first(lead_s):
+    inventory = small_inventory()
+    inventory["services"][1]["depends_on"] = ["s11"]
     scrape(cluster := cluster_of(inventory), 6)
     deploy(cluster)
     scrape(cluster, 10)
-    scrape(cluster, 22, failing=(*dependants, 11))
+    scrape(cluster, lead_s, failing=[1])
+    scrape(cluster, 10, failing=[1, 11])
+    assert not cluster.actions
+
+
+@with_control("served_s", 10, 0, "231: a cycle that fails just as it is deployed looks like a bad deploy")
+def test_231_a_harmless_deploy_stays_when_its_cycle_fails(served_s):
+    inventory = small_inventory()
+    inventory["services"][1]["depends_on"], inventory["services"][11]["depends_on"] = ["s11"], ["s1"]
+    scrape(cluster := cluster_of(inventory), 6)
+    deploy(cluster)
+    scrape(cluster, served_s)
+    scrape(cluster, 15, failing=[1, 11])
     assert not cluster.actions
 
 

@@ -65,6 +65,8 @@ JITTERED_PERIODS = 0.9
 """A series' period is the longest of its recent gaps, so the last was about this share of it."""
 ALERTS_APART_S = 1.0
 """Of two alerts that begin closer together, neither is known to have come first."""
+SERVED_S = 2.0
+"""Errors that begin so long after a deploy did not begin with it."""
 
 Heard = list[tuple[str, Integers]]
 """Signals, each with the fleet's slots of the witnesses that were read."""
@@ -201,6 +203,15 @@ class Inquiry:
         return self._panorama.look(self._onset._replace(is_wary=False), self._service, self._harmless_until)
 
     @cached_property
+    def _has_served(self) -> bool:
+        """Whether the series that fail were seen well after the deploy. If so, the time at which they began
+        to fail does not point at it."""
+        return (
+            self._service != BLANK
+            and self._harmless_until - self._witnesses.deployed_at(self._service) >= SERVED_S
+        )
+
+    @cached_property
     def _circle(self) -> Circle:
         hosts, draws = self._failing_hosts(), self._draws
         neighbours = {host: draws.neighbours(host, self._service) for host in draws.among(hosts, HOSTS_MAX)}
@@ -291,17 +302,26 @@ class Inquiry:
         if cause := weigh(suspects):
             suspects = [replace(one, is_implicated=one.cause == cause) for one in suspects]
         elif self._fleet.is_spreading:
-            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
+            self._give_time_to_spread()
             if any(odds(one) >= CLEARED for one in suspects if one.cause.kind != "fleet"):
                 self._until = max(self._until, time + DOUBTED_FOR_S)  # So the slot escalates, and pages.
-        elif self._fleet.is_rising and any(map(_has_failing_witness, suspects)):
-            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
+        elif self._may_be_the_first_victim(suspects):
+            self._give_time_to_spread()
         return Survey(
             tuple(suspects),
             max(0.0, self._until - time),
             cause.kind if cause and cause.kind == "host" else cause,
             [self._belief(one) for one in suspects if one.is_implicated or one.cause.kind == "fleet"],
             [self.heard()],
+        )
+
+    def _may_be_the_first_victim(self, suspects: list[Suspect]) -> bool:
+        """Of an outage that has yet to show in its cause."""
+        if self._has_served and self._draws.dependencies(self._service):
+            return True
+        return self._fleet.is_rising and (
+            any(map(_has_failing_witness, suspects))
+            or self._onset.ts - self._witnesses.deployed_at(self._service) >= SERVED_S
         )
 
     def _slots(self) -> Slots:
@@ -344,13 +364,16 @@ class Inquiry:
         if CLEARED < found < CONVICTED:
             self._until = max([self._until, *dues])
 
+    def _give_time_to_spread(self) -> None:
+        self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
+
     def _await_spread(self, heard: Iterable[tuple[Witness, Reading]], background: float) -> None:
         """An outage strikes one witness after another, so at first those that are well do not clear it."""
         fresh = [
             one for one, its in heard if one.ratio <= 1 or its.rose_at > self._onset.ts - SPREADS_WITHIN_S
         ]
         if may_be_spreading(fresh, background):
-            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
+            self._give_time_to_spread()
 
     def _witness(self, service: int, ratio: float, weight: float = 1.0) -> Witness:
         return Witness(self._graph.services[service], ratio, self._witnesses.is_deployed(service), weight)
@@ -399,7 +422,7 @@ class Inquiry:
         def voice(service: int, its: Reading) -> Witness:
             if its.ratio > 1 and (
                 is_victim
-                or (service != dependency and self._may_have_broken(service, its))
+                or (service != dependency and self._is_broken_regardless(service, its, dependency, reading))
                 or (reading.ratio < 1 and self._fails_by_a_deploy(service, dependency))
             ):
                 return self._witness(service, 1.0)
@@ -430,16 +453,19 @@ class Inquiry:
                 self._until = max(self._until, due)
         return suspect, found
 
+    def _is_downstream(self, service: int) -> bool:
+        return self._service != BLANK and service in self._draws.downstream(self._service)
+
     def _may_have_broken(self, witness: int, reading: Reading) -> bool:
         """Whether the deploy itself explains a failure: it is of a dependant, and did not come first."""
-        if self._service == BLANK or witness not in self._draws.downstream(self._service):
-            return False
-        return not -math.inf < reading.rose_at <= self._harmless_until
+        return self._is_downstream(witness) and not -math.inf < reading.rose_at <= self._harmless_until
 
     def _is_broken_in_a_cycle(self, dependency: int, reading: Reading) -> bool:
-        """Whether the deploy explains a dependency's failure: it did not come first, and there is a way
-        round the cycle on which no service is seen to be well."""
-        if self._service == BLANK or -math.inf < reading.rose_at <= self._onset.well_at:
+        """Whether the deploy explains a dependency's failure: it did not come first, something points at the
+        deploy, and there is a way round the cycle on which no service is seen to be well."""
+        if not self._is_downstream(dependency) or -math.inf < reading.rose_at <= self._onset.well_at:
+            return False
+        if self._is_tied_with(dependency, reading):
             return False
         downstream = self._draws.downstream(self._service)
 
@@ -448,7 +474,45 @@ class Inquiry:
             unwell = {one for one in between if self._hearing.service(one).ratio >= 1}
             return unwell | services & {self._service}
 
-        return dependency in downstream and self._service in self._upstream(dependency, may_pass_it_on)
+        if self._service in self._upstream(dependency, may_pass_it_on):
+            return True
+        if reading.ratio > 1 and self._came_later(dependency, reading):  # Those between may show it next.
+            self._give_time_to_spread()
+        return False
+
+    def _is_tied_with(self, dependency: int, reading: Reading) -> bool:
+        """Whether nothing tells which of the two broke the other: the service's errors did not begin with
+        the deploy, do not keep to a part of its instances, and were not seen a sample sooner."""
+        return (
+            self._has_served
+            and dependency in self._draws.dependencies(self._service)  # Farther ones act only through these.
+            and self._panorama.fails(self._service)
+            and not self._came_later(dependency, reading)
+        )
+
+    def _is_broken_regardless(self, witness: int, its: Reading, dependency: int, reading: Reading) -> bool:
+        """Whether the deploy explains the failure of a dependency's other dependant, though it does not
+        explain the dependency's own `reading`."""
+        if not self._may_have_broken(witness, its):
+            return False
+        if not self._is_downstream(dependency):
+            return True
+        # In a cycle every such witness is downstream of the deploy, if only by way of the dependency.
+        other_ways = self._upstream(witness, lambda services: services - {dependency})
+        return reading.ratio < FAILING and (
+            not self._has_served or self._came_later(witness, its) or self._service in other_ways
+        )
+
+    def _came_later(self, other: int, reading: Reading) -> bool:
+        """Whether another service has begun to fail, but was seen well after this one had."""
+        _, rose, _, periods, _ = self._rises(self._witnesses.slots_of(other))
+        well_at = reading.rose_at - ALERTS_APART_S
+        if rose:
+            well_at = _second(rose) - JITTERED_PERIODS * max(periods)
+        return well_at >= _second(self._rises(self._failing)[1] or [self._onset.ts])
+
+    def _rises(self, slots: list[int]) -> list[list[float]]:
+        return self._witnesses.reader.rises(array("q", slots).tobytes())[0]
 
     def _fails_by_a_deploy(self, service: int, suspect: int) -> bool:
         """Whether a chain of failing dependencies leads to one that was just deployed, the suspect apart."""
@@ -569,6 +633,11 @@ class Inquiry:
         claim = _tally(f"on the {cause.kind} {cause.name}, of", "other instances", witnesses)
         claim = claim or f"nothing else is known to run on the {cause.kind} {cause.name}"
         return Suspect(cause, claim, background, tuple(witnesses)), due
+
+
+def _second(times: list[float]) -> float:
+    """The second earliest, or the only one. The earliest may be a spike's."""
+    return sorted(times)[:2][-1]
 
 
 def _has_failing_witness(suspect: Suspect) -> bool:
