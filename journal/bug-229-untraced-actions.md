@@ -39,3 +39,15 @@ A move between the notice and the errors still pages, since that is the hotfix's
 
 If the old hosts complete their runs before any host has changed, the log is that of every bad deploy in place. Waiting would lose all of those to save a rare hotfix, and a wrong
 rollback pages `no better` within a minute. So the gate acts, `galewatch init` warns of services that list only `hosts`, and the manual states the limit.
+
+## No fix for a hotfix that has reached no host
+
+`tests/replica/causes/test_hotfix_or_bad_deploy.py` plays both stories: a bad v2 that arrives a second after its notice, and a good v2 that is a minute away when v1 fails.
+Their logs are equal, event for event, up to the rollback. Waiting tells them apart only once the hotfix arrives, and a pipeline may take any time. So a rule must act in both or in neither.
+
+The one other thing that could date the arrival is the inventory's `version`. A rival rolls back only once that names the new version (`experiments/undecidable_deploys/unconfirmed_version.py`).
+With `--calm --seeds 22901-22906`, one run each, the guilty deploys missed went from 0 of 42 to 42 of 42. That follows from the benchmark's inventory, which does not follow deploys. But nor does a static file,
+and one that does may lag by 15 minutes, so its silence proves nothing.
+
+Acting stays the default, as the lesser harm. The wrong rollback needs v1 to begin failing between the notice and the arrival, and it asks for the version that is still running. `no better` pages a minute later,
+and the hotfix stays when it is deployed again. The second test in that file holds those two. The expected failure is `test_229_*` in `tests/known_bugs/test_no_full_fix.py`.

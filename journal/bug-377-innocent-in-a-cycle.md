@@ -1,4 +1,4 @@
-# Bug 377: an innocent deploy in a cycle is rolled back (open)
+# Bug 377: an innocent deploy in a cycle is rolled back
 
 **Found by** the model-run tester of causes and rules, on real processes.
 
@@ -8,4 +8,4 @@ web's deploy was rolled back. Without the cycle, and on 0.6.0, it is excused.
 **Cause.** Since the fix of bug 175, `_may_have_broken` takes all that is downstream for the deploy's victim, with no path of failing
 services between them.
 
-**Not fixed.** `test_377_*` in `tests/known_bugs/test_witnesses.py` shows it.
+**Fixed since,** for [a cycle with a well service](bug-377-cycle-with-a-well-service.md), and for [a whole cycle that fails after the deploy had served](bug-231-deploys-that-served.md).

@@ -1,4 +1,4 @@
-"""Should a service that lists only hosts be rolled back only once the inventory confirms the version? (Bug 229.)
+"""With only hosts listed, should a rollback wait until the inventory confirms the version? (Bug 229.)
 
     PYTHONPATH=src:. python experiments/undecidable_deploys/unconfirmed_version.py --calm --seeds 22901-22906
 

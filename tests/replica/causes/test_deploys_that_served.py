@@ -55,9 +55,10 @@ def test_an_outages_first_victim_waits_for_it_to_show(seed, lead_s):
 
 
 @seeds
-def test_a_places_first_victim_waits_while_failures_rise_elsewhere(seed):
-    far = {n: [17, 18, 19] for n in range(194, 200)}
-    scene = Scene(services=200, hosts=20, on=far | {0: [0, 1, 2]}, noise=0, seed=seed)
+@pytest.mark.parametrize("count", [1, 4])
+def test_a_places_first_victim_waits_if_anything_else_has_just_begun_to_fail(seed, count):
+    far = {n: [17, 18, 19] for n in range(1, 1 + count)}
+    scene = Scene(services=150, on=far | {0: [0, 1, 2]}, noise=0, seed=seed)
     scene.deploy(0)
     scene.run(10)
     scene.fail(0, *far)

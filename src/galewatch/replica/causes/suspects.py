@@ -287,6 +287,8 @@ class Inquiry:
             return found._replace(awaits_s=awaits_s, heard=found.heard + feared.heard)
         if found.awaits_s or self._fleet.is_spreading or any(map(_is_in_question, found.suspects[1:])):
             return found
+        if self._has_served and time < self._onset.ts + SPREADS_WITHIN_S:
+            return found  # One more failure anywhere would count, and a glance could miss that.
         acquittal = Acquittal(
             self._onset.ts, self._failing, self._circle.dependencies, weakref.ref(self._draws)
         )
@@ -317,7 +319,8 @@ class Inquiry:
 
     def _may_be_the_first_victim(self, suspects: list[Suspect]) -> bool:
         """Of an outage that has yet to show in its cause."""
-        if self._has_served and self._draws.dependencies(self._service):
+        are_new = (ts > self._onset.ts - SPREADS_WITHIN_S for ts in self._fleet.failing.values())
+        if self._has_served and (self._draws.dependencies(self._service) or any(are_new)):
             return True
         return self._fleet.is_rising and (
             any(map(_has_failing_witness, suspects))
