@@ -6,7 +6,7 @@ from contextlib import suppress
 import msgspec
 import pytest
 
-from galewatch.cluster.config import Chart, Cluster
+from galewatch.cluster.config import Chart, Cluster, load_cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log.archive.archive import Archive
@@ -62,7 +62,7 @@ def test_a_recovery_into_another_namespace_leaves_the_originals_secrets(tmp_path
     nodes = [f"--node={one.name}={one.host}:7100" for one in Chart(namespace, "gw", 7100).members]
     ok(None, "recover", directory, "--data", folder(tmp_path / "backup", LOG), "--yes", *nodes)
     ran = galewatch(None, "machine", "secrets", "--cluster", directory)
-    assert ran.code or {one["metadata"]["namespace"] for one in json.loads(ran.out)["items"]} == {namespace}
+    assert {one["metadata"]["namespace"] for one in json.loads(ran.out)["items"]} == {namespace}
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -77,3 +77,11 @@ def test_what_expired_after_a_move_counts_as_expired_in_an_earlier_backup(tmp_pa
     with suppress(Unavailable):
         has_expired = recovered.was_deleted(segment_at(1)._replace(archived=True), [0], ["n1"])
     assert has_expired
+
+
+def test_a_recovery_onto_plain_hosts_leaves_the_chart(tmp_path):
+    chart, directory = Chart("ops", "gw", 7100), tmp_path / "dir"
+    write_cluster(directory, Cluster(1, "c", chart.members, "token", "secret", tls=True, chart=chart))
+    nodes = [f"--node=n{number}=127.0.0.1:{7100 + 20 * number}" for number in range(5)]
+    ok(None, "recover", directory, "--data", folder(tmp_path / "backup", LOG), "--yes", *nodes)
+    assert not load_cluster(directory).chart

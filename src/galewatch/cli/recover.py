@@ -80,7 +80,7 @@ def recover(
         former = client_token(folder, old)
         is_kept = not revoke_tokens and operators_grant(former, old, found) is not None
         token = former if is_kept else secrets.token_urlsafe(32)
-        chart = Chart.of(machines) if node else old.chart
+        chart = (Chart.of(machines) or msgspec.UNSET) if node else old.chart
         cluster = msgspec.structs.replace(old, machines=machines, tls=tls, chart=chart)
         new_authority = prepare_certificates(folder, cluster)
         cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
