@@ -114,16 +114,17 @@ class Observations(Readings):
 
     # Silence
 
-    def expire(self, time: float, position: int) -> None:
-        """Moves `time` on, and tells the watcher of the series which that changes."""
-        is_surveyed = fleet.is_due(self.world.policy, self.time, max(time, self.time))
-        if self.stands_alone and is_surveyed:
-            self.share(self.survey(), time)
+    def expire(self, time: float, position: int, survey: FleetView | None = None) -> None:
+        """Moves `time` on, and tells the watcher of the series which that changes. A worker brings its gate's
+        `survey`, if there is a new one."""
+        is_surveyed = bool(survey) or fleet.is_due(self.world.policy, self.time, max(time, self.time))
+        if survey or (self.stands_alone and is_surveyed):
+            self.share(survey or self.survey(), time)
         self.time = max(float(time), self.time)
         changed = self._book.review(self.time, self._is_in_touch)
         changed.update(self.tables.expire(self.time))
         for name, table in self.tables.of_silence.items() if is_surveyed else ():
-            since = arrivals.silent_since(self._surveyor.arrivals(name), table, self.time)
+            since = arrivals.silent_since(self._surveyor.arrivals(name), table, self.time, self.stands_alone)
             series = self.world.series[self.world.policy.conditions[name].signal]
             changed.update(series[table.take_silence(since, self.time, position)].tolist())
         if changed:
@@ -160,9 +161,11 @@ class Observations(Readings):
     def fact_says(self, series: int, value: float) -> bool:
         return any(one.value == value for one in self.facts.get(series, ()))
 
-    def fact_in_doubt(self, series: int) -> bool:
+    def fact_in_doubt(self, series: int, believes_ends: bool = False) -> bool:
         """Whether a value may hold that is no longer kept, as after a retraction, or has yet to come."""
-        return any(one.in_doubt or one.is_unsure for one in self.facts.get(series, ()))
+        return any(
+            one.in_doubt or (one.is_unsure and not believes_ends) for one in self.facts.get(series, ())
+        )
 
     def outlived_facts(self, time: float) -> list[int]:
         return self._book.outlived(time)

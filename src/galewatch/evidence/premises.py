@@ -193,13 +193,19 @@ class Premises:
         return since
 
 
-def explaining_fact(need: Need, seen: Observations) -> tuple[str | None, int]:
-    """Why a declared fact makes this a look-alike, if one does, and where those facts last changed."""
+def explaining_fact(need: Need, seen: Observations, believes_ends: bool = False) -> tuple[str | None, int]:
+    """Why a declared fact makes this a look-alike, if one does, and where those facts last changed.
+
+    A replica `believes_ends` of alerts once the gate has opened the slot, since its own next look at the
+    alert's subject may come much later than the gate's did.
+    """
     action, because, changed_at = seen.world.policy.actions[need.kind], None, 0
     for caution in action.unless:
         for series in seen.world.series_about(caution.fact or "", action.target, need.target):
             changed_at = max(changed_at, seen.changed_at(series))
-            if because is None and (seen.fact_says(series, caution.equals) or seen.fact_in_doubt(series)):
+            if because is None and (
+                seen.fact_says(series, caution.equals) or seen.fact_in_doubt(series, believes_ends)
+            ):
                 because = caution.because
     return because, changed_at
 
@@ -257,7 +263,7 @@ class Plan(msgspec.Struct, frozen=True, gc=False):
     deployed: float = -math.inf
     item: Item = WHOLE
     votes_from: int = 0
-    """After a redeploy, which only the arbiter can tell from a repeat: no call from before here counts."""
+    """No call from before here counts. Only the arbiter knows it, as after a redeploy that looks like a repeat."""
 
     def is_shown_by(self, found: Symptoms) -> bool:
         return found.dated >= self.dated_from and found.came_by >= self.deployed

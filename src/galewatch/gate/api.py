@@ -9,6 +9,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
 from galewatch.evidence.conditions.heard import LastHeard
 from galewatch.evidence.deploys.releases import Standard
+from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.observations import Observed
 from galewatch.evidence.portrait import Portrait
@@ -72,7 +73,8 @@ class Question(msgspec.Struct, frozen=True, array_like=True, gc=False):
     parked: bool = False
     """It is blocked, and may be for long."""
     rollback: Plan | None = None
-    """The one for which its slot is open, or another action's plan if that has a `votes_from`."""
+    """The plan for which its slot is open, whatever the kind of action. No call from before its `votes_from`
+    counts."""
 
 
 class Update(msgspec.Struct, frozen=True):
@@ -97,6 +99,8 @@ class Update(msgspec.Struct, frozen=True):
     """Those that may have changed, by worker."""
     is_whole: bool = False
     """No standing or question stands but those that it has."""
+    survey: FleetView | None = None
+    """The gate's newest of the whole fleet, if it has taken one since the last update."""
 
     def then(self, later: "Update") -> "Update":
         earlier = Update(0, 0, 0, [], {}, []) if later.is_whole else self
@@ -114,6 +118,7 @@ class Update(msgspec.Struct, frozen=True):
             self.unheeded if later.unheeded is None else later.unheeded,
             self.seats | later.seats,
             self.is_whole or later.is_whole,
+            later.survey or self.survey,
         )
 
 

@@ -405,6 +405,8 @@ class Bulletin(Cue, frozen=True):
     closed_catalogs: list[ClosedEpoch]
     packed_edits: list[tuple[int, bytes]] = []
     """Between processes, in place of `edits`, with their positions. Only workers need to open them."""
+    survey: FleetView | None = None
+    """The last that was taken in this pass, for the workers."""
 
 
 class Settle(Cue, frozen=True):

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.premises import Plan
 from galewatch.gate.decisions import Decision
@@ -100,7 +101,8 @@ class Output:
     steps: list[Step] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
     packed_edits: list[tuple[int, bytes]] = field(default_factory=list)
-    """As in `Bulletin`."""
+    survey: FleetView | None = None
+    """These two are as in `Bulletin`."""
     retractions: list[Retracted] = field(default_factory=list)
     closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
     paged: bool = False

@@ -13,8 +13,8 @@ from galewatch.native.table import Table
 PAUSE_GAPS, GAPS_KEPT = 2.5, 4
 """A gap that is so many times the longest of the last few is a pause, and counts only as that longest."""
 OWN_CLOCK_SUBJECTS_MIN = 50
-"""A replica sees only its own groups' subjects. With fewer than this it goes by log time, since all of them
-may be silent while others report. That only makes it reason sooner: the gate decides by the whole fleet."""
+"""In a fleet with fewer, the clock moves in steps too long for a head start, so a worker that has all of it
+goes by log time. That only makes it reason sooner. A slice's own count says nothing of the fleet's."""
 LEAD_SHARE, LEAD_S_MAX = 0.15, 15.0
 """A replica takes a silence to be long enough so much sooner, which lets its vote stand ready."""
 
@@ -51,11 +51,11 @@ class Arrivals(msgspec.Struct, frozen=True, array_like=True, order=True):
         return -math.inf
 
 
-def silent_since(arrivals: Arrivals, table: Table, time: float) -> float:
+def silent_since(arrivals: Arrivals, table: Table, time: float, stands_alone: bool) -> float:
     """A subject that was last heard no later than this fires."""
     silent_for_s = table.rule.silent_for_s
     if not table.gives_hints:
         return arrivals.ago(silent_for_s)
     silent_for_s -= min(LEAD_SHARE * silent_for_s, LEAD_S_MAX)
-    has_own_clock = (table.first != 0).sum() >= OWN_CLOCK_SUBJECTS_MIN
-    return arrivals.ago(silent_for_s) if has_own_clock else time - silent_for_s
+    is_small_fleet = stands_alone and (table.first != 0).sum() < OWN_CLOCK_SUBJECTS_MIN
+    return time - silent_for_s if is_small_fleet else arrivals.ago(silent_for_s)

@@ -74,6 +74,12 @@ class Grounds(msgspec.Struct, frozen=True, gc=False):
     symptoms: Symptoms
     settled_at: int
 
+    @property
+    def told_plan(self) -> Plan:
+        """For the replicas. One may date the episode earlier than the gate does, as it finds a silence sooner.
+        It must know that its vote is too old to count."""
+        return replace(self.plan, votes_from=max(self.plan.votes_from, self.symptoms.began))
+
 
 class Slots:
     def __init__(
@@ -103,11 +109,7 @@ class Slots:
     def open_rollbacks(self) -> dict[Need, Plan]:
         levels = ((need, self._cases[need].level) for need in sorted(self._cases.open))
         found = (self._grounds(need, level) for need, level in levels)
-        return {grounds.need: grounds.plan for grounds in found if grounds and self._is_told(grounds)}
-
-    def _is_told(self, grounds: Grounds) -> bool:
-        """Whether the replicas need its plan, which they may not be able to work out."""
-        return bool(grounds.plan.votes_from or self._actions[grounds.need.kind].reverts_deploy_within_s)
+        return {grounds.need: grounds.told_plan for grounds in found if grounds}
 
     def consider(self, need: Need) -> bool:
         """Returns whether it has started an action, and the need then has nothing more to decide."""
@@ -134,8 +136,8 @@ class Slots:
             case, causes = self._block(case, grounds, block)
         else:
             case = self._count(case, grounds)
-            if case.slot and self._is_told(grounds):
-                self.planned[need] = grounds.plan
+            if case.slot:
+                self.planned[need] = grounds.told_plan
             rest = case.rest
             if type(case.state) is Idle and not grounds.plan.item:
                 has_started = self._targets[self._outline.key_of(need)].unfinished is not None

@@ -139,7 +139,7 @@ class Dealer:
             groups = self._groups = world.groups.copy()
         place = clock.index, clock.position, clock.now, self.round_index, self.has_waiting
         news = dealt.edits, dealt.retractions, dealt.closed_catalogs
-        self._arbiter.tell(cues.Bulletin(*place, world.version, groups, *news))
+        self._arbiter.tell(cues.Bulletin(*place, world.version, groups, *news, survey=dealt.survey))
         return dealt
 
     # The other parts

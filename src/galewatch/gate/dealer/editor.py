@@ -31,6 +31,7 @@ class Dealt:
     retractions: list[Retracted] = field(default_factory=list)
     revisions: list[Revision] = field(default_factory=list)
     closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
+    survey: fleet.FleetView | None = None
 
 
 class Editor:
@@ -88,7 +89,8 @@ class Editor:
         self._survey()
 
     def _survey(self) -> None:
-        self._shards.tell(cues.Share(fleet.merged(self._shards.ask(cues.Survey()).surveys)))
+        self.dealt.survey = fleet.merged(self._shards.ask(cues.Survey()).surveys)
+        self._shards.tell(cues.Share(self.dealt.survey))
 
     def _advance(self, entry: Entry) -> None:
         if entry.index != self._clock.index + 1 or entry.first != self._clock.position + 1:

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.resolver import resolved
+from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import PackedSamples, Samples
 from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.premises import Standing
@@ -49,6 +50,7 @@ class Feed:
         self._shadow_standings: dict[str, dict[str, Standing]] = {}
         self._unheeded: dict[str, tuple[Standard, ...]] | None = None
         self._questions: dict[Need, Question] = {}
+        self._survey: FleetView | None = None
 
     @property
     def groups(self) -> list[str]:
@@ -86,6 +88,7 @@ class Feed:
         self._shadow_standings.update(update.shadow_standings)
         self._unheeded = self._unheeded if update.unheeded is None else update.unheeded
         self._questions.update((question.need, question) for question in update.questions)
+        self._survey = update.survey or self._survey
 
     def take(self) -> Update:
         """All that has come since the last call, as one update."""
@@ -99,10 +102,11 @@ class Feed:
             self._shadow_standings,
             self._unheeded,
             self._seats,
+            survey=self._survey,
         )
         self._edits, self._groups, self._shadow_standings, self._seats = [], None, {}, {}
         self._samples, self._events, self._standings, self._questions = [], 0, {}, {}
-        self.sent_index = update.index
+        self.sent_index, self._survey = update.index, None
         return update
 
 
@@ -145,7 +149,7 @@ class Feeds:
         packed = [run.pack() for run in runs]
         for feed in self._feeds.values():
             samples, groups = packed if feed in readers else [], feed.groups if have_moved else None
-            feed.add(replace(update, samples=samples, groups=groups))
+            feed.add(replace(update, samples=samples, groups=groups, survey=output.survey))
 
     def foretell(self, entry: Entry, world: World) -> list[Feed]:
         """The gate must fold this entry next, and by itself. Returns the feeds that now have it."""

@@ -99,6 +99,7 @@ class View:
             steps=outcome.steps,
             edits=bulletin.edits,
             packed_edits=bulletin.packed_edits,
+            survey=bulletin.survey,
             retractions=bulletin.retractions,
             closed_catalogs=bulletin.closed_catalogs,
             paged=outcome.paged,

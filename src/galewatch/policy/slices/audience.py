@@ -39,8 +39,26 @@ def reads_across(policy: Policy) -> bool:
     )
 
 
+def _awaits_services_signs_of_life(policy: Policy) -> bool:
+    """Whether the end of an alert about a service could allow an undo, or end a look-alike.
+
+    That end counts only while the service sends samples, of any signal. The gate's surveys tell a worker
+    this of hosts and tenants, but not of services.
+    """
+    return any(
+        policy.signals[signal].of == "service"
+        for action in policy.actions.values()
+        for signal in (
+            *(policy.conditions[premise.condition].signal for premise in action.when if action.undoes),
+            *(caution.fact for caution in action.unless if caution.fact),
+        )
+    )
+
+
 def unread_by_workers(policy: Policy) -> set[str]:
     """The instances' signals that no action rests on, such as latency by default."""
+    if _awaits_services_signs_of_life(policy):
+        return set()
     sampled = {name for name, one in policy.signals.items() if (one.of, one.role) == ("instance", "sample")}
     premises = (premise for action in policy.actions.values() for premise in action.when)
     return sampled - {

@@ -17,6 +17,7 @@ import numpy as np
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.deploys.releases import Notice, changes
 from galewatch.evidence.facts.facts import Fact
+from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.dealing import resolver_for
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations, Reading, State
@@ -49,7 +50,9 @@ class Beliefs:
         self.graph = graph or Graph.of(part.world.topology)
         self._rewirer = Rewirer(part.world.topology, self.graph)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
-        self.seen = Observations(part.world, weakref.proxy(self), gives_hints=True, numbers=part)
+        self.seen = Observations(
+            part.world, weakref.proxy(self), gives_hints=True, numbers=part, stands_alone=part.is_whole
+        )
         self.foresight = Foresight(self.seen)
         self.surroundings = Surroundings(self.seen, part, self.graph, zone)
         self.groups, self._is_seated = set(groups), False
@@ -231,9 +234,9 @@ class Beliefs:
             return bool(change.retracted or (change.cut and change.cut.dropped))
         return not isinstance(change, Edit)
 
-    def catch_up(self, time: float, position: int) -> None:
+    def catch_up(self, time: float, position: int, survey: FleetView | None) -> None:
         """Ends a pass. Stirs the needs that silence has changed, or that runs in progress may soon."""
-        self.seen.expire(time, position)
+        self.seen.expire(time, position, survey)
         self.foresight.stir(self.stirred, self.nearer)
         if not self._is_seated:
             slots = self.world.targets["service"]

@@ -60,7 +60,7 @@ class Source:
             parcel.index,
             replace(first, edits=later) if first.index > parcel.index else None,
         )
-        return world, replace(first, index=parcel.index, position=parcel.position, edits=[])
+        return world, replace(first, index=parcel.index, position=parcel.position, edits=[], survey=None)
 
     async def _pull(self, after: int) -> api.Update:
         return await self._gates.ask(api.PULL_FEED, replace(self._session, index=after), TRANSFER_S)

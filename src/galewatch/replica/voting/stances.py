@@ -20,7 +20,6 @@ from msgspec.structs import replace
 
 from galewatch.evidence import premises
 from galewatch.evidence.deploys import backlog
-from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Standing
@@ -60,14 +59,6 @@ LOOK_AGAIN_S = 0.5
 BLAME_WITHIN_S = 8.0
 
 _DEFAULTS = Options()
-
-
-class _Vouched(premises.Premises):
-    """An alert's end is a recovery only if its host shows signs of life, and those may all be in other
-    workers' slices. The gate has seen them, or it would not have opened the slot."""
-
-    def is_unproven(self, census: Census, series: int) -> bool:
-        return not census.was_heard(series)
 
 
 class Stances:
@@ -247,7 +238,7 @@ class Stances:
             self._stir_all()
         self.index = update.index
         self.prefix, self._time = update.position, update.time
-        self.beliefs.catch_up(update.time, update.position)
+        self.beliefs.catch_up(update.time, update.position, update.survey)
         if update.unheeded is not None and update.unheeded != self._docket.unheeded:
             self._docket.unheeded = update.unheeded
             self._stir_all()
@@ -369,16 +360,15 @@ class Stances:
         seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
         if not (seats := self._seats(need)):
             return None
-        is_vouched_for = need in self._docket.open and not self.beliefs.part.is_whole
-        found = (_Vouched if is_vouched_for else premises.Premises)(need, seen, time)
+        found, is_open = premises.Premises(need, seen, time), need in self._docket.open
         if has_items := need.kind in self._world.sources:
             if need.kind not in standing.turns:
                 return None
             found = Items(found).for_a_vote(standing.turns[need.kind].item)
         plan = self._plans.of(need, action, standing, found.notices, time)
-        if is_vouched_for:
+        if is_open and not self.beliefs.part.is_whole:
             plan = vouched(plan, self._docket.question(need).rollback, found.notices)
-        if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
+        if plan is None or plan.look_alike or premises.explaining_fact(need, seen, is_open)[0] is not None:
             return None
         if symptoms := found.symptoms():
             if not plan.is_shown_by(symptoms):

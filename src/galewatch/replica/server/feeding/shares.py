@@ -228,7 +228,8 @@ class Shares:
         return bool(touched.new_groups and touched.regrouped)
 
     def _serve(self, table: _Table, update: Update, steady: float, are_deciders_new: bool) -> None:
-        updates, moved = {number: _bare(update) for number in table.shares}, list[int]()
+        updates = {number: replace(_bare(update), survey=update.survey) for number in table.shares}
+        moved = list[int]()
         for number, share in table.shares.items() if update.seats else ():
             if (groups := self._seats.get(share.worker, _NO_SEAT).groups) != share.groups:
                 share.groups, updates[number] = groups, replace(updates[number], groups=groups)
