@@ -75,7 +75,7 @@ SCRAPE_S, SCRAPES, CALL_S = 2, 36, 0.5
 
 
 class Cluster(Rehearsal):
-    """Given a `group`, each zone's worker has only its slice. Those with the other slices have no say here."""
+    """Given a `group`, each zone's worker has only its slice. The other slices have no say here."""
 
     def __init__(self, group=None, policy=POLICY):
         super().__init__(policy_of(policy), FLEET, START)

@@ -1,8 +1,8 @@
 """The little that a fold of some partitions must know of the whole fleet.
 
 Every few seconds of log time, each shard surveys its own slice. The dealer merges the surveys, and all go
-by the result until the next. So do the workers, which get it in their updates. A fold that has the whole fleet
-and no dealer *stands alone*, and also takes surveys of its own.
+by the result until the next. So do the workers, which get it in their updates. A fold that has the whole
+fleet and no dealer *stands alone*, and also takes surveys of its own.
 
 Invariant: the merged view does not depend on how partitions were shared out. So each field is a count by
 partition, a union or a maximum.

@@ -263,7 +263,7 @@ class Plan(msgspec.Struct, frozen=True, gc=False):
     deployed: float = -math.inf
     item: Item = WHOLE
     votes_from: int = 0
-    """No call from before here counts. Only the arbiter knows it, as after a redeploy that looks like a repeat."""
+    """No call from before here counts. Only the arbiter knows it, as after a redeploy of one version."""
 
     def is_shown_by(self, found: Symptoms) -> bool:
         return found.dated >= self.dated_from and found.came_by >= self.deployed

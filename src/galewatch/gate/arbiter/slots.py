@@ -76,8 +76,8 @@ class Grounds(msgspec.Struct, frozen=True, gc=False):
 
     @property
     def told_plan(self) -> Plan:
-        """For the replicas. One may date the episode earlier than the gate does, as it finds a silence sooner.
-        It must know that its vote is too old to count."""
+        """For the replicas. One may date the episode earlier than the gate does, as it finds a silence
+        sooner. It must know that its vote is too old to count."""
         return replace(self.plan, votes_from=max(self.plan.votes_from, self.symptoms.began))
 
 

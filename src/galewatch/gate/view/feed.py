@@ -18,8 +18,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import Standard
-from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.fleet import FleetView
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import PackedSamples, Samples
 from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.premises import Standing
