@@ -32,9 +32,12 @@ EXPIRES_HEADER, EXPIRES_AFTER_S = "Galewatch-Expires", 10
 _FORBIDDEN, _FENCED = 403, 409
 _CALLER_REJECTED = 401, 407
 _BUSY = 408, 425, 429
-_NAMES_FENCE = re.compile(r"fenc|stale", re.IGNORECASE)
-_GIVES_NO_REASON = re.compile(r'"\w{1,40}"\s?:|conflict|error|null|true|false|[\W\d_]', re.IGNORECASE)
-"""JSON's keys and punctuation, and the stock words of web frameworks."""
+_NAMES_FENCE = re.compile(
+    r"fenc|stale|\bold|outdated|obsolete|supersed|lower|higher|newer|later|order|seq", re.IGNORECASE
+)
+_GIVES_NO_REASON = re.compile(r"conflict|error|no message available|status|code|http|[\W\d_]", re.IGNORECASE)
+"""The stock words of web frameworks."""
+_REASON_KEYS = "error", "message", "detail", "reason", "note"
 _REASON_BYTES_MAX = 4096
 
 
@@ -165,7 +168,10 @@ def _conflict_in(body: bytes) -> Conflict:
     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return "fence" if msgspec.json.decode(body, type=_Refusal).fenced else "other"
     text = body[:_REASON_BYTES_MAX].decode(errors="replace").lstrip()
-    gives_reason = not text.startswith("<") and _GIVES_NO_REASON.sub("", text)  # HTML is a stock page.
+    reason = text
+    if text.startswith(("{", "[")):  # Frameworks add a time, a path, a type or a trace of their own.
+        reason = " ".join(re.findall(rf'"(?:{"|".join(_REASON_KEYS)})"\s*:\s*"([^"]*)"', text))
+    gives_reason = not text.startswith("<") and _GIVES_NO_REASON.sub("", reason)  # HTML is a stock page.
     return "unclear" if gives_reason and not _NAMES_FENCE.search(text) else "presumed"
 
 

@@ -23,7 +23,7 @@ import msgspec
 import promql_parser as ast
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.promql import LINGERS_S, Grouping, outline_of
+from galewatch.policy.promql import LINGERS_S, Grouping, Input, outline_of
 from galewatch.policy.promql_text import NAME, instant, parsed, written
 from galewatch.policy.schema import QUERY_EVERY_S, Policy, Signal, Threshold
 
@@ -32,6 +32,9 @@ _OF_THE_LAST_SCRAPE = "", "irate", "idelta", "last_over_time"
 """Other functions spread a scrape over their range, whether or not its series goes on."""
 DEFAULT_SCRAPE_S = 60.0
 """Prometheus's own default."""
+
+_Dates = defaultdict[str, dict[frozenset[tuple[str, str]], float]]
+"""By tag and labels."""
 
 
 class AllEnded(InvalidInput):
@@ -53,11 +56,11 @@ class Measurement(msgspec.Struct, gc=False):
     ts: float
     span_s: float
     """It is a new reading if the series' last is over this much older. Infinity marks a value that
-    is only restated: it keeps the series from falling silent, and is new only if it has changed."""
+    is only restated: it keeps the series from falling silent, and can be only its first reading."""
     is_held: bool = False
     """The query asks for this value to stand between rare samples."""
     is_stale: bool = False
-    """Series that have ended put it on another side of a threshold, so its span is made too long to count."""
+    """Overdue series put it on another side of a threshold, so it is dated by those."""
 
 
 class Query(NamedTuple):
@@ -113,6 +116,10 @@ class Query(NamedTuple):
                 # its sum. But where all are old, their exporter may be dating them back.
                 awaited = f"min {one.grouping}({dates}>time()-{self.awaited_s})"
                 parts[f"oldest {number}"] = f"{awaited} or min {one.grouping}({dates})"
+                for end in ("min", "max") if live else ():
+                    parts[f"overdue {end} {number}"] = (
+                        f"{end} {one.grouping}({dates}<=time()-{self.awaited_s})"
+                    )
         tagged = (f'label_replace({part},"{TAG}","{tag}","","")' for tag, part in parts.items())
         return " or ".join([f"({self.text}\n)", *tagged])  # The text may end in a comment.
 
@@ -122,7 +129,7 @@ class Query(NamedTuple):
         An element is left out if a series that it needs has ended, although a range still finds old samples.
         """
         outline, own = outline_of(self.text), list[Measurement]()
-        dates = defaultdict[str, dict[frozenset[tuple[str, str]], float]](dict)
+        dates = _Dates(dict)
         untagged = Grouping().without([TAG])
         # With no dates, only a whole scrape interval shows that a value is new. A constant is always new.
         span_s = self.assumed_scrape_s if outline.inputs is None else self.every_s / 2
@@ -164,7 +171,11 @@ class Query(NamedTuple):
                 it.ts, it.span_s = max(scrapes), max(max(scrapes) - min(scrapes), least_s)
                 if has_live and min(scrapes) > asked_at - self.awaited_s:
                     it.is_stale = not self._reads_alike(it.value, dates[LIVE].get(untagged.of(it.labels)))
-                    it.span_s += it.is_stale * (outline.look_back_s + LINGERS_S)
+                # An overdue series may only be dated back, and then its date moves on.
+                if it.is_stale and (overdue := _overdue_dates(outline.inputs, dates, it.labels)):
+                    it.ts, it.span_s = max(overdue), max(overdue) - min(overdue)
+                elif it.is_stale:
+                    it.span_s += outline.look_back_s + LINGERS_S
                 dated.append(it)
             elif needs_none:
                 it.span_s = round_s
@@ -180,6 +191,15 @@ class Query(NamedTuple):
         if live is None or live == value:
             return live is not None
         return all(one.met_by(value) == one.met_by(live) for one in self.thresholds)
+
+
+def _overdue_dates(inputs: Sequence[Input], dates: _Dates, labels: dict[str, str]) -> list[float]:
+    found = (
+        dates[f"overdue {end} {number}"].get(one.grouping.of(labels))
+        for number, one in enumerate(inputs)
+        for end in ("min", "max")
+    )
+    return [one for one in found if one is not None]
 
 
 @lru_cache(maxsize=4096)

@@ -700,15 +700,16 @@ __attribute__((noinline)) static int take_answer(struct table *t, int64_t slot, 
     const bool is_heard = row && silent_after(t, row) >= s.time;
     for (int place = 0; row && place < DEPTH; place++)
         if (is_heard || row->sent_ts[place] <= row->heard) last_ts = larger(last_ts, row->sent_ts[place]);
+    // The longest span marks a value that the query holds between rare samples. It counts only as a first reading.
+    const bool is_held = s.scrape_ms == (1 << 24) - 1 && last_ts > -INFINITY;
+    const bool is_same = is_held && s.value == row->value[DEPTH - 1];
     // A failed query ends every row, although Prometheus may have scraped on.
-    const bool resumes = is_heard && last_ts > -INFINITY && row->flags & ENDED && !isnan(s.value) && s.sent_ts >= last_ts;
+    const bool resumes = is_heard ? last_ts > -INFINITY && row->flags & ENDED && !isnan(s.value) && s.sent_ts >= last_ts : is_same;
     if (resumes) row->flags &= ~ENDED, stir(t, slot);
-    // The longest span marks a value that the query holds between rare samples. It is new only if it differs.
-    const bool is_held = s.scrape_ms == (1 << 24) - 1, is_same = is_held && is_heard && s.value == row->value[DEPTH - 1];
     s.scrape_ms = 0;
     int news = END;
     if (is_same) row->heard = larger(row->heard, s.ts);
-    else if ((is_held || before_oldest + half_ms >= last_ts) && (resumes || !row || !take_routine(t, row, &s))) news = take(t, slot, row, s, 0);
+    else if (!is_held && before_oldest + half_ms >= last_ts && (resumes || !row || !take_routine(t, row, &s))) news = take(t, slot, row, s, 0);
     if (!(row = find(t, slot, &s))) return news;
     if (resumes) settle(t, row, s.position), set_due(t, slot), news |= CHANGED;
     row->flags |= ANSWERED;

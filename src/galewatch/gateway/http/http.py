@@ -103,7 +103,7 @@ def authorize(request: web.Request, role: Role) -> str:
     grant = request.app[BACKEND].tokens.find(digest)
     if grant is None:
         raise web.HTTPUnauthorized(text="the token is wrong, or has been revoked")
-    if grant.expires is not None and request.app[BACKEND].log.clock.time() >= grant.expires:
+    if grant.expires is not None and max(time.time(), request.app[BACKEND].log.clock.time()) >= grant.expires:
         raise web.HTTPUnauthorized(text=f"the token {grant.name!r} has expired")
     if not grant.may(role):
         raise web.HTTPForbidden(text=f"the token {grant.name!r} does not have the role {role}")
