@@ -16,17 +16,12 @@ HISTORY = {
 }
 
 
-def bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture(scope="module")
 def ask(tmp_path_factory):
     with serving(tmp_path_factory.mktemp("prometheus"), HISTORY) as ask:
         yield ask
 
 
-@bug("bug 2372: a silent row takes a restated value for a new one")
 def test_2372_a_rare_sample_is_not_read_again_after_an_outage():
     gateway = Gateway(POLICY.replace("fires:", "samples: 1, fires:") % "last_over_time(backup_age[1d])")
 
@@ -41,13 +36,11 @@ def test_2372_a_rare_sample_is_not_read_again_after_an_outage():
     assert [newest_after(gap_s, math.inf) - measured_at for gap_s in (100, 100, 130)] == [0, 0, 0]
 
 
-@bug("bug 2373: a sliding range changes the value, which then counts as measured now")
 def test_2373_a_host_that_has_long_been_dead_does_not_recover(ask):
     found = states(ask, "max_over_time(heat[1h])", 3800)
     assert "clear" not in found[found.index("firing") :]
 
 
-@bug("bug 2374: a series that is always late passes for one that has ended")
 def test_2374_a_backdated_series_fires_beside_a_prompt_one(ask):
     def with_cloud_late(text, ts):
         dates = '(timestamp(errs{of="local"}) or timestamp(errs{of="cloud"})-180)'
