@@ -26,6 +26,7 @@ In the other, the deployed service showed the outage 6 s before anything else di
 | A deploy that served waits only if it has a dependency, or failures rise | 1 | 6 | 0.19, 7.1 | 15 |
 | **Also if one other service has just begun to fail** | 0 | 6 | 0.19, 7.1 | 15 |
 
+Seeds 23117 to 23120 were fresh for the last row. Before and after, they had no innocent of 201 rolled back, no guilty of 63 missed, and the same times.
 One innocent is too few to show a gain. The benchmark shows that nothing was lost, and the tester's two scenes, which now pass, show the gain.
 
 **Wrong guesses.** I expected overlapping outages to be what was left. Seeds 2601 to 2618 once had two such rollbacks. With a first form of this fix they had none among 373 victims of racks, and one among all 1,257 innocents.
