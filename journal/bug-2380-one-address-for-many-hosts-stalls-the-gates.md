@@ -1,0 +1,13 @@
+# Bug 2380: one address for many hosts stalls the gates
+
+Open, and a regression since 0.8.0. Found by a model-run tester.
+
+If per-host agents all scrape `localhost:9100`, 3,000 hosts with 100 under test stall decisions: a faulty host was not drained in 45 s.
+
+**Promise.** B5 and D2: a needed action commits within 15 s.
+
+**Cause.** `target_number` (`evidence/frames/targets.py:23`) hashes only the job and address, so all those hosts are one target. `_hear_up` (`evidence/observations.py:241`) takes each of its `up` samples, in Python, to every series that owes or holds. The cost is hosts times such series. The gateway's `scrape_targets.py` already knows that `job` and `instance` do not identify an `up`.
+
+**Runs.** Failed 2 of 2, on a crowded machine, with a script's remote writes for the agents; `gate_silent` paged. With an `instance` for each host, and on 0.8.0, the drain came at once (2 of 2 each).
+
+**Test.** `tests/known_bugs/test_shared_and_departed_targets.py`.
