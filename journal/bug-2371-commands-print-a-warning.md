@@ -12,4 +12,4 @@
 
 **Fix.** The bracket is escaped.
 
-**Test.** `tests/known_bugs/test_import_warnings.py`.
+**Test.** `tests/test_import_warnings.py`.

@@ -10,4 +10,8 @@
 
 **Runs.** With two outages the action ran three times, in two runs of two. With none, or with one failed query, it ran once.
 
-**Test.** `tests/known_bugs/test_held_values_and_late_series.py`.
+**Fix.** A restated value that equals the last reading wakes a silent row, and is not filed.
+
+**Test.** `tests/runbooks/test_held_values_and_late_series.py`.
+
+**Cost.** None.

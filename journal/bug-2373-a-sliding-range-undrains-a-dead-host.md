@@ -10,4 +10,8 @@
 
 **Runs.** Undrained about 27 s after its last sample, under an `unknown_after_s` of 10, in three runs of three. The high sample was back-filled to save waiting. With level readings it stays drained.
 
-**Test.** `tests/known_bugs/test_held_values_and_late_series.py`.
+**Fix.** A restated value is filed only if the row has no reading.
+
+**Test.** `tests/runbooks/test_held_values_and_late_series.py`.
+
+**Cost.** A rare sample that comes during a long outage of the query is missed, so its series is unknown until the next.

@@ -10,4 +10,8 @@
 
 **Runs.** No action in three runs of three. Beside twenty healthy hosts, nothing paged in 40 s either. It acts without the backdating, and so does 0.8.0 with it.
 
-**Test.** `tests/known_bugs/test_held_values_and_late_series.py`.
+**Fix.** Such a value is dated by its overdue series. Those of an ended series stand still, and those of a late one move on and count when they arrive.
+
+**Test.** `tests/runbooks/test_held_values_and_late_series.py`.
+
+**Cost.** Two more reads of each selector. The first reading waits until the late dates pass the last prompt one.

@@ -34,6 +34,7 @@ def test_a_rare_sample_is_not_read_again_after_an_outage():
 
     measured_at = newest_after(0, 0)
     assert [newest_after(gap_s, math.inf) - measured_at for gap_s in (100, 100, 130)] == [0, 0, 0]
+    assert gateway.states()["bad"] == "firing"
 
 
 def test_a_host_that_has_long_been_dead_does_not_recover(ask):
