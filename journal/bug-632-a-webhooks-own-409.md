@@ -17,5 +17,5 @@ No reason, a stock page, or a mention of a fence or of staleness stops the clust
 
 **Test.** `tests/executor/test_conflicts.py` takes each body through the webhook actuator, an executor and a gate.
 
-**Cost.** A webhook that refuses a fence in other words, such as "too old", now has its target held and paged, while the others are still acted on. One that uses 409 for its own reasons has each such target held, until it adds `fenced`.
+**Cost.** A webhook that refuses a fence in other words, such as "expired", now has its target held and paged, while the others are still acted on. One that uses 409 for its own reasons has each such target held, until it adds `fenced`.
 The checker does not know this hold, since the mock target gives no reason. Only a 409's body is read, so nothing was timed.
