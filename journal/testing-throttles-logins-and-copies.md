@@ -5,7 +5,7 @@ A model-run tester had under an hour for the ways in and out, and for the fixes 
 ## Found
 
 Bugs [2350](bug-2350-a-throttle-strands-a-stateful-pod.md), [2351](bug-2351-a-throttle-overwrites-a-persons-limit.md), [2352](bug-2352-a-waiting-delete-pod-of-two.md), [2353](bug-2353-an-undo-takes-another-kinds-scale.md),
-[2354](bug-2354-a-new-key-in-the-query.md), [2355](bug-2355-a-password-change-is-taken-back.md), [2356](bug-2356-a-copy-from-another-cluster.md) and [2357](bug-2357-two-items-of-one-scale.md). All came from reading a fix.
+[2354](bug-2354-a-new-key-in-the-query.md), [2355](bug-2355-a-change-of-secret-is-taken-back.md), [2356](bug-2356-a-copy-from-another-cluster.md) and [2357](bug-2357-two-items-of-one-scale.md). All came from reading a fix.
 
 ## Held
 
