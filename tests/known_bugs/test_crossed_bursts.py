@@ -7,9 +7,9 @@ from tests.runbooks.gateway import Gateway
 from tests.runbooks.test_counter_resets import POLICY, send
 
 
-@still_open("bug 2261: between evenly spaced scrapers, a large crossing looks exactly like a reset")
+@still_open("bug 2261: a crossing by half of the total or more looks exactly like a reset")
 def test_2261_a_counters_first_burst_counts_once_though_its_samples_cross():
     gateway = Gateway(POLICY)
-    for gap_s, value in [*[(7.5, 0)] * 10, (7.5, 100), (7.5, 0), (7.5, 100)]:
+    for gap_s, value in [*[(0.5, 0), (14.5, 0)] * 5, (15, 100), (0.5, 0), (14.5, 100)]:
         send(gateway, "start_timestamp", gateway.time + gap_s, value)
     assert gateway.value() == pytest.approx(100 / 60, rel=0.25)

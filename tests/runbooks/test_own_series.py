@@ -168,14 +168,16 @@ def test_an_undo_on_a_pattern_is_not_taken_on_another_units_lines():
     assert [bool(items.of(item_of({"name": one})).symptoms()) for one in ("web", "db")] == [True, False]
 
 
-def test_another_units_health_does_not_end_a_second_symptom_that_has_fallen_silent():
+@pytest.mark.parametrize(("failed", "outcome"), [(0, "unknown"), (1, "did_not_help")])
+def test_another_units_health_does_not_end_a_second_symptom_that_has_fallen_silent(failed, outcome):
     both = UNIT.replace("}]", "}, {condition: slow, is: firing}]")
     site = Fleet(f"restart: {{{both}, settles_s: 200}}")
     site.report("slow", 5, h1=1)
     site.units(10, web=1)
     site.report("slow", 5, h1=0)
-    site.units(200, web=1, slow={"db": 0})
-    assert site.judged() == ["unknown"]
+    site.units(150, web=1, slow={"db": 0})
+    site.units(50, web=failed, slow={"db": 0})
+    assert site.judged() == [outcome]
 
 
 def test_a_sample_that_only_holds_an_action_back_gives_no_outcome():

@@ -28,10 +28,6 @@ def one_burst(at_s):
     return 100 * (at_s >= 97)
 
 
-def test_a_first_burst_counts_once_though_two_close_scrapes_cross():
-    assert scraped(POLICY, one_burst, (0, 16, 2), (0.5, 16, 0)).value() == pytest.approx(100 / 60, rel=0.25)
-
-
 def test_a_true_reset_between_two_close_scrapes_loses_nothing():
     def truth(at_s):
         return 0 if at_s < 95 else 100 if at_s < 96.2 else 0 if at_s < 100 else 60

@@ -89,8 +89,6 @@ static inline bool may_have_crossed(struct row *row, const struct mark *newest, 
     const bool has_one_sender = ORIGIN(row->variant) == PLAIN || REPLICA(row->variant);
     if (has_one_sender || gap_s >= SLOWEST_SCRAPE_S || value < least) return false;
     if (start && start == counter->start) return true;
-    // Where scrapers come in close pairs, a first burst may cross whole. After a reset, the next sample is low too.
-    if (least == 0 && gap_s < counter->gap_s / 4) return true;
     const bool is_even = fabs(gap_s - counter->gap_s) <= TURN_JITTER_SHARE * gap_s;
     return newest->value - value < newest->value / (least > 0 ? 2 : is_even ? 64 : 8);
 }

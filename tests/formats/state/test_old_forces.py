@@ -1,7 +1,6 @@
 """0.6.0 kept less with an action in force. The history and the log give the rest."""
 
 import asyncio
-import sys
 
 import msgspec
 import pytest
@@ -11,6 +10,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.history.repair import Lost
 from galewatch.gate.history.rows import Chunk, Row, Rows
 from galewatch.gate.upgrade.from_0_6.forces import recall_forces
+from galewatch.log.ledger.rounds import WHOLE_LOG
 from galewatch.policy.parse import default_policy_text
 from tests.formats.state.test_pooled_facts import LogOf
 from tests.gate.rig import Rig
@@ -55,7 +55,7 @@ def ask(rig, kind):
 
 def undrain(rig, outcome):
     assert ask(rig, "undrain_host") == "act"
-    rig.gate.stepwise = [(0, sys.maxsize)]  # 0.6.0 ended an action at its result's own position.
+    rig.gate.stepwise = [WHOLE_LOG]  # 0.6.0 ended an action at its result's own position.
     rig.claim(act := rig.last_act())
     rig.result(act, outcome)
     if outcome == "unknown":

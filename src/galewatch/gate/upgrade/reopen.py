@@ -8,7 +8,6 @@ dropped. `journal/reopening.md` has the designs that lose something.
 """
 
 import contextlib
-import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import chain, groupby
@@ -132,7 +131,8 @@ class Reopening:
             self.history.actions.recent.append(Row(act["number"], act["finished"], msgspec.json.encode(act)))
 
     def refold(self, entries: Iterable[Entry], attested: Attested) -> None:
-        stepwise = [(0, sys.maxsize if self._is_up_to_0_7_0 else attested.taken_over_at), *attested.stepwise]
+        earlier = rounds.WHOLE_LOG if self._is_up_to_0_7_0 else (0, attested.taken_over_at)
+        stepwise = [earlier, *attested.stepwise]
         for is_skipped, run in groupby(entries, lambda entry: entry.index in attested.set_aside):
             if is_skipped:
                 for entry in map(attested.remains_of, run):

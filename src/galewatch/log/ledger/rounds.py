@@ -15,6 +15,7 @@ Span = tuple[int, int]
 """The indexes after the first, up to and including the second."""
 UNREAD = 1 << 62
 """Past every index. A span that ends beyond it is not about rounds: see `Attested.to_log`."""
+WHOLE_LOG = 0, UNREAD - 1
 
 
 def is_routine(kind: Kind, payload: bytes) -> bool:
