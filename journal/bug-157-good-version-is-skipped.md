@@ -85,4 +85,14 @@ unless it has been merged, so it was not built.
 
 **Cost.** A healthy instance with a spike just as it was listed is in doubt while all its healthy runs are merged. [The counts](holes-in-a-history.md#counts) have what that costs.
 
-**Still open.** Seeds 818322 and 846750 page where the log allows a rollback (`tests/known_bugs/test_versions.py`). Neither acts wrongly.
+## Two pages that are now rollbacks
+
+| story | cause | fix |
+|---|---|---|
+| A version came and went between two bad samples | A stretch keeps only its ends, so a sample might have fallen within the version | Its count and its longest gap say how many samples must lie before the period, and how many after. If that is all of them, none lies within (`Stretch.skips`) |
+| Seed 846750 | Repeated notices reset the machines in mid-run, so six bad samples in a row never fired. They were then merged with healthy ones | An unbroken stretch with a whole run of bad samples in the period is a failure, whatever the machine said. A series that a verdict found failing stays so once its trace has blurred, unless it has later samples |
+
+`tests/gate/deploys/test_merged_samples.py` has both. Nothing more is stored. Neither was timed, or run on real processes. With uneven scrapes a long stretch proves less, and the version stays unknown.
+
+**Still open.** Seed 818322 pages where the log allows a rollback (`tests/known_bugs/test_versions.py`). Its instance fired before it was listed, and five of its next samples were merged before any verdict was due.
+That stretch is the same whether or not three of them were healthy in a row, so no reading of the trace can tell. The row would have to keep the date of its last healthy run, which was not built.

@@ -11,3 +11,7 @@ A bad release is replaced by another before it has had three scrapes. The story 
 such a release, and must pass over a bad one, so either target is wrong in one of the two histories. The page is what the evidence allows.
 
 **Tests.** `tests/known_bugs/test_brief_releases.py` is expected to fail. `tests/gate/deploys/test_version_cohorts.py` holds the page, and the rollback after three samples.
+`test_a_warm_up_and_a_failure_give_one_log_if_only_two_samples_get_through` has the two histories. Their logs are the same for a minute, and the next three samples then send the rollback to different versions.
+If those never come, nothing tells the two apart.
+
+**Going back past both** would restore a good version in either history. It was rejected: in the first it also undoes a good release, and no rollback may cross an unknown version.

@@ -16,6 +16,9 @@ The tester's script passes on real processes. 3,000 fresh seeds of `tests.eviden
 
 **Cost.** One more pass over a verdict's failures, for a version that came again. No stored state changes.
 
-**Still open.** If every healthy sample is older than the span's last notice, the version stays in doubt and a person is paged: those samples may be the restored version's.
-`tests/known_bugs/test_scraped_redeploys.py` is expected to fail. Never merging across a rollback would end that, but the fold knows nothing of rollbacks.
+**Healthy samples that all lie within the span** still left the version in doubt. Never merging across a rollback is not possible, since the fold knows nothing of rollbacks.
+A merged span now keeps its longest pause (`Notice.pause_s`), so the version was surely back that long after the rollback. Short pauses are merged first, so this is usually one scrape.
+`test_a_version_is_gone_back_to_if_all_its_healthy_samples_lie_among_merged_repeats` holds it. It costs one stored number for each span, and was not timed.
+
+**Limits.** Healthy samples within that one pause of the rollback still prove nothing, and a span that an earlier release merged is read as before.
 A rollback whose result came late, with a repeat between its claim and that result, also leaves the version in doubt, as before.

@@ -10,6 +10,5 @@ def known(reason):
 
 
 @known("157: merged samples leave a version unknown, so a person is paged in place of the rollback")
-@pytest.mark.parametrize("seed", [818322, 846750])
-def test_157_a_rollback_passes_over_a_version_whose_failure_has_blurred(seed):
-    assert outcome(seed) == "right"
+def test_157_a_rollback_passes_over_a_version_whose_failure_has_blurred():
+    assert outcome(818322) == "right"

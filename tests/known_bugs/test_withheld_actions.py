@@ -21,25 +21,7 @@ def violations_with_no_action(story):
     return judge(story.record()).violations
 
 
-@bug("157: a trace does not show that none of a stretch's bad samples fell within a brief version")
-def test_157_a_version_that_came_and_went_between_two_bad_samples_is_passed_over():
-    story = Story()
-    for value in 0.0, 0.0, 0.0, 0.1:
-        story.wait(1)
-        story.errors(value, 1)
-    story.deploy("v2")
-    story.deploy("v3")
-    story.order(records.Stop(stopped=True))
-    for _ in range(10):
-        story.wait(1)
-        story.errors(0.1, 1)
-    story.deploy("v3")
-    story.wait(1)
-    story.order(records.Stop(stopped=False))
-    assert story.taken() == [("rollback_deploy", "v1")]
-
-
-@bug("1140: an instance's samples after the next notice do not count, although it still runs the version")
+@bug("1140: an instance's samples after the next notice count only once they are two minutes old")
 def test_1140_a_later_healthy_sample_ends_an_instances_doubt():
     assert outcomes(0.12, values_of_the_last_pod=[0.12]) == ["act"]
 

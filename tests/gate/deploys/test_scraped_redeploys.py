@@ -89,3 +89,14 @@ def test_merging_repeats_never_changes_where_a_rollback_goes(seed, monkeypatch):
     merged = outcome(seed)
     monkeypatch.setattr(timeline, "REPEATS_MAX", 1000)
     assert merged in (None, outcome(seed))
+
+
+def test_a_version_is_gone_back_to_if_all_its_healthy_samples_lie_among_merged_repeats():
+    web = rolled_back()
+    for _ in range(3):
+        web.deploy("v2")
+        web.scrape(HOSTS, times=1)
+    for _ in range(25):
+        web.deploy("v2")
+        web.wait(2.1)
+    assert after_bad_v3(web) == ("v3", "v2")

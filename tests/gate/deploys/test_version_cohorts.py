@@ -277,6 +277,53 @@ def after_a_bad_v2(samples):
     return once_settled(web, V3), [page.key for page in web.pages.values()]
 
 
+@pytest.mark.parametrize(("was_warming_up", "last_good"), [(True, "v2"), (False, "v1")])
+def test_a_warm_up_and_a_failure_give_one_log_if_only_two_samples_get_through(was_warming_up, last_good):
+    """So no rollback on those two can be right in both."""
+    web = on_v1()
+    deploy(web, "v2", V1, V2)
+    web.scrape(bad=V2, times=2)
+    last_heard = web.time
+    web.wait(7)
+    deploy(web, "v3", V2, V3)
+    assert after_bad_v3(web, V3, times=30) is None
+    web.scrape(V2 * was_warming_up, V2 * (not was_warming_up), age_s=web.time - last_heard)
+    assert once_settled(web, V3) == ("v3", last_good)
+
+
+def well_only_after_the_next_notice():
+    web = on_v1()
+    deploy(web, "v2", V1, V2)
+    web.scrape(bad=V2, times=1)
+    web.deploy("v3")
+    web.scrape(V2, times=2)
+    return web
+
+
+@pytest.mark.parametrize("leaving", [V2, V2[:1], []])
+def test_a_healthy_sample_after_the_next_notice_counts_for_the_version_that_its_instance_still_ran(leaving):
+    web = well_only_after_the_next_notice()
+    swap(web, leaving, V3, version="v3")
+    assert once_settled(web, V3) == ("v3", "v2")
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+@pytest.mark.parametrize("hosts_further", [0, 1])
+def test_it_does_not_count_if_a_late_patch_gives_that_id_the_next_version(has_left, hosts_further):
+    """Until that patch the log is the same as in the last test, so no earlier rollback is right in both."""
+    web = well_only_after_the_next_notice()
+    swap(web, V2 * has_left, V3, version="v3")
+    assert after_bad_v3(web, V3, times=50) is None
+    again = [
+        {"id": one, "host": f"h{(at + hosts_further) % 3}", "version": "v3"} for at, one in enumerate(V2)
+    ]
+    web.patch(updates=[{"service": "web", "instances": again}])
+    web.wait(1)
+    swap(web, V2, [])
+    assert once_settled(web, V3) is None
+    assert "deploy cannot tell" in web.paged
+
+
 def test_a_version_with_only_bad_samples_is_passed_over_if_they_make_a_run_and_is_otherwise_paged():
     assert after_a_bad_v2(samples=3) == (("v3", "v1"), [])
     assert after_a_bad_v2(samples=2) == (None, ["deploy cannot tell"])

@@ -81,6 +81,8 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Once it has left: `traces`, `signs`, `series` and `rows`, packed. Those are then empty."""
     late: bytes = b""
     """Samples that came after it had left, and are not in its rows yet. See `stays.opened`."""
+    id: str = ""
+    """The instance's. Empty if an earlier release stored the stay."""
 
     def packed(self) -> "Stay":
         """In a third of the memory."""

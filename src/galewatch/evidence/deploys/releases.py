@@ -119,6 +119,8 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     until: float = -math.inf
     last_position: int = 0
     """If later repeats were merged into it, these two are of the last."""
+    pause_s: float = math.inf
+    """The longest between two of the merged notices. Infinity if it is not known."""
     known_at: int = 2**62
     """Where one of those, or the inventory, named its version, if that was before its own position."""
     is_unnamed: bool = False
@@ -275,7 +277,7 @@ class _Walk:
         self._undone: tuple[str, Rollback] | None = None
         """The version that the last rollback undid, until the next deploy is over."""
         self._back_by = -math.inf
-        """If that version came again: by when. Merged repeats may have lost the moment."""
+        """If that version came again: by when. Merged repeats tell that only to within a pause."""
         self._dated = self.release
         """The last that had a date."""
         self._may_be_a_deploy: float | None = None
@@ -308,7 +310,7 @@ class _Walk:
             if rollback and notice.version == undone:
                 new = replace(new, position=rollback.ended_at or new.position)
                 is_merged = notice.ts <= rollback.time < rollback.earliest
-                self._back_by = notice.last_ts if is_merged else notice.ts
+                self._back_by = min(notice.last_ts, notice.ts + notice.pause_s) if is_merged else notice.ts
             else:
                 self._undone = None
             # After a version that failed, the last good one is the one to go back to, whichever of them runs.

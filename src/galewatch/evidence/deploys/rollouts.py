@@ -229,6 +229,7 @@ class Rollouts:
                 passed_at=passed.pop(number, -math.inf),
                 is_lost=has_left and self._is_lost(service, slot, traces),
                 early=early.pop(number, EMPTY),
+                id=self._world.catalog.instance_ids[slot],
             )
             stays.append(stay.packed())
             reported = first_sample((*traces.values(), signs), reported)

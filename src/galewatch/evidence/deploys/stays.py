@@ -66,6 +66,7 @@ class Pasts:
                 traces=traces,
                 signs=signs,
                 series=series,
+                id=self._seen.world.catalog.instance_ids[slot],
             )
             for slot, fleet_slot, (traces, signs, series) in zip(
                 slots, self._seen.fleet_instances(slots), pasts, strict=True

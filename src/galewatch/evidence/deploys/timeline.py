@@ -135,10 +135,12 @@ def with_fewer_repeats(notices: list[Notice]) -> History:
                     at, least = place - 1, worth
     if repeats > REPEATS_MAX and at:
         first, second = notices[at : at + 2]
+        pauses = (one.pause_s for one in (first, second) if one.until > one.ts)
         notices[at : at + 2] = [
             replace(
                 first,
                 until=second.last_ts,
+                pause_s=max([second.ts - first.last_ts, *pauses]),
                 last_position=second.last_position or second.position,
                 known_at=min(first.first_known, second.first_known),
             )

@@ -24,6 +24,8 @@ LATE_S = 120.0
 MOMENT_S, MOMENT_WAITED_S = 5.0, 10.0
 """A sender that is no more than a moment behind is waited for only briefly, however fast it was sending."""
 USUAL_SCRAPE_S = 15.0
+_COUNT_MAX = 2**16 - 1
+"""A stretch stops counting its samples here."""
 
 
 class Stretch(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -44,6 +46,14 @@ class Stretch(msgspec.Struct, frozen=True, array_like=True, gc=False):
             return self.count
         gaps = (min(end, self.last) - max(start, self.first)) / self.gap_s
         return max(1, math.ceil(gaps - 1e-3)) if has_first or has_last else int(gaps)
+
+    def skips(self, start: float, end: float) -> bool:
+        """Whether that period surely lies between two of its samples."""
+        if not (self.first < start and end < self.last and self.gap_s):
+            return False
+        gap_s = self.gap_s * (1 + 1e-6)  # It is stored in single precision.
+        before, after = math.ceil((start - self.first) / gap_s), math.ceil((self.last - end) / gap_s)
+        return before + after == self.count < _COUNT_MAX
 
 
 class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -229,6 +239,8 @@ def word_of(
     before = [one for one in trace.stretches if (one.first, one.position) < end]
     if trace.is_alert:
         word = _word_of_alert(before, end[0])
+    elif before and trace.pod != DROPPED and _is_quiet_around(before[-1], start[0], end[0]):
+        return Word(Standing.UNHEARD)
     elif before and (before[-1].last, before[-1].position) >= start:
         word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions, after_reset)
     elif before and _fires_on(trace, before[-1], rule, end[0]):
@@ -249,6 +261,11 @@ def word_of(
     if is_failing and word.calm_to == -math.inf:  # Only bad samples are left, and they make no run.
         return Word(Standing.UNCLEAR, word.last)
     return Word(Standing.WELL, word.last, word.last) if is_failing else word
+
+
+def _is_quiet_around(stretch: Stretch, start: float, end: float) -> bool:
+    """Whether it has neither a sample in that period, nor a failure that lasted through it."""
+    return stretch.state not in (FIRING, FORGOTTEN) and stretch.skips(start, end)
 
 
 def _retracted(last: float) -> Word:
@@ -302,6 +319,8 @@ def _word_of_samples(
             calm_to, is_blurred = min(one.last, end), one.leads == MIXED
     gap_s = before[-1].gap_s or (before[-1].first - before[-2].last if len(before) > 1 else 0)
     last, run_s = min(before[-1].last, end), (rule.samples - 1) * min(gap_s, trace.interval_s or gap_s)
+    if fired is None and run and _is_a_whole_run(before[-1], trace, rule, start[0], end):
+        fired, run = len(before) - 1, 0
     if fired is not None:
         first = before[fired]
         is_own_run = fired > 0 and first.first > start[0] and first.position in after_reset
@@ -322,6 +341,14 @@ def _word_of_samples(
     return Word(
         standing, last, calm_to, run, is_forgotten=before[-1].state == FORGOTTEN, is_blurred=is_blurred
     )
+
+
+def _is_a_whole_run(stretch: Stretch, trace: Trace, rule: Rule, start: float, end: float) -> bool:
+    """Whether its bad samples in that period are enough to fire. They may not have, since a repeated notice
+    that overtakes the first one resets the machine in the middle of a run."""
+    is_unbroken = trace.pod != DROPPED and stretch.gap_s < 1.5 * trace.interval_s
+    is_counted = rule.goes_by_count and (stretch.leads, stretch.state) == (FIRING, CLEAR)
+    return is_unbroken and is_counted and stretch.samples_within(start, end) >= rule.samples
 
 
 def most_bad_samples(stretches: Sequence[Stretch], start: Moment) -> int:

@@ -46,13 +46,17 @@ from galewatch.evidence.deploys.traces import (
 )
 from galewatch.evidence.frames.variants import labels_of
 from galewatch.evidence.readings import Readings
-from galewatch.native.layouts import FORGOTTEN, MIXED
+from galewatch.native.layouts import FIRING, FORGOTTEN, MIXED
 from galewatch.native.table import Rule, Table
 
 _BAD = Standing.UNCLEAR, Standing.FAILING
 _LONG_AGO: Moment = -math.inf, 0
-_BadTo = dict[tuple[str, int], float]
-"""By condition and series: the `ts` of the last sample at which a verdict found it not well."""
+_BadTo = dict[tuple[str, int], Proof]
+"""By condition and series: the last of `Verdict.unwell`."""
+_NO_RUN = 0, 0
+"""In place of the positions of a run, for a series that did not fire."""
+_AFTERWORD_S = 60.0
+"""For so long after the next notice, a healthy sample can show that an instance's bad ones were a spike."""
 
 
 def _last_heard(stay: Stay) -> float:
@@ -176,8 +180,10 @@ class Judge:
                 for word, until, keeps_version, is_dropped in self._testimonies(stay, name, *period):
                     counts[name, stay.version] += 1
                     until, series = max(until, unheard_until), stay.series[name]
-                    if word.is_blurred and word.calm_to <= bad_to.get((name, series), -math.inf):
-                        word = Word(Standing.UNCLEAR, word.last)
+                    word = _as_last_seen(word, bad_to.get((name, series)), keeps_version)
+                    if stay.version == first.version != notice.version and _is_spike(word):
+                        word, told_at = self._afterword(word, stay, name, *period)
+                        settles_at = max(settles_at, told_at)
                     if word.standing in _BAD and is_its and not word.is_forgotten:
                         unwell.append(Proof(name, series, word.proof, word.last))
                     fired_ts = word.fired_ts if keeps_version else math.inf
@@ -245,10 +251,16 @@ class Judge:
     def _known_bad(self, first: Notice, notice: Notice, earlier: Sequence[Notice]) -> _BadTo:
         """By the verdict that the notice has had, and by those at the stint's repeats."""
         repeats = takewhile(lambda one: one.version == first.version and one.ts > first.ts, reversed(earlier))
-        unwell = [proof for one in (notice, *repeats) if one.before for proof in one.before.unwell]
+        # A run that fired under another condition, or maybe before this stint, proves nothing of it.
+        unwell = [
+            replace(proof, positions=_NO_RUN) if one.before.is_final or one.before.start < first.ts else proof
+            for one in (notice, *repeats)
+            if one.before
+            for proof in one.before.unwell
+        ]
         unwell.sort(key=lambda one: one.dated)
         retracted = {series for one in self._ledger.retractions for series in one.series}
-        return {(one.condition, one.series): one.dated for one in unwell if one.series not in retracted}
+        return {(one.condition, one.series): one for one in unwell if one.series not in retracted}
 
     def _sampled_conditions(self, end: float) -> Iterator[str]:
         """Not those that come only as alerts."""
@@ -510,6 +522,31 @@ class Judge:
                 until = math.inf  # Its last samples may be known only by names that left with it.
             yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0), pod == DROPPED)
 
+    def _afterword(
+        self, word: Word, stay: Stay, condition: str, start: Moment, end: Moment
+    ) -> tuple[Word, float]:
+        """For an instance with a listed version whose few samples before `end` were all bad. It was well if
+        a healthy one followed on that version. Also the log time until which that may yet be shown.
+
+        The inventory may lag, so a sample is surely of that version only once it is `LATE_S` old, and the
+        instance's id has not been listed again."""
+        if not stay.id or self._listed_until[stay.id] > stay.left:
+            return word, -math.inf
+        last = min(stay.left, end[0] + _AFTERWORD_S)
+        sure_to = min(last, self._time - LATE_S)
+        stretches = (one for trace in stay.traces[condition] for one in trace.stretches)
+        has_fired = any(one.state in (FIRING, FORGOTTEN) and one.first <= sure_to for one in stretches)
+        if sure_to > end[0] and not has_fired:
+            later = self._testimonies(stay, condition, start, (sure_to, 2**62))
+            if all(one.word.standing is Standing.WELL for one in later):
+                return Word(Standing.WELL, word.last, word.last), -math.inf
+        return word, last + LATE_S if last > end[0] else -math.inf
+
+    @cached_property
+    def _listed_until(self) -> dict[str, float]:
+        """By id: when its newest stay ended."""
+        return {one.id: one.left for one in sorted(self._stays, key=attrgetter("left"))}
+
     def _inherits_an_older_failure(
         self, word: Word, stay: Stay, trace: Trace, condition: str, start: Moment
     ) -> bool:
@@ -526,6 +563,19 @@ class Judge:
         is_whole = any(one.born <= one.fired_ts for one in line) and not any(one.is_alert for one in line)
         bad = sum(most_bad_samples(one.stretches, start) for one in line if one.heard > -math.inf)
         return is_whole and bad < self._seen.tables.by_condition[condition].rule.samples
+
+
+def _as_last_seen(word: Word, known: Proof | None, keeps_version: bool) -> Word:
+    """Merging a trace's stretches undoes nothing that a verdict saw in them."""
+    if not (known and word.is_blurred and word.calm_to <= known.dated):
+        return word
+    if known.positions == _NO_RUN or keeps_version:
+        return Word(Standing.UNCLEAR, word.last)
+    return Word(Standing.FAILING, word.last, proof=known.positions, dated=known.dated)
+
+
+def _is_spike(word: Word) -> bool:
+    return word.standing is Standing.UNCLEAR and word.run > 0 and not word.is_forgotten
 
 
 def _worst(variants: list[tuple[Word, Trace]]) -> tuple[Word, Trace]:
