@@ -22,6 +22,7 @@ from galewatch.gate.state.memory import Answer, Retracted
 from galewatch.gate.state.pages import Page
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog, Naming
+from galewatch.policy.leavers import Leaver, Whose
 from galewatch.policy.schema import Labels, Policy, Signal, Subject, Target
 from galewatch.policy.world import Edit, Need
 from galewatch.trouble import Trouble
@@ -240,6 +241,7 @@ class AllAliases(msgspec.Struct, frozen=True):
     """By a service's id, or an instance's slot."""
     renamed_ago_s: dict[str, float]
     """Instances' ids and aliases that came or went lately."""
+    leavers: list[Leaver] = []
 
 
 class WholeCatalog(msgspec.Struct, frozen=True):
@@ -260,6 +262,7 @@ class Aliases(msgspec.Struct, frozen=True):
     instances: dict[str, dict[str, str] | None]
     renamed: list[tuple[str, str, str | None, str | None]]
     """Of other services, so that one pod's change costs the same however many its service has."""
+    leavers: list[tuple[Whose, Leaver | None]] = []
 
 
 class Names(msgspec.Struct, frozen=True):

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.policy.aliases import without_port
+from galewatch.policy.leavers import Leaver, Leavers, Whose
 
 BUCKETS = 1 << 20
 LEAVING_S, LEAVING_MAX = 3600.0, 100_000
@@ -33,6 +34,7 @@ class Directory:
         """For each service that lists instances, their ids and aliases, with the id."""
         self.owners: dict[str, str | set[str]] = {}
         """For each name of an instance, its service. An id, unlike an alias, may be in several."""
+        self.leavers = Leavers([])
         self._left_at = OrderedDict[str, float]()
         self.version = 0
         self.changed_at: NDArray[np.int64] = np.zeros(BUCKETS, np.int64)
@@ -72,6 +74,19 @@ class Directory:
             changed += self._update_service(service, placed, instances.get(service) or _NONE)
         changed += [name for one in renamed for name in self._rename(*one)]
         changed += [one for one, had in had_addresses.items() if had != self.lists_addresses(one)]
+        self._note_changes(changed)
+
+    def follow_leavers(self, told: Iterable[tuple[Whose, Leaver | None]], log_time: float) -> None:
+        """None stands for one that has been forgotten."""
+        changed: list[Leaver | None] = []
+        for whose, new in told:
+            changed += self.leavers.forget(whose), new
+            if new:
+                self.leavers.add(new)
+        if changed := [*changed, *self.leavers.expire(log_time)]:
+            self._note_changes(name for one in changed if one for name in one.names)
+
+    def _note_changes(self, changed: Iterable[str]) -> None:
         # In this order, a reader on another thread never keeps an old answer under the new version.
         self.changed_at[list(buckets_of(changed))] = self.version + 1
         self.version += 1

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 from galewatch.ingest.directory import Directory as Directory
 from galewatch.policy.aliases import without_port
 from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, Scrapers, spelt
+from galewatch.policy.leavers import Leaver
 from galewatch.policy.schema import Labels, Subject
 
 _RANDOM = "[bcdfghjklmnpqrstvwxz2456789]"
@@ -164,7 +165,7 @@ class Reading:
         others = self._value(roles.instance_id), self._value(roles.address)
         names = [prefix + pod, pod] if pod else [*filter(None, others)]
         self.consulted += names
-        named: Named = self._service(prefix, pod, names), None, None, None
+        named: Named = self._service(of, prefix, pod, names), None, None, None
         if named[0] and of == "instance":
             named = self._instance(named[0], prefix, pod, names, host_key)
         if named[0] and service_key:
@@ -252,7 +253,7 @@ class Reading:
             is_an_id = not self._is_host(self.labels[roles.address])  # Then it is only the scraper's.
         return self._host(self.labels.pop(key) if is_an_id else self.labels[key])
 
-    def _service(self, prefix: str, pod: str | None, names: list[str]) -> str | None:
+    def _service(self, of: Subject, prefix: str, pod: str | None, names: list[str]) -> str | None:
         """`names` are what its instance may be called."""
         roles, labels, directory = self.roles, self.labels, self._directory
         if roles.service:
@@ -262,7 +263,15 @@ class Reading:
             is_monitors = pod and "endpoint" in labels and not roles.service.startswith(EXPORTED)
             if not is_monitors or service == name in directory.services:
                 return service
-        return next(filter(None, map(directory.owner, names)), pod and prefix + _POD_SUFFIX.sub("", pod))
+        if owner := next(filter(None, map(directory.owner, names)), None):
+            return owner
+        may_have_left = of == "instance" and directory.owners.keys().isdisjoint(names)
+        if may_have_left and (leaver := self._leaver(names)):
+            return leaver.service
+        return pod and prefix + _POD_SUFFIX.sub("", pod)
+
+    def _leaver(self, names: list[str], service: str | None = None) -> Leaver | None:
+        return next(filter(None, (self._directory.leavers.called(one, service) for one in names)), None)
 
     def _service_called(self, name: str, prefix: str) -> str:
         self.consulted += name, prefix + name
@@ -273,8 +282,12 @@ class Reading:
         self.consulted.append(service)
         placed = directory.services.get(service)
         known = next(filter(placed.__contains__, names), None) if placed else None
-        is_proxied = not known and bool(roles.nearness) and self._is_proxied(service, prefix, pod)
-        if known and (ids := directory.instance_ids.get(service)):
+        leaver = None if known else self._leaver(names, service)
+        place = placed[known] if placed and known else leaver.host if leaver else None
+        is_proxied = not place and bool(roles.nearness) and self._is_proxied(service, prefix, pod)
+        if leaver:
+            instance: str | None = leaver.id
+        elif known and (ids := directory.instance_ids.get(service)):
             instance = ids.get(known)
         elif pod or known or is_proxied:
             instance = prefix + pod if pod and not is_proxied else None
@@ -283,9 +296,9 @@ class Reading:
         key = host_key or roles.node or roles.address
         if is_proxied and key != host_key and not roles.nearness.get(key):
             return NOBODY
-        if known and (key == roles.address or roles.nearness.get(key, 0) < self._nearness(roles.pod)):
+        if place and (key == roles.address or roles.nearness.get(key, 0) < self._nearness(roles.pod)):
             key = ""  # The inventory knows better where it runs.
-        host = self._take_host(key) or (placed[known] if placed and known else None)
+        host = self._take_host(key) or place
         return (service, host, None, instance) if host else NOBODY
 
     def _is_proxied(self, service: str, prefix: str, pod: str | None) -> bool:

@@ -19,6 +19,7 @@ from galewatch.policy.aliases import Aliases
 from galewatch.policy.catalog import BLANK, Catalog, Naming, Numbers, lengthened
 from galewatch.policy.former import FormerNames, Freed
 from galewatch.policy.inventory import Host, Instance, Inventory, Rollout, Service, Tenant, hosts_of
+from galewatch.policy.leavers import Leaver, Leavers, Whose
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slots import Numbering, Slots
 
@@ -91,6 +92,12 @@ class Touched(msgspec.Struct):
     """Pairs of a service and an id or alias of one of its instances, which may now mean something else."""
     lost_aliases: list[tuple[str, str]] = []
     """The pairs among `renamed` whose alias another service claimed."""
+    old_aliases: dict[int, dict[str, None]] = {}
+    """By an instance's slot: those of its aliases that were taken away, or given afresh."""
+    leavers: list[Whose] = []
+    """Those that came into `Topology.leavers`, or were forgotten before their time."""
+    displaced: list[Whose] = []
+    """Those that were forgotten with their aliases, because one of their names is in use again."""
     targets: dict[tuple[Target, str], None] = {}
     """Those that joined, left, or changed in a way that can bear on an action."""
     given: dict[tuple[Target, str], None] = {}
@@ -148,6 +155,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     redundant: dict[int, bool] = {}
     labels: dict[Target, dict[str, dict[str, str]]] = {}
     pools: dict[int, str] = {}
+    leavers: list[Leaver] = []
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -171,6 +179,7 @@ class Topology(Mapping[str, Service]):
         self.instance_versions = [version and sys.intern(version) for version in stored.instance_versions]
         self.depends_on, self.groups = stored.depends_on, stored.groups
         self.aliases = Aliases(stored.host_aliases, stored.service_aliases)
+        self.leavers = Leavers(stored.leavers)
         self.tenants_by_label, self.unready_hosts = stored.tenants_by_label, stored.unready_hosts
         self.protected = {of: stored.protected.get(of, {}) for of in TARGETS}
         self.gone, self.rollouts, self.templates = stored.gone, stored.rollouts, stored.templates
@@ -256,6 +265,7 @@ class Topology(Mapping[str, Service]):
             unlisted=self.unlisted,
             redundant=self.redundant,
             pools=self.pools,
+            leavers=list(self.leavers.all.values()),
             labels=self.labels,
         )
 

@@ -28,6 +28,7 @@ from galewatch.policy.catalog import (
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.items import always_labelled_signals, itemised_signals, sources_of
 from galewatch.policy.patching.checks import check_references, slots_wanted
+from galewatch.policy.patching.departures import follow_departures
 from galewatch.policy.patching.epochs import begin_epoch, free_slots
 from galewatch.policy.patching.first import FirstPatcher
 from galewatch.policy.patching.patcher import Patcher
@@ -40,7 +41,7 @@ SERIES_MAX = 30_000_000
 _BULK = (
     *(f"catalog.{name}" for name in CATALOG_BULK),
     *("racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases"),
-    *("gone", "listing", "rollouts", "templates", "namespaces"),
+    *("gone", "listing", "rollouts", "templates", "namespaces", "leavers"),
 )
 """The large fields of a stored topology. A patch replaces their items, and never changes one."""
 _SERIES_TABLES = (
@@ -287,6 +288,7 @@ class World(Needs):
                 self.grow(numbering.added)
             topology.slots.dictate(numbering.named)
         self.apply_in_room(patch, touched)
+        follow_departures(topology, touched, time)
         if touched.named or numbering is not NO_CHOICES:
             touched.numbering = Numbering(numbering.freed, numbering.added, tuple(touched.named))
         return touched

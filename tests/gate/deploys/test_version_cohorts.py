@@ -118,19 +118,6 @@ def test_healthy_instances_that_stopped_before_a_deploy_are_waited_for_only_so_l
     assert once_settled(web, V2) == ("v2", "v1")
 
 
-def test_instances_whose_late_samples_may_name_an_alias_are_not_taken_for_well():
-    """A gateway drops such samples, so the fold cannot know that there were none."""
-    web = on_v1()
-    web.patch(
-        updates=[{"service": "web", "instances": [listed(one) | {"aliases": [f"{one}:80"]} for one in V1]}]
-    )
-    web.scrape(V1, variant=variant(Origin.SCRAPE, {"job": "web"}))
-    web.wait(10)
-    deploy(web, "v2", V1, V2)
-    assert once_settled(web, V2) is None
-    assert "deploy cannot tell" in web.pages
-
-
 def test_aliases_prolong_no_wait_for_instances_whose_events_name_their_ids():
     web, instances = on_v1(), [listed(one) | {"aliases": [f"{one}:80"]} for one in V1]
     web.patch(updates=[{"service": "web", "instances": instances}])

@@ -74,7 +74,7 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     passed_at: float = -math.inf
     """When it was given its version in place. Its traces go back further, to the version before."""
     is_lost: bool = False
-    """Its late samples may find no series: they name an alias, or only a host that the service has left."""
+    """Its late samples may go astray: they name an alias that it lost, or a host that the service left."""
     early: dict[str, list[Trace]] = {}
     """By condition: of its samples from before it was listed."""
     past: bytes = b""

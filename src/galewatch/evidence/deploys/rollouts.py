@@ -60,6 +60,11 @@ def _with_rollout(ledger: Ledger, version: str, **fields: float | Waits) -> Ledg
     return replace(ledger, rollouts=dict([*others[-STINTS_MAX:], (version, new)]))
 
 
+def _has_labels(traces: dict[str, list[Trace]]) -> bool:
+    """Only labels are looked up among aliases."""
+    return any(trace.variant != PLAIN for its in traces.values() for trace in its)
+
+
 class Rollouts:
     """Follows one patch."""
 
@@ -73,11 +78,16 @@ class Rollouts:
 
     @cached_property
     def _realiased(self) -> set[str]:
-        """The services that gained or lost an alias."""
-        touched = self._touched
+        """The services that gained or lost an alias, other than with an instance that came or went."""
+        touched, held = self._touched, self._topology.aliases.of_services.held
         moved = *touched.left["instance"], *touched.joined["instance"]
-        ids = set(map(self._world.catalog.instance_ids.__getitem__, moved))
-        return {service for service, name in touched.renamed if name not in ids}
+        ids = self._world.catalog.instance_ids
+        theirs = {
+            (self._topology.service_owning(slot), name)
+            for slot in moved
+            for name in (ids[slot], *held.get(slot, ()), *touched.old_aliases.get(slot, ()))
+        }
+        return {service for service, _ in touched.renamed.keys() - theirs}
 
     def follow(self) -> None:
         touched, signal, slots = self._touched, self._world.deploy_signal, self._world.targets["service"]
@@ -100,6 +110,24 @@ class Rollouts:
         for (of, name), old in touched.relabelled.items() if signal else ():
             if of == "service" and name in slots:
                 self._follow_labels(name, old)
+        if signal and touched.displaced:
+            self._follow_displaced()
+
+    def _follow_displaced(self) -> None:
+        """Their late samples may now be dropped, or be filed under another instance."""
+        histories, ids = self._seen.histories, defaultdict[str, set[str]](set)
+        for service, id_ in self._touched.displaced:
+            ids[service].add(id_)
+        for service, its in ids.items():
+            ledger = histories.ledgers.get(series := histories.series_of(service) or 0, BLANK)
+            departed = tuple(
+                replace(one, is_lost=True)
+                if one.id in its and self._time <= one.left + LATE_S and _has_labels(one.unpacked().traces)
+                else one
+                for one in ledger.departed
+            )
+            if departed != ledger.departed:
+                histories.put(series, replace(ledger, departed=departed))
 
     def _follow_labels(self, service: str, old: dict[str, str]) -> None:
         histories = self._seen.histories
@@ -248,10 +276,10 @@ class Rollouts:
         ).due_by(time if is_news else time + KEPT_S)
 
     def _is_lost(self, service: int, slot: int, traces: dict[str, list[Trace]]) -> bool:
-        every = [trace for its in traces.values() for trace in its]
+        every = (trace for its in traces.values() for trace in its)
         if any(trace.by_host for trace in every) and not self._on_its_host(service, slot):
             return True
-        if all(trace.variant == PLAIN for trace in every):  # Only labels are looked up among aliases.
+        if not _has_labels(traces):
             return False
         return bool(self._touched.renamed) and self._world.catalog.services[service] in self._realiased
 

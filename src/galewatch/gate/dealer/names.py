@@ -22,6 +22,7 @@ from galewatch.gate import api
 from galewatch.gate.output import Revision
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.catalog import CATALOG_BULK
+from galewatch.policy.leavers import Whose
 from galewatch.policy.schema import Target
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, World
@@ -67,6 +68,7 @@ class _Revision(NamedTuple):
     subjects: list[tuple[Target, str]]
     """Those that the patch gave whole or removed, and hosts that have other aliases."""
     renamed: list[tuple[str, str]]
+    leavers: list[Whose]
     weight: int
 
 
@@ -107,7 +109,8 @@ class RecentNames:
             if numbering:
                 encoded = msgspec.Raw(_encode(numbering))
                 weight += sum(map(len, (*numbering.joined.values(), *numbering.left.values())))
-            self._revisions.append(_Revision(index, edit.time, encoded, subjects, renamed, weight))
+            leavers = touched.leavers if touched else []
+            self._revisions.append(_Revision(index, edit.time, encoded, subjects, renamed, leavers, weight))
             self.changed_index, self._weight = index, self._weight + weight
         while self._weight > CHANGES_KEPT:
             dropped = self._revisions.popleft()
@@ -160,7 +163,8 @@ class RecentNames:
         hosts, services = (np.packbits(topology.are_live(of)).tobytes() for of in ("host", "service"))
         ranks, held = topology.columns["rank"].astype("<i4").tobytes(), topology.aliases
         ago_s = dict(zip(self._renamed, map(now.__sub__, self._renamed_at), strict=True))
-        return api.AllAliases(hosts, services, ranks, held.of_hosts.held, held.of_services.held, ago_s)
+        left = list(topology.leavers.all.values())
+        return api.AllAliases(hosts, services, ranks, held.of_hosts.held, held.of_services.held, ago_s, left)
 
     def _aliases(self, revisions: list[_Revision]) -> api.Aliases:
         topology, aliases = self._source.world.topology, api.Aliases({}, {}, {}, [])
@@ -173,6 +177,8 @@ class RecentNames:
         for service, name in dict.fromkeys(one for revision in revisions for one in revision.renamed):
             if service not in aliases.services:
                 aliases.renamed.append((service, name, *topology.instance_called(service, name)))
+        for whose in dict.fromkeys(one for revision in revisions for one in revision.leavers):
+            aliases.leavers.append((whose, topology.leavers.all.get(whose)))
         return aliases
 
 

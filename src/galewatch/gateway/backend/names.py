@@ -27,6 +27,7 @@ from galewatch.gate.client import GateClient
 from galewatch.ingest.directory import Directory
 from galewatch.log.entries import Head, Latest
 from galewatch.policy.catalog import BLANK, STRAY, SUBJECTS, Catalog, Key, Naming
+from galewatch.policy.leavers import Leavers
 from galewatch.policy.schema import Subject
 
 SLOW_S = 60.0
@@ -135,6 +136,7 @@ class Names:
             if generation == self.generation:
                 _follow(index, numberings)
                 told = names.aliases
+                directory.follow_leavers(told.leavers, names.cursor.numbers_time)
                 directory.update(told.hosts, told.services, told.instances, told.renamed)
                 if index is not self.index and index.catalog.size > api.SMALL_FLEET_SERIES:
                     _freeze_heap()
@@ -232,6 +234,7 @@ def _open(packed: bytes, directory: Directory) -> tuple[SeriesIndex, Directory]:
         directory.update({host: tuple(aliases.of_hosts.get(host, ())) for host in hosts}, {})
         directory.fill(_names_by_service(catalog, aliases))
         directory.recall(aliases.renamed_ago_s)
+        directory.leavers = Leavers(aliases.leavers)
     return index, directory
 
 

@@ -277,6 +277,8 @@ class Patcher:
         before = [(alias, owners.owner_of.get(alias)) for alias in (*owners.held.get(owner, ()), *aliases)]
         for alias, old in before if owners.give(owner, aliases) else ():
             self._touched.renamed[service_of(owner), alias] = None
+            if isinstance(old, int):
+                self._touched.old_aliases.setdefault(old, {})[alias] = None
             if old is not None and (loser := service_of(old)) != service_of(owner):
                 self._touched.renamed[loser, alias] = None
                 self._touched.lost_aliases.append((loser, alias))

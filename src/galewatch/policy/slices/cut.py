@@ -62,6 +62,8 @@ class Cut(msgspec.Struct, omit_defaults=True):
     """Those that an instance outside this slice has claimed."""
     renamed: list[tuple[str, str]] | None = None
     """This slice's part of `Touched.renamed`, if claims from outside have had a say in it."""
+    displaced: list[tuple[str, str]] = []
+    """Its part of `Touched.displaced`."""
 
 
 class PolicyCut(msgspec.Struct, frozen=True):

@@ -152,7 +152,7 @@ class Cutter:
         if (
             stays_put
             and len(patch.services) + len(patch.updates) == 1
-            and not (concerns_all or touched.lost_aliases)
+            and not (concerns_all or touched.lost_aliases or touched.displaced)
         ):
             return self._pass_on(patch, touched.joined["instance"])
         cuts = Cuts(Cut)
@@ -164,6 +164,9 @@ class Cutter:
             self._cut_services(patch, touched, cuts)
         if touched.lost_aliases:
             self._cut_aliases(touched, cuts)
+        for service, id_ in touched.displaced:
+            for consumer in consumers_in(self._of_services[self.world.targets["service"][service]]):
+                cuts[consumer].displaced.append((service, id_))
         return dict(cuts)
 
     def _pass_on(self, patch: Patch, joined: list[int]) -> dict[int, Cut]:

@@ -137,6 +137,7 @@ class Slice:
             topology.aliases.of_services.take(alias)
         if cut.renamed is not None:
             touched.renamed = dict.fromkeys(cut.renamed)
+        touched.displaced = cut.displaced
         return touched
 
     def _free(self, upheaval: Upheaval | None) -> dict[Subject, list[int]]:
