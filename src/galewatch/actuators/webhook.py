@@ -33,7 +33,7 @@ _FORBIDDEN, _FENCED = 403, 409
 _CALLER_REJECTED = 401, 407
 _BUSY = 408, 425, 429
 _NAMES_FENCE = re.compile(
-    r"fenc|stale|\bold|outdated|obsolete|supersed|lower|higher|newer|later|order|seq", re.IGNORECASE
+    r"fenc|stale|\bold|outdated|obsolete|supersed|\blow|higher|newer|out.of.order|\bseq", re.IGNORECASE
 )
 _GIVES_NO_REASON = re.compile(r"conflict|error|no message available|status|code|http|[\W\d_]", re.IGNORECASE)
 """The stock words of web frameworks."""
