@@ -221,6 +221,17 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [What an absent target still says](absent-targets.md)
+- [No one machine's clock dates evidence or times a hold](agreed-time.md)
+- [One table for succession, which reads `up`](one-table-for-succession.md)
+- [Rollbacks beside 0.8.0, after the fixes of verdicts](rollbacks-beside-0-8-0.md)
+- [Testing the fixes of fences, evictions, scales and versions](testing-fences-scales-and-versions.md)
+- [Testing the fixes of queries, joint symptoms and clocks](testing-queries-symptoms-and-clocks.md)
+- [Testing the fixes to succession and discovery](testing-series-and-discovery.md)
+- [Testing the core and the twenty runbooks](testing-the-core-and-twenty-runbooks.md)
+- [Testing the operator's tools](testing-the-operators-tools.md)
+- [Testing throttles, logins and copies](testing-throttles-logins-and-copies.md)
+- [Workers go by the gate's surveys](workers-go-by-the-gates-surveys.md)
 - [Testing the second round of fixes](testing-second-round-of-fixes.md)
 - [Testing the fixes of evictions, scales, rates and corrected clocks](testing-evictions-scales-and-rates.md)
 - [What the fixes of 0.9.0 cost](cost-of-the-fixes-of-0.9.0.md)
@@ -395,6 +406,7 @@ Redesigns and checks that came of them:
 | [229](bug-229-untraced-actions.md) | Actions against the fleet's script, and missed rollbacks, were never traced |
 | [230](bug-230-copies-pass-for-readings.md) | One or two readings can pass for three |
 | [231](bug-231-scores-in-outages.md) | wrong and missed rollbacks in outages (partly fixed) |
+| [231](bug-231-deploys-that-served.md) | a deploy that had served well was rolled back in an outage |
 | [232](bug-232-late-rollbacks-in-outages.md) | late rollbacks in outages, and after the cluster was down |
 | [233](bug-233-votes-on-a-partial-view.md) | A replica that starts while no peer answers votes on a partial view |
 | [234](bug-234-protected-pods-and-refusals.md) | protected pods were evicted, refusals used up the attempts, and a person's cordon is lifted |
@@ -652,6 +664,7 @@ Redesigns and checks that came of them:
 | [630](bug-630-garbled-202.md) | a 202 with a garbled body got further attempts |
 | [631](bug-631-409-for-a-second-copy.md) | an action that ran was said not to have, if a proxy sent its call twice |
 | [632](bug-632-snapshots-from-before-an-upgrade.md) | snapshots from before an upgrade repeated an action |
+| [632](bug-632-a-webhooks-own-409.md) | a webhook's own 409 stopped all actions |
 | [633](bug-633-late-orders-after-a-recovery.md) | some orders from a lost history still passed |
 | [634](bug-634-going-back-doubts-disks.md) | going back from an unfinished upgrade put the disks in doubt |
 | [635](bug-635-accept-across-an-upgrade.md) | after an upgrade, `inventory accept` removed more than was paged |
@@ -774,6 +787,7 @@ Redesigns and checks that came of them:
 | [2014](bug-2014-landed-write-called-refused.md) | a write that landed was called refused |
 | [2015](bug-2015-an-abort-that-left-work-running.md) | an aborted command's work went on |
 | [2016](bug-2016-copied-workload-is-fenced-off.md) | a copy of a workload was fenced off by its original's mark |
+| [2016](bug-2016-namesakes-and-holds.md) | sound actions were fenced off by a namesake, or after a hold |
 | [2017](bug-2017-undo-at-another-actuator.md) | an undo was done at an actuator that had nothing to undo |
 | [2018](bug-2018-done-action-loses-its-note.md) | every done action lost its note |
 | [2018](bug-2018-half-a-drain-read-as-done.md) | half a drain read as done |
@@ -810,11 +824,22 @@ Redesigns and checks that came of them:
 | [2062](bug-2062-drain-evicts-an-orphan.md) | a waiting drain evicted a pod that had lost its owner |
 | [2063](bug-2063-scale-overrides-people.md) | `scale` started a stopped workload, and blocked the next apply |
 | [2064](bug-2064-throttle-records-old-size.md) | a throttle in a surge recorded a workload's old size |
+| [2065](bug-2065-operator-never-sees-a-drain.md) | an operator that moves its primary on a cordon never saw a drain |
 | [2071](bug-2071-a-querys-range.md) | a query's range blamed the hotfix |
 | [2072](bug-2072-never-asked-is-not-well.md) | after an edit, "never asked" read as "was well" |
+| [2073](bug-2073-a-resent-notice-with-no-time.md) | a resent notice with no time sent a rollback to the failing version |
+| [2081](bug-2081-slices-judged-the-fleet-by-themselves.md) | with several workers, needs that the gate admits get no votes |
+| [2082](bug-2082-votes-older-than-the-episode.md) | after an edit of a silence's signal, every vote is too old to count |
 | [2084](bug-2084-one-death-in-mid-upgrade.md) | one death in mid-upgrade stopped all decisions |
+| [2086](bug-2086-a-sound-entry-is-blamed.md) | a failed read or a killed part was blamed on an entry |
 | [2094](bug-2094-terminating-pod-unmatched.md) | a terminating pod's JSON Lines paged as unmatched |
+| [2101](bug-2101-stale-searches-and-missing-samples.md) | a search missed a patch, and `/v1/samples` omitted samples |
+| [2102](bug-2102-policy-test-replays-an-old-query.md) | `policy test` read an edited query's old answers as the new one's |
+| [2103](bug-2103-doctor-passes-a-refused-password.md) | `doctor` passed a password that gets 403 |
+| [2104](bug-2104-short-dates-are-guessed.md) | `send` read `27/1/6` as 2006 |
 | [2121](bug-2121-a-status-that-was-not-written-yet.md) | a Kubernetes test failed now and then |
+| [2131](bug-2131-old-members-act-after-a-recovery.md) | three old members acted beside the recovered cluster |
+| [2132](bug-2132-rejoin-grows-with-the-log.md) | a wiped member's rejoin grows with the log |
 | [2201](bug-2201-slow-gateway-clock-loses-a-look-alike.md) | 2201. One slow clock misdates undated OTLP records, and the agent acts wrongly |
 | [2202](bug-2202-leaders-slow-clock-misdates-queries.md) | 2202. The leader's slow clock misdates every query's answer |
 | [2203](bug-2203-one-fast-clock-moves-log-time.md) | 2203. One clock that runs fast moves log time, and shortens holds and hold-downs |
@@ -834,7 +859,13 @@ Redesigns and checks that came of them:
 | [2223](bug-2223-a-recent-page-stops-the-upgrade-from-0-8-0.md) | a recent page stops the upgrade from 0.8.0 |
 | [2224](bug-2224-an-old-hold-cannot-be-released.md) | a hold from 0.8.0 could not be released |
 | [2225](bug-2225-the-recovered-log-outgrows-the-witness-volume.md) | the chart's recovery has room for only 1 GiB of log |
+| [2235](bug-2235-old-samples-expire-early.md) | samples that 0.8.0 stored expired early |
+| [2236](bug-2236-a-large-fleets-terminating-pod.md) | 2236. Above 100,000 series, a terminating pod is counted as unmatched |
+| [2237](bug-2237-a-scrapers-host-with-no-up.md) | 2237. With no `up`, a scraper's `host` blames the scraper's own host |
+| [2240](bug-2240-a-returned-hosts-veto.md) | a healthy series ended a returned host's veto |
 | [2241](bug-2241-votes-from-before-a-redeploy.md) | votes from before a redeploy count for an action after it |
+| [2250](bug-2250-a-rate-blames-the-hotfix.md) | a rate's window blamed the hotfix |
+| [2261](bug-2261-a-first-burst-counts-twice.md) | two unlabelled scrapers count a first burst twice |
 | [2270](bug-2270-or-vector-0-fails-a-query.md) | `or vector(0)` fails a query, and blocks undos |
 | [2271](bug-2271-an-ended-series-makes-a-run.md) | one bad scrape of an ended series still makes a run |
 | [2272](bug-2272-a-series-age-never-fires.md) | a query of a series' age never fires |
@@ -865,3 +896,39 @@ Redesigns and checks that came of them:
 | [2324](bug-2324-drain-and-delete-pod-deadlock.md) | a drain and a `delete_pod` wait for each other |
 | [2330](bug-2330-a-dead-host-is-undrained.md) | a host that never came back from its reboot is undrained |
 | [2331](bug-2331-an-ended-series-passes-for-a-constant.md) | with `or vector(0)`, one bad scrape makes a run |
+| [2340](bug-2340-two-edits-roll-back-a-harmless-deploy.md) | two edits roll back a harmless deploy |
+| [2341](bug-2341-a-new-label-rolls-back-a-harmless-deploy.md) | a new label rolls back a harmless deploy |
+| [2342](bug-2342-one-items-step-counts-for-another.md) | one item's added step counts for another |
+| [2343](bug-2343-aborted-drain-resolved-done-halts.md) | a drain that a stop aborted, resolved as done, halts its ladder |
+| [2344](bug-2344-bracketed-lists-select-the-excluded.md) | lists in brackets or with spaces select what they exclude |
+| [2350](bug-2350-a-throttle-strands-a-stateful-pod.md) | a throttle keeps a StatefulSet's restarting pod from coming back |
+| [2351](bug-2351-a-throttle-overwrites-a-persons-limit.md) | a throttle raises a limit that a person has put back |
+| [2352](bug-2352-a-waiting-delete-pod-of-two.md) | with one of two pods unready, a `delete_pod` blocked the rollback |
+| [2353](bug-2353-an-undo-takes-another-kinds-scale.md) | after a deploy, one scale's undo took away another's |
+| [2354](bug-2354-a-new-key-in-the-query.md) | after a key in a webhook's query changed, a stop did not reach its running action |
+| [2355](bug-2355-a-change-of-secret-is-taken-back.md) | a machine kept sending a secret that had been withdrawn |
+| [2356](bug-2356-a-copy-from-another-cluster.md) | a workload that was copied from another cluster was fenced off |
+| [2357](bug-2357-two-items-of-one-scale.md) | of two items' scales of one kind, only one was undone |
+| [2360](bug-2360-rotation-leaves-the-old-token.md) | a rotation that 0.8.0 began leaves the old token valid |
+| [2361](bug-2361-a-scale-of-0-8-0-is-not-undone.md) | after the upgrade, a scale that 0.8.0 made was not undone if another action followed it |
+| [2362](bug-2362-a-backup-copies-damage.md) | `backup` succeeds although its copy is damaged |
+| [2363](bug-2363-an-old-members-backup-with-an-archive.md) | an old member's backup cannot be recovered if the cluster once had an archive |
+| [2364](bug-2364-rotation-revokes-a-reused-name.md) | a rotation revokes a new token that has the name of an earlier one in `client.json` |
+| [2365](bug-2365-a-recovery-keeps-the-charts-namespace.md) | a drill in another namespace overwrites the original's Secrets |
+| [2366](bug-2366-a-move-after-a-recovery-never-ends.md) | after a recovery from a backup that precedes an archive's move, the move does not end |
+| [2370](bug-2370-a-new-label-keeps-a-node-drained.md) | the actuator's new label kept a node drained |
+| [2371](bug-2371-commands-print-a-warning.md) | commands print two of Python's warnings |
+| [2372](bug-2372-a-rare-sample-counts-again.md) | a rare sample counts again after each outage of its query |
+| [2373](bug-2373-a-sliding-range-undrains-a-dead-host.md) | a sliding range undrains a dead host |
+| [2374](bug-2374-a-backdated-series-in-a-sum-never-fires.md) | a backdated series in a sum never fires |
+| [2375](bug-2375-one-slow-clock-prolongs-tokens.md) | with two members down, one slow clock prolongs tokens on every machine |
+| [2376](bug-2376-link-delay-hides-a-fast-clock.md) | a link's delay hides part of a leader's fast clock |
+| [2380](bug-2380-one-address-for-many-hosts-stalls-the-gates.md) | one address for many hosts stalls the gates |
+| [2381](bug-2381-anothers-exporter-holds-an-undo.md) | another's failed scrape holds an undo |
+| [2382](bug-2382-a-departed-target-withholds-a-new-label.md) | a departed target withholds a new label |
+| [2383](bug-2383-a-departed-target-keeps-a-dead-host-ready.md) | a departed target keeps a dead host ready |
+| [2390](bug-2390-opposite-scales.md) | two scales in opposite directions leave the wrong count |
+| [2391](bug-2391-a-stock-409-hides-a-lost-log.md) | a framework's stock 409 hides a lost log |
+| [2392](bug-2392-a-drill-stops-its-original.md) | a drill stops its original |
+| [2393](bug-2393-a-bad-hotfix-waits-a-window.md) | a bad hotfix waits a whole window |
+| [2394](bug-2394-recover-writes-an-unreadable-cluster.md) | `recover --node` writes a cluster that cannot start |
