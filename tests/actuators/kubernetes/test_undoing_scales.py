@@ -3,6 +3,7 @@
 import json
 import random
 from dataclasses import replace
+from itertools import permutations
 
 import msgspec
 import pytest
@@ -35,8 +36,8 @@ class Scaled(FakeServer):
         metadata = self.edit("statefulsets", "db")["metadata"]
         metadata["labels"] = {MARK_LABEL: metadata["labels"][MARK_LABEL]}
 
-    def undo(self, up):
-        undo = replace(action("scale", "shop/db", by=-up.params["by"], max=99), kind="undo", verb="scale")
+    def undo(self, up, most=99):
+        undo = replace(action("scale", "shop/db", by=-up.params["by"], max=most), kind="undo", verb="scale")
         undo = replace(undo, undoes=up.kind, undone=up.id, undone_params=up.params, item=up.item)
         return self.ask("execute", undo).outcome
 
@@ -47,21 +48,48 @@ class Scaled(FakeServer):
         assert self.ask("execute", action("restart", "shop/db")).outcome is Outcome.RUNNING
 
 
-def test_2353_2357_the_count_is_the_deployed_one_and_the_steps_made_since():
+@pytest.mark.parametrize("sizes", [(1, 2, 3), (-1, -2, -3), (-3, -2, -1, 1, 2, 3)])
+def test_2353_2357_2390_the_count_is_the_deployed_one_and_the_steps_made_since(sizes):
     for seed in range(60):
         server, chance, in_force, added = Scaled(), random.Random(seed), {}, {}
+        server.deploy(20)
         for _ in range(25):
             kind, item = key = chance.choice([("busy", ""), ("slow", ""), ("behind", "a"), ("behind", "b")])
-            if chance.random() < 0.15:
-                server.deploy(4)
+            if chance.random() < 0.15 and replicas(server) != 20:  # Otherwise a deploy changes nothing.
+                server.deploy(20)
                 added.clear()
             elif key in in_force:
                 assert server.undo(in_force.pop(key)) is Outcome.DONE
                 added.pop(key, None)
             else:
-                added[key] = chance.randint(1, 3)
+                added[key] = chance.choice(sizes)
                 in_force[key] = server.up(kind, added[key], item=item)
-            assert replicas(server) == 4 + sum(added.values()), seed
+            assert replicas(server) == 20 + sum(added.values()), seed
+
+
+@pytest.mark.parametrize(
+    "sizes", [(-2, 2), (2, -2), (3, -5), (3, -6), (-2, 7), (2, 3, -6, -2), (-3, 8, -7, 6)]
+)
+def test_2390_opposite_scales_are_undone_in_any_order_and_within_the_bounds(sizes):
+    for order in permutations(range(len(sizes))):
+        server = Scaled()
+        made = [server.up(f"kind{at}", by, 9) for at, by in enumerate(sizes)]
+        for at in order:
+            assert server.undo(made[at], 9) is Outcome.DONE, order
+            assert 1 <= replicas(server) <= 9, order
+            values = server.edit("statefulsets", "db")["metadata"]["labels"].values()
+            assert all(one[0].isalnum() for one in values)  # As Kubernetes requires.
+        assert replicas(server) == 4, order
+
+
+@pytest.mark.parametrize("are_both_old", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("by", [2, -2])
+def test_2390_so_are_those_of_0_8_0(by, order, are_both_old):
+    server = Scaled()
+    made = [server.up("some", by, is_by_0_8_0=True), server.up("other", -by, is_by_0_8_0=are_both_old)]
+    assert [server.undo(one) for one in made[::order]] == [Outcome.DONE] * 2
+    assert replicas(server) == 4
 
 
 def test_2357_only_the_item_that_was_undone_is_reported_as_such():

@@ -64,7 +64,8 @@ class Scale(WorkloadChange):
         field = "maxReplicas" if "maxReplicas" in spec else "replicas"
         old, least = spec[field], _least(target)
         if attempt.undoes:
-            step = self._left_to_undo(target, old, by)
+            steps.trim(target, old)
+            step = self._left_to_undo(target, old - steps.opposed(target, -by), by)
             by = min(0, max(by, -step.size)) if by < 0 else max(0, min(by, -step.size))
             steps.remove(target, self._label, attempt.undone, step, by)
             if not by:
@@ -73,6 +74,9 @@ class Scale(WorkloadChange):
             raise Declined("replicas is 0: someone has stopped the workload")
         new = min(old + by, most) if by > 0 else max(old + by, least)
         if (new - old) * by <= 0:  # A count that is beyond its bound already is never moved the other way.
+            if attempt.undoes and abs(steps.opposed(target, -by)) >= abs(by):
+                # What a bound keeps back is trimmed from the opposite steps, whose undos then take less.
+                return Reply(Outcome.DONE, f"{field} stays at its bound of {old}, because of another scale")
             raise Declined(f"{field} is {old}, and may go no {'higher' if by > 0 else 'lower'} than {new}")
         spec[field] = new
         if MARK_LABEL in labels(target) and another_set_count(target):

@@ -1,7 +1,8 @@
 """What is left of each `scale` on an object, kept in its labels. No IO.
 
-A *step* is the range of counts that an action covers. Steps lie on top of one another, so undoing one moves
-those above it, and a count that someone has put back takes away from those that it no longer reaches.
+A *step* is the range of counts that an action covers. Steps in one direction lie on top of one another, so
+undoing one moves those above it, and a count that someone has put back takes away from those that it no longer
+reaches. Each direction counts as if the other's steps had not been made: 6 to 4 to 6 is `6.4` and `6.8`.
 """
 
 import re
@@ -11,7 +12,8 @@ from galewatch.actuators.kubernetes.api import Object
 from galewatch.actuators.kubernetes.change import hashed, labels
 
 STEP_LABEL = "galewatch.io/scaled-"
-"""With a hash of the kind and the item. Its value is such as `4.7`, and `undone.HASH` after the undo."""
+"""With a hash of the kind and the item. Its value is such as `4.7`, and `undone.HASH` after the undo.
+A label cannot begin with a minus sign, so `m` stands for that."""
 UNDONE = "undone"
 LABELS_MAX = 64
 """Items come and go, so past this number the labels of undone steps are dropped."""
@@ -30,8 +32,11 @@ class Step(NamedTuple):
         nearer = min if self.size > 0 else max
         return Step(nearer(self.before, count), nearer(self.after, count))
 
+    def moved(self, by: int) -> "Step":
+        return Step(self.before + by, self.after + by)
+
     def __str__(self) -> str:
-        return f"{max(0, self.before)}.{max(0, self.after)}"
+        return f"{self.before}.{self.after}".replace("-", "m")
 
 
 def label_for(kind: str, item: str = "") -> str:
@@ -40,32 +45,44 @@ def label_for(kind: str, item: str = "") -> str:
 
 def in_force(target: Object) -> dict[str, Step]:
     return {
-        name: Step(int(found[1]), int(found[2]))
+        name: Step(*(int(one.replace("m", "-")) for one in found.groups()))
         for name, step in labels(target).items()
-        if name.startswith(STEP_LABEL) and (found := re.fullmatch(r"(\d+)\.(\d+)", step))
+        if name.startswith(STEP_LABEL) and (found := re.fullmatch(r"(m?\d+)\.(m?\d+)", step))
     }
 
 
+def opposed(target: Object, by: int) -> int:
+    """The sum of the steps whose direction is not that of `by`."""
+    return sum(one.size for one in in_force(target).values() if one.size * by < 0)
+
+
+def trim(target: Object, count: int) -> None:
+    """Cuts each step down to what this count leaves of it. After `3.5`, a deploy that sets 3 leaves nothing."""
+    whole, reached = in_force(target), {by > 0: count - opposed(target, by) for by in (1, -1)}
+    left = {name: one.left_at(reached[one.size > 0]) for name, one in whole.items()}
+    was, now = (sum(one.size for one in its.values()) for its in (whole, left))
+    if was != now and was * now <= 0:  # All that they did together has been put back.
+        left = dict.fromkeys(whole, Step(count, count))
+    labels(target).update({name: str(one) for name, one in left.items()})
+
+
 def add(target: Object, label: str, new: Step) -> None:
-    """After `3.5` and a deploy that sets 3, a new `3.5` leaves nothing of the first."""
-    earlier = in_force(target)
-    earlier.pop(label, None)
-    # A step in the other direction has moved the count too, and has put nothing back.
-    count = new.before - sum(one.size for one in earlier.values() if one.size * new.size < 0)
-    labels(target).update(
-        {name: str(one.left_at(count)) for name, one in earlier.items() if one.size * new.size > 0}
-    )
+    trim(target, new.before)
+    labels(target).pop(label, None)
     if len(names := [name for name in labels(target) if name.startswith(STEP_LABEL)]) >= LABELS_MAX:
-        for name in set(names) - earlier.keys():
+        for name in set(names) - in_force(target).keys():
             del labels(target)[name]
-    labels(target)[label] = str(new)
+    labels(target)[label] = str(new.moved(-opposed(target, new.size)))
 
 
 def remove(target: Object, label: str, action: str, step: Step, by: int) -> None:
-    """Steps that were made on top of the undone one now begin `by` further back."""
+    """Steps that were made on top of the undone one now begin `by` further back. To those in the other
+    direction, any part of it that stays is now part of the count."""
     for name, one in in_force(target).items():
-        if (one.before - step.after) * by <= 0:
-            labels(target)[name] = str(Step(one.before + by, one.after + by))
+        if one.size * by > 0:
+            labels(target)[name] = str(one.moved(step.size + by))
+        elif (one.before - step.after) * by <= 0:
+            labels(target)[name] = str(one.moved(by))
     labels(target)[label] = undone(action)
 
 
