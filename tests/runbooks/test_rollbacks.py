@@ -3,9 +3,13 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
-from tests.runbooks.site import Site
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.gate import records
+from galewatch.policy.inventory import Instance, Patch
+from tests.runbooks.site import SERVICES, Site
 
 POLICY = """
 signals: {errors: {of: instance, %s}, deploy: {of: service, role: deploy}}
@@ -73,3 +77,64 @@ def test_a_pattern_blames_a_version_for_its_own_lines_alone(line, expected):
             lines = [(host, f"{text} {site.time} {n}") for host in ("h0", "h2", "h4") for n in range(6)]
             site.send([Event(site.time, "errors", "cart", host, text=its) for host, its in lines])
     assert len(site.actions) == expected
+
+
+def test_2393_a_hotfix_whose_own_errors_pass_the_threshold_is_rolled_back():
+    story = [("v1", 0, 100), ("v2", 0, 910), ("v2", 1000, 20), ("v3", 1000, 10)]
+    assert rollbacks(Site(POLICY % ("rate_s: 60", "")), story, is_counter=True) == [("v3", "v2")]
+
+
+@pytest.mark.parametrize("is_bad", [False, True])
+@pytest.mark.parametrize(
+    "pods",
+    ["unlisted", "by host", "by host, later", "by host, beside", "new names", "same names", "same, later"],
+)
+@pytest.mark.parametrize("meter", ["rate_s: 60", "pattern: panic, within_s: 60"])
+def test_2393_a_hotfix_answers_for_its_own_errors_alone_however_it_comes(meter, pods, is_bad):
+    def named(host, version):
+        return f"cart-{host}" + ("" if pods.startswith("same") else version)
+
+    def list_pods(version, on, *older):
+        listed = tuple(Instance(named(host, its), host, its) for host in on for its in (version, *older))
+        cart = replace(SERVICES[0], version=version, hosts=on, instances=listed)
+        site.order(records.Change(records.pack_patch(Patch(services=[cart]))))
+        site.series = SeriesIndex((world := site._gate.world).catalog, world.policy.signals)
+        site.series.follow(world.catalog.version, [], world.present)
+
+    def run(version, errors, seconds):
+        for _ in range(seconds // 2):
+            site.wait(2)
+            totals[version] = totals.get(version, 0) + 500 * errors
+            said = [{"value": totals[version]}]
+            if "pattern" in meter:
+                said = [{"text": f"panic {site.time} {n}"} for n in range(errors)] or [{"text": "fine"}]
+            for host in hosts:
+                pod = None if pods.startswith(("unlisted", "by host")) else named(host, version)
+                site.send([Event(site.time, "errors", "cart", host, instance=pod, **its) for its in said])
+
+    def deploy(version, old, errors):
+        site.wait(0.5)
+        site.send([Event(site.time, "deploy", "cart", text=version)])
+        if pods != "unlisted":
+            if pods.endswith("beside") and old != version:
+                list_pods(version, hosts, old)
+            run(old, errors, 10 * bool(errors))  # Old pods outlast the notice.
+            site.wait(0.5)
+            if pods.endswith("later"):
+                list_pods(version, ())
+                site.wait(3)
+            list_pods(version, hosts)
+
+    site, hosts, totals = Site(POLICY % (meter, "")), ("h0", "h2", "h4"), {}
+    deploy("v1", "v1", 0)
+    run("v1", 0, 80)
+    site.order(records.Stop(True))
+    deploy("v2", "v1", 0)
+    run("v2", 3, 80)
+    deploy("v3", "v2", 3)
+    site.order(records.Stop(False))
+    needs_a_window = "rate_s" in meter and pods not in ("unlisted", "same names")  # Its series are new.
+    run("v3", 3 * is_bad, 20 if is_bad and not needs_a_window else 100)
+    assert [(one.params["from"], one.params["to"]) for one in site.actions.values()] == [
+        ("v3", "v1")
+    ] * is_bad

@@ -145,8 +145,9 @@ class Deploys:
         return False
 
     def lingers_s(self, condition: str) -> float:
-        """For how long its values may go on showing errors that have stopped."""
-        return self._seen.tables.by_condition[condition].rule.window_s or RULE_WINDOW_S
+        """For how long its values may go on showing errors that have stopped. A meter's errors are dated when
+        they came (`metered.py`), so they need only be later than the instance that was replaced."""
+        return 0.0 if self._seen.tables.by_condition[condition].rule.window_s else RULE_WINDOW_S
 
     def fired_by_a_rule(self, slot: int) -> Iterator[tuple[str, Trace]]:
         """Those in which a recording rule or a meter shows an instance failing, each with its condition."""
