@@ -4,7 +4,8 @@ They learn of a recovery by meeting it at an address that they know (`node/peers
 clusters would act on one fleet. So the recovered one keeps calling their addresses, and puts a stop in their
 log. It cannot tell whether it is only a drill, and they the real cluster. Hence:
 
-- It calls only while it may itself act through an actuator that is set just as theirs was.
+- It calls only while it acts through an actuator that is set just as theirs was: a live kind uses that, or a
+  person has sent an action through it. A kind that merely could be approved does not count.
 - It sends an ordinary stop, under one key, so a person can resume them for good.
 """
 
@@ -45,7 +46,8 @@ async def keep_stopping(site: Site, gates: GateClient) -> NoReturn:
 
 def _rivals_in(settings: api.Settings) -> tuple[Machine, ...]:
     controls = settings.controls
-    used = {controls.actuator_for(one) for one in settings.policy.actions if controls.mode(one) != "shadow"}
+    used = {controls.actuator_for(one) for one in settings.policy.actions if controls.mode(one) == "live"}
+    used.update(set(controls.taken_over).intersection(controls.actuators))
     return () if controls.stop or used.isdisjoint(controls.former_actuators) else controls.former_members
 
 

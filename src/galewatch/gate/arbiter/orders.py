@@ -174,6 +174,7 @@ class Orders:
         if not order.approved:
             self._lifecycle.decline(act, order.author, f"{order.author} cancelled it{_because(order)}")
         else:
+            self._controls.note_persons_action(act.kind)
             note, time = f"approved by {order.author}{_because(order)}", self._clock.time
             self._targets.put_act(replace(act, approved=True, approve_by=None, note=note, waiting_since=time))
         self._targets.changed.add(act.key)
@@ -228,7 +229,7 @@ class Orders:
         controls.generation_at = self._clock.position
         if order.former_members:
             controls.former_members = tuple(order.former_members)
-            controls.former_actuators = tuple(controls.actuators)
+            controls.former_actuators, controls.taken_over = tuple(controls.actuators), ()
         for act in sorted(self._targets.live.values(), key=lambda act: act.number):
             self._lifecycle.doubt(act, order.cause)
         self.stop_unasked(f"generation {order.generation}", order.cause)

@@ -81,6 +81,8 @@ class Controls(msgspec.Struct):
     """`NewGeneration.former_members` of the latest recovery that had any."""
     former_actuators: tuple[str, ...] = ()
     """Those that were set then."""
+    taken_over: tuple[str, ...] = ()
+    """Those of them through which a person has since approved or requested an action."""
     resumed_at: int = 0
     """The position at which a stop was last lifted."""
     untagged_generation: int = 0
@@ -148,6 +150,11 @@ class Controls(msgspec.Struct):
         if order.source != self.setting("inventory") or self.following not in (order.replaces, order.session):
             raise Refusal("stale", "the inventory has another source or another follower by now")
         self.follower = order
+
+    def note_persons_action(self, kind: str) -> None:
+        actuator = self.actuator_for(kind) or ""
+        if actuator in self.former_actuators and actuator not in self.taken_over:
+            self.taken_over += (actuator,)
 
     def mode(self, kind: str) -> Mode:
         if self.actuator_for(kind) is None:
