@@ -12,4 +12,9 @@
 
 **Runs.** On a real control plane it failed in both orders. It passes if the scales do not overlap, and on 0.8.0.
 
-**Test.** `tests/known_bugs/test_scales_drills_and_hotfixes.py`.
+**Fix.** Each direction's steps are counted as if the other's had not been made. A count that is set back to where they all began ends them all.
+A bound can cut an undo short: after 4 to 7 to 2, the first undo stops at 1. The opposite step then shrinks by as much, so the second ends at 4.
+
+**Test.** `tests/actuators/kubernetes/test_undoing_scales.py`: the seeded test goes both ways, and another tries every order of undos against the bounds. The tester's case passes in both orders.
+
+**Cost.** No further request. Not timed. While steps cancel exactly, a deploy of the original count changes nothing, so both are still undone, and end at that count.

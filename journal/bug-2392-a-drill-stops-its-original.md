@@ -12,4 +12,10 @@
 
 **Runs.** It failed as described, and with one unchanged actuator and every kind in `approve`. It passes with no named actuator, and on 0.8.0.
 
-**Test.** `tests/known_bugs/test_scales_drills_and_hotfixes.py`.
+**Fix.** Only a `live` kind counts beforehand. Any other counts once a person approves or requests an action through a former actuator, which the gate remembers.
+
+**Rejected.** Waiting for the recovered cluster's first call. The old members may act on the same fault before that, which is bug 2131. So a drill that is resumed with a live kind and the original's actuator still stops the original: its input is that of a real recovery.
+
+**Test.** `tests/executor/test_former_members.py`. The tester's case and its variant pass, and so does that of 2131.
+
+**Cost.** If a real recovery has no live kind, old members are not stopped until its first approval or request. Not timed.

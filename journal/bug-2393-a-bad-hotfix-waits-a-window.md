@@ -12,4 +12,9 @@
 
 **Runs.** It failed for twelve services in one run, and again alone. It passes if v2 was well.
 
-**Test.** `tests/known_bugs/test_scales_drills_and_hotfixes.py`.
+**Fix.** Since bug 2250, a meter's errors are dated when they came. So they now need only be later than the notice, and than the failing instance that was replaced (`Deploys.lingers_s`).
+The same wait held back pods that keep their names. With a window of 60 s, in log time, the rollback comes after 6 s, where a rate took 82 s and a pattern 66 s. A new series still needs one window for its first rate.
+
+**Test.** `tests/runbooks/test_rollbacks.py` tries a bad and a harmless hotfix, under both meters, in seven ways of replacing pods. The tester's case passes.
+
+**Cost.** With only `hosts`, errors that the old version makes after the notice count against the hotfix, as they do for a gauge. Not timed on real processes.

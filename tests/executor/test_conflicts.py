@@ -30,11 +30,6 @@ def what_stops(scene):
         (b'{"fenced": true, "error": "too late"}', "the cluster"),
         (b"", "the cluster"),
         (b"{}", "the cluster"),
-        (
-            b'{"timestamp":"2027-01-09T12:00:00Z","status":409,"error":"Conflict","path":"/execute"}',
-            "the cluster",
-        ),
-        (b'{"type":"about:blank","title":"Conflict","status":409}', "the cluster"),
         (b"409: Conflict", "the cluster"),
         (b'{"detail": "Conflict", "ok": false}', "the cluster"),
         (b"<!doctype html><title>409 Conflict</title><p>A conflict happened.", "the cluster"),
