@@ -1,8 +1,8 @@
 """What is left of each `scale` on an object, kept in its labels. No IO.
 
 A *step* is the range of counts that an action covers. Steps in one direction lie on top of one another, so
-undoing one moves those above it, and a count that someone has put back takes away from those that it no longer
-reaches. Each direction counts as if the other's steps had not been made: 6 to 4 to 6 is `6.4` and `6.8`.
+undoing one moves those above it, and a count that someone has put back takes away from those that it no
+longer reaches. Each direction counts without the other's steps: 6 to 4 to 6 is `6.4` and `6.8`.
 """
 
 import re
@@ -57,7 +57,7 @@ def opposed(target: Object, by: int) -> int:
 
 
 def trim(target: Object, count: int) -> None:
-    """Cuts each step down to what this count leaves of it. After `3.5`, a deploy that sets 3 leaves nothing."""
+    """Cuts each step down to what this count leaves of it. After `3.5`, a count of 3 leaves nothing."""
     whole, reached = in_force(target), {by > 0: count - opposed(target, by) for by in (1, -1)}
     left = {name: one.left_at(reached[one.size > 0]) for name, one in whole.items()}
     was, now = (sum(one.size for one in its.values()) for its in (whole, left))
