@@ -1,0 +1,11 @@
+# Bug 2404: a divided gate takes minutes to set a deadly batch aside (open)
+
+**Found by** a model-run tester, on real processes, by running bug 2205's case with `shards=2`. It was not run on 0.8.0, where that bug was open.
+
+**How it shows.** A batch of 45,000 facts takes a gate's parts past their memory. In one run nothing was set aside after 120 s and 150 deaths, and `/v1/decisions` gave 503.
+In the other it took 102 s and 206 deaths. `gate_down` and `gate_part_failing` paged. Undivided gates passed the same batch within a minute, three times in three.
+
+**Cause.** The dealer dies on the batch, but not always, and a shard on the next entry. One gate failed on "210 to 277", "1 to 209", "210 to 298", "1 to 209" and so on.
+`Suspects.blame` in `gate/server/suspects.py` keeps one range, so each death wipes out the other's count. Since bug 2086's fix, a death must repeat once more in a row.
+
+**Test.** `tests/known_bugs/test_deaths_on_two_entries.py`.
