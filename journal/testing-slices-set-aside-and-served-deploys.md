@@ -13,7 +13,7 @@ A model-run tester tried these on real processes, on a busy host. It found bugs 
 - `tests/replica/test_sliced_votes.py` covers the four deleted scenes, and adds a bound of 5 s on each slot. In one way it is weaker. Three of the old tests named the action that must come, and the new one only compares slices with whole workers. If both lost the undo, it would pass.
 - `tests/gate/test_failing_gate.py` is stricter, since a hold that is set aside must now get its refusal.
 
-**Not tried.** A recorded run under load, partitions, bug 2206's and 2086's own cases, and the earlier cases. The fixes of bugs 355, 453, 501, 1140 and 157 had not landed when it began.
+**Not tried.** A recorded run under load, partitions, bug 2206's and 2086's own cases, and most earlier cases. The fixes of bugs 355, 453, 501, 1140 and 157 landed too late to attack. After them, bug 355's case still failed, and `hotfix_rolled_back` passed.
 
 **Leads.**
 
