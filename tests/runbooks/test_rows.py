@@ -20,7 +20,7 @@ def test_a_condition_keeps_its_state_as_actions_begin_and_cease_to_read_it():
     for value in [50] * 3 + [5] * 9:
         gateway.sample("lines", "heat", value)
     before = gateway.reading(condition="bad")
-    for text, size in (HOT + DRAINS, 584), (HOT, 424):
+    for text, size in (HOT + DRAINS, 616), (HOT, 456):
         gateway.edit(policy_of(text))
         gateway.restart()
         assert (gateway.reading(condition="bad"), row_bytes(gateway.seen.tables)) == (before, {"bad": size})

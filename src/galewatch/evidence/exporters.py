@@ -12,10 +12,11 @@ from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.native.fold import WATCHED_PLACES
 from galewatch.native.layouts import OWES, Records
-from galewatch.native.succession import Scrapes
+from galewatch.native.succession import Scrapes, Up, key_of
 from galewatch.native.table import Table
 
 _COLUMNS = [f"scrapes_{name}" for name in Scrapes._fields]
+_KEY = ["scrapes_target", "scrapes_namesakes"]
 
 
 def _are_wanting(rows: Records) -> Records:
@@ -26,19 +27,22 @@ def _are_wanting(rows: Records) -> Records:
 class Exporters:
     def __init__(self) -> None:
         self._series: dict[int, set[int]] = {}
-        """By target."""
+        """By `key_of` their targets."""
         self.watched = np.zeros(WATCHED_PLACES, np.int32)
-        """How many of those targets have each remainder. The fold passes over the `up` of all others."""
+        """How many of those keys have each remainder. The fold passes over the `up` of all others."""
 
-    def watch(self, target: int, series: int) -> None:
-        if target:
-            self.watched[target % WATCHED_PLACES] += target not in self._series
-            self._series.setdefault(target, set()).add(series)
+    def watch(self, target: int, namesakes: int, series: int) -> None:
+        if key := key_of(target, namesakes):
+            self.watched[key % WATCHED_PLACES] += key not in self._series
+            self._series.setdefault(key, set()).add(series)
 
-    def take(self, target: int) -> set[int]:
-        """Its series. Those that still want its `up` must be watched again."""
-        self.watched[target % WATCHED_PLACES] -= target in self._series
-        return self._series.pop(target, set())
+    def take(self, up: Up) -> set[int]:
+        """The series that it may bear on. Those that still want an `up` must be watched again."""
+        found = set[int]()
+        for key in filter(self._series.__contains__, up.keys):
+            self.watched[key % WATCHED_PLACES] -= 1
+            found |= self._series.pop(key)
+        return found
 
     def watch_rows(self, tables: Tables, series: int) -> None:
         """Call it whenever a series may read otherwise."""
@@ -46,8 +50,8 @@ class Exporters:
         for table in tables.of_series(series).values():
             if table.has_scrapes and not table.is_calm(slot):
                 rows = table.copy_rows(np.array([slot]))
-                for target in rows["scrapes_target"][_are_wanting(rows)].tolist():
-                    self.watch(target, series)
+                for target, namesakes in rows[_are_wanting(rows)][_KEY].tolist():
+                    self.watch(target, namesakes, series)
 
     def watch_all_rows(self, tables: Tables) -> None:
         for signal, _, table in tables:
@@ -55,19 +59,19 @@ class Exporters:
                 rows = table.rows[: table.native.used]
                 rows = rows[_are_wanting(rows)]
                 series = tables.world.series[signal][rows["slot"]].tolist()
-                for target, one in zip(rows["scrapes_target"].tolist(), series, strict=True):
-                    self.watch(target, one)
+                for (target, namesakes), one in zip(rows[_KEY].tolist(), series, strict=True):
+                    self.watch(target, namesakes, one)
 
 
-def tell_rows(table: Table, slot: int, target: int, ts: float, value: float, settles_s: float) -> bool:
+def tell_rows(table: Table, slot: int, up: Up, settles_s: float) -> bool:
     """Of one sample of a target's `up`. Returns whether a resolved alert must now wait for another time."""
     has_changed, silence_s = False, table.rule.unknown_after_s
     if not table.has_scrapes or table.is_calm(slot):
         return False
     for row, wants in zip(table.rows_of(slot), _are_wanting(table.copy_rows(np.array([slot]))), strict=True):
-        if wants and row["scrapes_target"] == target:
+        if wants and key_of(*(row[name].item() for name in _KEY)) in up.keys:
             old = Scrapes(*(row[name].item() for name in _COLUMNS))
-            new = old.with_up(ts, value, row["heard"].item(), settles_s)
+            new = old.with_up(up, row["heard"].item(), settles_s, silence_s)
             for name, field in zip(_COLUMNS, new, strict=True):
                 row[name] = field
             if not row["flags"] & OWES:

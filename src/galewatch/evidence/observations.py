@@ -242,12 +242,13 @@ class Observations(Readings):
         return bool(rows)
 
     def _hear_up(self, samples: Samples, at: int, time: float) -> None:
-        up = target, _, _ = samples.target_at(at), min(samples.ts.item(at), time), samples.value.item(at)
+        if not (wanting := self._exporters.take(up := samples.up_at(at, time))):
+            return
         changed, settles_s = set[int](), self.world.policy.resolved_for_s
-        for series in self._exporters.take(target):
-            self._book.hear_up(series, *up)
+        for series in wanting:
+            self._book.hear_up(series, up)
             for table in self.tables.of_series(series).values():
-                if tell_rows(table, self.tables.slots.item(series), *up, settles_s):
+                if tell_rows(table, self.tables.slots.item(series), up, settles_s):
                     changed.add(series)
             self._exporters.watch_rows(self.tables, series)
         self._changes.note_all(changed, samples.positions.item(at))

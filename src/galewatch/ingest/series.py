@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.subject_tables import HASHER
-from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS, target_number
+from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS, TargetNumbers
 from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped, variant
 from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory, buckets_of
@@ -240,14 +240,16 @@ def is_bad(traits: Traits, value: Floats) -> NDArray[np.bool_]:
     return found
 
 
-def _fields_of(record: _Record, labels: Mapping[str, str], reader: Signal | None) -> _Fields:
+def _fields_of(
+    record: _Record, labels: Mapping[str, str], reader: Signal | None, targets: TargetNumbers
+) -> _Fields:
     """Those that do not depend on whether it is placed."""
     job, _ = target = labels.get("job"), labels.get("instance")
     is_scraped = record.origin in (Origin.SCRAPE, Origin.RULE) and (not reader or reader.role == "sample")
     hashes = hash(target) if all(target) else 0, hash(record.name), hash(job) if job and is_scraped else 0
     is_up = record.name == "up" and record.origin != Origin.ALERT
     needs_target = is_up or (reader and (reader.role == "fact" or reader.of in SCRAPED_SUBJECTS))
-    stored_target = target_number(labels, is_up) if needs_target else 0
+    stored_target = targets.of(labels, is_up) if needs_target else 0
     return _Fields(0, record.version, *hashes, stored_target=stored_target, flags=UP * is_up)
 
 
@@ -275,7 +277,7 @@ class SeriesReader:
         self._scrapers, self._readers = Scrapers(policy.labels), Readers(policy.signals)
         self._calm = calm_values(policy.signals, policy.conditions)
         self._always_labelled = always_labelled_signals(policy)
-        self._kept = _Kept()
+        self._kept, self._targets = _Kept(), TargetNumbers(policy.labels)
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
         self._turned_away = 0
@@ -448,7 +450,7 @@ class SeriesReader:
             series.dispute, fields.version = dispute, _NEVER if dispute else version
             fields.flags |= flags | DISPUTED * bool(dispute)
             return series, buckets_of(reading.consulted), fields
-        fields = _fields_of(record, sent, declared)
+        fields = _fields_of(record, sent, declared, self._targets)
         fields.flags, fields.version = fields.flags | flags, version
         if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
@@ -507,7 +509,7 @@ class SeriesReader:
         self, record: _Record, labels: dict[str, str], signal: str, reader: Signal | None
     ) -> _Meaning:
         """The policy cannot place this event, so each sample keeps what a person or a later policy needs."""
-        names, fields = self._names, _fields_of(record, labels, reader)
+        names, fields = self._names, _fields_of(record, labels, reader, self._targets)
         service, host, tenant = (first(one, labels) for one in (names.service, names.host, names.tenant))
         labels = _with_name(labels, record.name, signal)
         fields.variant = int(record.origin)

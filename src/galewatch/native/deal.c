@@ -75,8 +75,8 @@ struct __attribute__((packed)) row {
 
 // What the optional columns have for one of a reader's rows. Most rows have nothing there, and need none.
 struct __attribute__((packed)) extra {
-    uint32_t row, pod, target;
-    int64_t variant, kinship;
+    uint32_t row, pod;
+    int64_t target, variant, kinship;
 };
 
 const int64_t dealt_sizes[] = {sizeof(struct row), sizeof(struct extra)};
@@ -150,7 +150,7 @@ int64_t scatter_rows(
         next.rows[NOBODY] = unread;
         for (int64_t row = start; row < end; row++) {
             if (may_have_extras && has_extras(&c, row, row + 1)) {
-                const uint32_t target = any_among(c.targets, row, row + 1);
+                const int64_t target = any_among(c.targets, row, row + 1);
                 for (uint64_t left = bystanders(&c, readers, everyone, row); left; left &= left - 1) {
                     const int reader = first_of(left);
                     *next.extras[reader]++ = (struct extra){.row = next.rows[reader] - outlets->rows[reader], .target = target};

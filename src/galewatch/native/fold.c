@@ -39,7 +39,8 @@ struct sample {
     int64_t position, variant;
     uint32_t pod, stamp;
     uint16_t kinship;
-    uint32_t scrape_ms, target;  // Each is 0 if it is not known.
+    uint32_t scrape_ms;  // 0 if it is not known.
+    int64_t target;  // Likewise.
     double sent_ts, value;
     double ts;  // What it counts as dated.
     double time;  // The log's.

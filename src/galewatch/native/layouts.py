@@ -64,6 +64,8 @@ def row_type(
         (has_trace, "trace", ("<u8", STRETCHES * _STRETCH_WORDS)),
         (has_scrapes, "scrapes_target", "<i8"),
         *((has_scrapes, f"scrapes_{one}", "<f8") for one in ("last", "removed", "failed_from", "failed_to")),
+        *((has_scrapes, f"scrapes_{one}", "<i8") for one in ("namesakes", "witness")),
+        *((has_scrapes, f"scrapes_{one}", "<f8") for one in ("witness_from", "witness_to")),
         *((has_scrapes, f"backlog_{one}", "<f8") for one in ("own_to", "others_from", "others_to")),
         (has_choice, "choice", "<i8"),
     ]

@@ -17,10 +17,14 @@ enum { SAME, OTHER, UNSURE };
 
 // What Prometheus's `up` has said of the target that a series is scraped from. Each time is a `ts`, or 0.
 struct scrapes {
-    int64_t target;  // A hash of its job and address, or 0 if the series has none.
+    int64_t target;  // As in a frame, or 0 if the series has none. The bits below IS_UP are its job and address.
     double last;  // Its newest scrape, whether or not that failed.
     double removed;  // The stale marker of its `up`.
     double failed_from, failed_to;  // The first and the last failed scrape of its newest outage.
+    // Only Python reads the rest.
+    int64_t namesakes;  // A bit for each `up` heard at its address, or -1 once only its owner's counts.
+    int64_t witness;  // The sender of an `up` whose scrapes have all succeeded between these two times, or 0.
+    double witness_from, witness_to;
 };
 
 struct handover {
@@ -41,7 +45,7 @@ static inline double scraped_until(const struct scrapes *s, double silence_s) {
 }
 
 static inline int succession(const struct handover *h) {
-    const bool has_other_target = h->old.target && h->new_target && h->old.target != h->new_target;
+    const bool has_other_target = h->old.target && h->new_target && (h->old.target ^ h->new_target) & (IS_UP - 1);
     if (!h->are_kin || h->were_side_by_side) return OTHER;
     if (!h->holds) return SAME;
     // A pod that is being replaced is scraped beside its successor for a while.

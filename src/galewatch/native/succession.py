@@ -6,10 +6,20 @@ import math
 from ctypes import c_bool, c_double, c_int64, c_void_p
 from typing import NamedTuple
 
+from galewatch.native.fold import IS_UP
 from galewatch.native.library import kernel
 
 _succession = kernel("read_succession", c_void_p, brief=True)
 _away_until = kernel("read_away_until", c_void_p, c_double, c_double, c_void_p, brief=True)
+
+ADDRESS, OWNER, LABELS, REPLICA = IS_UP - 1, 0x1FFFF << 32, 0x7F << 49, 0x7F << 56
+"""The parts of a target's number. See `evidence/frames/targets.py`."""
+NAMESAKES_MAX = 8
+"""An address with more `up` series than this is a different machine to each scraper, as `localhost` is."""
+_PLACES = 29
+"""`Scrapes.namesakes` has so many bits for other owners' `up` series, each at a hash of its labels. As many
+more mark those that were heard beside the owner's."""
+_HEARD, _OWNER_HEARD, _OWNERS_ONLY = (1 << _PLACES) - 1, 1 << 2 * _PLACES, -1
 
 
 class Succession(enum.IntEnum):
@@ -18,18 +28,82 @@ class Succession(enum.IntEnum):
     UNSURE = 2
 
 
+class Up(NamedTuple):
+    """A sample of `up`. It has no value if it is a stale marker."""
+
+    target: int
+    ts: float
+    value: float
+
+    @property
+    def keys(self) -> tuple[int, int]:
+        """It may bear on the series whose `key_of` is among these."""
+        return self.target & ADDRESS, self.target & (ADDRESS | OWNER)
+
+
+def key_of(target: int, namesakes: int) -> int:
+    """What an `up` must have in common with a series."""
+    return target & (ADDRESS | OWNER if namesakes == _OWNERS_ONLY else ADDRESS)
+
+
 class Scrapes(NamedTuple):
     target: int = 0
     last: float = 0.0
     removed: float = 0.0
     failed_from: float = 0.0
     failed_to: float = 0.0
+    namesakes: int = 0
+    witness: int = 0
+    witness_from: float = 0.0
+    witness_to: float = 0.0
 
-    def with_up(self, ts: float, value: float, heard: float, settles_s: float) -> "Scrapes":
-        """After a sample of the target's `up`, which has no value if it is a stale marker.
+    def with_up(self, up: Up, heard: float, settles_s: float, silence_s: float) -> "Scrapes":
+        """After a sample of any target's `up`. The series itself was last `heard` then.
 
-        The series itself was last `heard` then. Failures within `settles_s` of each other are one outage.
+        An exporter may report on other hosts than its own, or be relabelled. So every `up` at the series'
+        address counts, except those heard beside one that has the series' owner. If there are too many for
+        the address to mean one exporter, only the owner's counts.
         """
+        if key_of(self.target, self.namesakes) not in up.keys:
+            return self
+        known, counts = (self, True) if self.namesakes == _OWNERS_ONLY else self._with_namesake(up)
+        if not counts:
+            return known
+        return known._with_scrape(up.ts, up.value, heard, settles_s)._with_witness(up, settles_s, silence_s)
+
+    def _with_namesake(self, up: Up) -> tuple["Scrapes", bool]:
+        """And whether that `up` counts."""
+        names, has_ended = self.namesakes, math.isnan(up.value)
+        if up.target & OWNER == self.target & OWNER:
+            known = self if names & _OWNER_HEARD or has_ended else Scrapes(self.target)
+            if not has_ended and up.ts >= known.last:
+                names |= _OWNER_HEARD | (names & _HEARD) << _PLACES
+            return known._replace(namesakes=names), True
+        bit = 1 << (up.target & (OWNER | LABELS)) % _PLACES
+        counts = not names & bit << _PLACES
+        names = names & ~bit if has_ended else names | bit
+        if (names & _HEARD).bit_count() <= NAMESAKES_MAX:
+            return self._replace(namesakes=names), counts
+        known = self if names & _OWNER_HEARD else Scrapes(self.target)
+        return known._replace(namesakes=_OWNERS_ONLY), False
+
+    def _with_witness(self, up: Up, settles_s: float, silence_s: float) -> "Scrapes":
+        """One server of an HA pair that has reached the exporter throughout `settles_s` would have fired its
+        alerts again. So the other's failures no longer explain an alert that ended before that time."""
+        sender, has_answered = up.target & (LABELS | REPLICA), up.value > 0
+        if not has_answered:
+            is_twins = sender != self.witness and sender & LABELS == self.witness & LABELS
+            return self if is_twins else self._replace(witness=0)
+        if not self.witness or up.ts > self.witness_to + silence_s:
+            return self._replace(witness=sender, witness_from=max(up.ts, self.failed_to), witness_to=up.ts)
+        if sender != self.witness or up.ts <= self.witness_to:
+            return self
+        settled = up.ts - settles_s
+        is_covered = self.witness_from < settled and 0 < self.failed_from < settled
+        return self._replace(witness_to=up.ts, failed_from=settled if is_covered else self.failed_from)
+
+    def _with_scrape(self, ts: float, value: float, heard: float, settles_s: float) -> "Scrapes":
+        """Failures within `settles_s` of each other are one outage."""
         if math.isnan(value):
             return self._replace(removed=max(self.removed, ts))
         if value:

@@ -11,6 +11,7 @@ from galewatch.evidence.facts.doubles import Doubles
 from galewatch.evidence.facts.early import Early
 from galewatch.evidence.facts.facts import Fact, Facts
 from galewatch.evidence.frames.variants import family_of
+from galewatch.native.succession import Up
 from galewatch.policy.world import World
 
 LOOKS_PER_WAIT = 5
@@ -49,10 +50,10 @@ class FactBook:
             self._note(series, new)
         return may_differ and self.put(series, new)
 
-    def hear_up(self, series: int, target: int, ts: float, value: float) -> None:
+    def hear_up(self, series: int, up: Up) -> None:
         """Takes a sample of a target's `up`. No decision can differ by that alone."""
         if (its := self.facts.get(series)) and (rules := self.rules.get(self._world.signal_of(series) or "")):
-            self.keep(series, facts.with_up(its, target, ts, value, rules))
+            self.keep(series, facts.with_up(its, up, rules))
 
     def review(self, time: float, is_in_touch: Callable[[int, float], bool]) -> set[int]:
         """Returns the series of which a resolved alert is believed from now on."""
@@ -101,4 +102,4 @@ class FactBook:
             self._doubles.note(signal, series, its, self.rules[signal])
         if any(one.scrapes.target for one in its):
             for one in facts.holders(its, self.holding.get(self._world.signal_of(series), ())):
-                self._exporters.watch(one.scrapes.target, series)
+                self._exporters.watch(one.scrapes.target, one.scrapes.namesakes, series)

@@ -23,7 +23,7 @@ from galewatch.evidence.frames.variants import (
     origin_of,
 )
 from galewatch.native.fold import PEERS_LAG_S
-from galewatch.native.succession import Handover, Scrapes, Succession
+from galewatch.native.succession import Handover, Scrapes, Succession, Up
 from galewatch.policy.schema import Policy
 
 VARIANTS_MAX = 64
@@ -325,11 +325,11 @@ def _unsure_until(old: Fact, new: Statement, resolved_for_s: float) -> float:
     return new.ts + resolved_for_s if resolved_for_s else 0.0
 
 
-def with_up(facts: Facts, target: int, ts: float, value: float, rules: Rules) -> Facts:
+def with_up(facts: Facts, up: Up, rules: Rules) -> Facts:
     """After a sample of a target's `up`. Only those that hold an action back take it."""
     return tuple(
-        replace(one, scrapes=one.scrapes.with_up(ts, value, one.heard, rules.resolved_for_s))
-        if one.scrapes.target == target and _holds(one, rules.holding)
+        replace(one, scrapes=one.scrapes.with_up(up, one.heard, rules.resolved_for_s, rules.silence_s))
+        if _holds(one, rules.holding)
         else one
         for one in facts
     )

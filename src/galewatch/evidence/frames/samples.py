@@ -22,9 +22,9 @@ from galewatch.evidence.frames.provenance import LABELLED
 from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.deal import ROW_BYTES, Optionals, columns_from, scattered
-from galewatch.native.fold import IS_UP
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import pack_encoded, unpack_encoded
+from galewatch.native.succession import ADDRESS, OWNER, Up
 from galewatch.policy.catalog import STRAY, Key
 from galewatch.policy.world import World
 
@@ -162,7 +162,11 @@ class Samples:
         return replace(self, variants=variants) if variants.any() else self
 
     def target_at(self, row: int) -> int:
-        return 0 if self.targets is None else self.targets.item(row) & ~IS_UP
+        return 0 if self.targets is None else self.targets.item(row) & (ADDRESS | OWNER)
+
+    def up_at(self, row: int, time: float) -> Up:
+        target = 0 if self.targets is None else self.targets.item(row)
+        return Up(target, min(self.ts.item(row), time), self.value.item(row))
 
     def time_at(self, position: int) -> float:
         return self.spans[bisect_right(self.spans, (position, math.inf)) - 1][1]

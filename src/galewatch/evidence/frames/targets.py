@@ -1,6 +1,13 @@
 """The column of scrape targets, which ties a series to the `up` that says whether its exporter answers.
 
 A row has one if it is a sample of a host or a tenant, a fact, or an `up`. See `native/succession.h`.
+
+    bits 0-30   a hash of its job and address
+    bit 31      it is an `up`
+    bits 32-48  a hash of its *owner*: the host that it names, or else its pod, tenant or service. Agents that
+                all scrape `localhost:9100` differ here
+    bits 49-55  of an `up`: a hash of all its labels but the replica's
+    bits 56-62  of an `up`: its replica label, which tells the servers of an HA pair apart
 """
 
 from collections.abc import Mapping
@@ -8,7 +15,9 @@ from collections.abc import Mapping
 import xxhash
 
 from galewatch.native.fold import IS_UP
-from galewatch.policy.label_names import EXPORTED, INSTANCE_ID
+from galewatch.native.succession import LABELS, OWNER, REPLICA
+from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, spelt
+from galewatch.policy.schema import Labels
 
 SCRAPED_SUBJECTS = "host", "tenant"
 """A service has many pods, so there a second target says nothing of the first."""
@@ -20,10 +29,34 @@ def job_and_address(labels: Mapping[str, str]) -> tuple[str, str] | None:
     return (job, address) if job and address else None
 
 
-def target_number(labels: Mapping[str, str], is_up: bool) -> int:
-    """0 if the labels name no target. Under federation, each original target has an `up` of its own."""
-    if not (names := job_and_address(labels)):
-        return 0
-    originals = labels.get(EXPORTED + "job", ""), labels.get(EXPORTED + "instance", "")
-    hashed = xxhash.xxh32_intdigest("\0".join((*names, *originals)).encode(errors="replace"))
-    return (hashed % IS_UP or 1) | IS_UP * is_up
+class TargetNumbers:
+    def __init__(self, names: Labels) -> None:
+        sorts = [*names.host, *names.node], names.pod, names.tenant, names.service
+        # A label that the scraper added keeps its name, and is the one that `up` has too.
+        self._owners = [key for its in sorts for key in sorted(spelt(its), key=lambda one: EXPORTED in one)]
+        self._replicas = names.replica
+
+    def of(self, labels: Mapping[str, str], is_up: bool) -> int:
+        """0 if the labels name no target. Under federation, each original target has an `up` of its own."""
+        if not (names := job_and_address(labels)):
+            return 0
+        originals = labels.get(EXPORTED + "job", ""), labels.get(EXPORTED + "instance", "")
+        owner = next(filter(None, map(labels.get, self._owners)), "")
+        number = (_hash(*names, *originals) % IS_UP or 1) | _within(OWNER, _hash(owner))
+        if not is_up:
+            return number
+        rest = sorted(f"{key}={value}" for key, value in labels.items() if key not in self._replicas)
+        replica = next(filter(None, map(labels.get, self._replicas)), "")
+        # Unlike a hash, a remainder always tells apart two names that differ in one letter or digit.
+        server = _within(REPLICA, int.from_bytes(replica.encode(errors="replace")))
+        return number | IS_UP | _within(LABELS, _hash(*rest)) | server
+
+
+def _hash(*texts: str) -> int:
+    return xxhash.xxh32_intdigest("\0".join(texts).encode(errors="replace"))
+
+
+def _within(mask: int, number: int) -> int:
+    """Its remainder in these bits, which is never 0."""
+    lowest = mask & -mask
+    return number * lowest % mask + lowest
