@@ -1,6 +1,6 @@
 # Bug 2380: one address for many hosts stalls the gates
 
-Open, and a regression since 0.8.0. Found by a model-run tester.
+A regression since 0.8.0, fixed unless the agents' `up` series have equal labels. Found by a model-run tester.
 
 If per-host agents all scrape `localhost:9100`, 3,000 hosts with 100 under test stall decisions: a faulty host was not drained in 45 s.
 
@@ -10,4 +10,10 @@ If per-host agents all scrape `localhost:9100`, 3,000 hosts with 100 under test 
 
 **Runs.** Failed 2 of 2, on a crowded machine, with a script's remote writes for the agents; `gate_silent` paged. With an `instance` for each host, and on 0.8.0, the drain came at once (2 of 2 each).
 
-**Test.** `tests/known_bugs/test_shared_and_departed_targets.py`.
+**Fix.** A target's number also has a hash of its owner, usually its host. A series that has heard about ten other `up` series at its address listens only for its owner's.
+So it costs that many visits once, and then one a scrape. [The design's entry](one-table-for-succession.md#shared-addresses) has the options and the cost.
+The script's host was then drained at once (one run, at a load average of 45).
+
+**Left.** Agents that put no label of their own on `up` still pass for one busy exporter: `tests/known_bugs/test_ups_that_name_no_host.py`.
+
+**Test.** `tests/evidence/test_shared_addresses.py`.

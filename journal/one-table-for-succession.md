@@ -32,3 +32,26 @@ Remote write was decoded, framed and folded in one process, with two signals and
 
 **Tests.** `tests/evidence/test_exporters.py`. Its seeded test draws exporters with true identities, which move or die beside another, and then delays, repeats and relabels what one or two servers send.
 The checker knows no stale markers or `up`, so it does not judge this rule.
+
+## Shared addresses
+
+The guess that a job and an address name one exporter was wrong: see [2380](bug-2380-one-address-for-many-hosts-stalls-the-gates.md) and [2381](bug-2381-anothers-exporter-holds-an-undo.md).
+
+| option | why, or why not |
+|---|---|
+| Hash the host into the target | An exporter that reports on other hosts has an `up` without their names, so 363 and 511 would return for it |
+| Do so only for loopback addresses | Containers share names such as `node-exporter:9100` too |
+| Listen only for the owner's `up` once that is heard | Built. An `up` that was relabelled at the same address then went unheard, and a second exporter paid the debt |
+| Let any good scrape cancel a failed one | A flapping exporter may never fire its alert again |
+| **Leave out those heard beside the owner's, and all others once there are many** | Chosen. One server's unbroken run vouches for its twin alone |
+
+An owner has 17 bits, so two hosts at one address are confused once in 131,071 pairs. Their outages then hold each other's alerts.
+
+**Cost.** Rows of hosts and tenants take 32 more bytes, and a dealt row with labels 4. Below, `up` alone was encoded, decoded and folded in one process, with three hosts under test, at a load average of about 20.
+Each figure is the median of seven scrapes in one run. "Before" is without this change. It was not timed beside 0.8.0.
+
+| targets | CPU µs an `up`, before | after | stored bytes, before | after |
+|---|---|---|---|---|
+| 50 | 116 | 155 | 16 | 19 |
+| 3,000 | 23 | 23 | 9 | 12 |
+| 3,000 at one address | 69 | 29 | 4 | 11 |

@@ -1,4 +1,4 @@
-"""What is left of bugs 2380 and 2381: `up` series at one address that name no host, pod, tenant or service."""
+"""What is left of bugs 2380 and 2381: `up` series that name no host, pod, tenant or service."""
 
 import pytest
 
