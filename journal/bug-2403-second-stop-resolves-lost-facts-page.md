@@ -1,4 +1,4 @@
-# Bug 2403: a second entry that is set aside resolves the page about lost facts (open)
+# Bug 2403: a second entry that is set aside resolves the page about lost facts
 
 **Found by** a model-run tester, on real processes. The page is new with bug 2205's fix.
 
@@ -7,4 +7,10 @@ Only the patch's page now stands, and it says nothing of facts. A person who goe
 
 **Cause.** `stop_unasked` in `gate/arbiter/orders.py` replaces the pages of the stop before, which should stand until a person resumes.
 
-**Runs.** It failed twice in two, and passed once without the patch. `test_2403_*` in `tests/known_bugs/test_served_deploys_and_lost_warnings.py`.
+**Runs.** It failed twice in two, and passed once without the patch.
+
+**Fix.** Each such stop adds its page to those that stand.
+
+**Test.** The last of `tests/gate/test_unread_entries.py`.
+
+**Cost.** None.

@@ -29,6 +29,7 @@ def pytest_collection_modifyitems(config, items):
     if config.getoption("rest"):
         done = set(config.cache.get(_DONE, ()))
         items[:] = [item for item in items if item.nodeid not in done]
+        items.sort(key=lambda item: item.path.name != "test_planted_bugs.py")  # The longest file goes first.
 
 
 @pytest.fixture(scope="session", autouse=True)

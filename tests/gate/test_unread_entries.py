@@ -15,6 +15,7 @@ from galewatch.gate.server.fold import Fold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure, Mark
 from galewatch.log.ledger.rounds import ends_round
+from tests.gate.rig import Rig
 from tests.gate.test_facts_set_aside import burn_in, frame_of, is_drained, resume
 
 
@@ -85,3 +86,13 @@ def test_however_statements_race_what_was_confirmed_of_an_entry_never_changes():
                     assert (confirmed_as := confirmed_as or fate) == fate, seed
                     fates.add(fate)
     assert fates == {(False, False), (True, False), (True, True)}
+
+
+@pytest.mark.parametrize("later_entries", [0, 1])
+def test_the_page_about_lost_facts_stands_until_a_person_resumes(later_entries):
+    rig = Rig()
+    entry = rig.entry(Kind.EVENTS, *frame_of(rig, burn_in(rig, 1)))
+    rig.take(rig.gate.set_aside(msgspec.structs.replace(entry, payload=b"")))
+    for _ in range(later_entries):
+        rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, *frame_of(rig, burn_in(rig, 0)))))
+    assert any("send them again" in page.summary and not page.resolved for page in rig.pages.values())

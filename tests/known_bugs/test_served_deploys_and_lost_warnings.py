@@ -7,12 +7,9 @@ from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.gate import records
 from galewatch.lab.replay.rehearsal import NAME, Rehearsal
-from galewatch.log.entries import Kind
 from galewatch.policy.inventory import Inventory, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.cluster import small_inventory
-from tests.gate.rig import Rig
-from tests.gate.test_facts_set_aside import burn_in, frame_of
 from tests.known_bugs.staging import with_control
 from tests.known_bugs.test_no_full_fix import cluster_of, deploy, scrape
 from tests.runbooks.site import START, Site, policy_of
@@ -81,13 +78,3 @@ def test_2402_a_host_that_dies_just_before_an_edit_is_fenced_or_paged(signal):
     site.series = SeriesIndex(site._gate.world.catalog, edited.signals)
     site.report("beat", 300, **alive)
     assert acted_on(site) == ["h0"] or "h0" in str(site.pages)
-
-
-@with_control("later_entries", 0, 1, "2403: the page of an unasked stop replaces the one before")
-def test_2403_the_page_about_lost_facts_stands_until_a_person_resumes(later_entries):
-    rig = Rig()
-    entry = rig.entry(Kind.EVENTS, *frame_of(rig, burn_in(rig, 1)))
-    rig.take(rig.gate.set_aside(msgspec.structs.replace(entry, payload=b"")))
-    for _ in range(later_entries):
-        rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, *frame_of(rig, burn_in(rig, 0)))))
-    assert any("send them again" in page.summary and not page.resolved for page in rig.pages.values())

@@ -129,7 +129,8 @@ class Orders:
     def stop_unasked(self, key: str, reason: str) -> None:
         """For when the agent cannot be sure of itself. The page stands until a person resumes."""
         self._stop(records.Stop(True, author=AGENT, reason=reason))
-        self._pages.give(STOP_SOURCE, [Cause(key, f"All actions are stopped until you resume: {reason}", {})])
+        cause = Cause(key, f"All actions are stopped until you resume: {reason}", {})
+        self._pages.give(STOP_SOURCE, [cause], adds=True)
 
     def follow_actuators(self) -> None:
         """After a new policy. A kind that it gives another actuator may enter or leave shadow mode."""

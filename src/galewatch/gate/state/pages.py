@@ -188,12 +188,13 @@ class Pages:
         if cause.key not in self._standing:
             self.notify(cause)
 
-    def give(self, source: str, causes: list[Cause]) -> None:
-        """Replaces all that a source has to say."""
+    def give(self, source: str, causes: list[Cause], adds: bool = False) -> None:
+        """Replaces all that a source has to say, or adds to it."""
         if not causes and source not in self._state.sources:
             return
         state, by_key = self._state, {cause.key: cause for cause in causes}
-        keys, before = list(by_key), state.sources.get(source, [])
+        before = state.sources.get(source, [])
+        keys = list(dict.fromkeys([*before, *by_key]) if adds else by_key)
         if keys == before:
             return
         if keys:
