@@ -74,7 +74,7 @@ def test_the_next_follower_is_told_at_once_of_a_job_that_has_grown(monkeypatch):
     rig = Accepting(monkeypatch)
     rig.read(nodes(12))
     rig.read(nodes())
-    assert Guard(rig.reports.await_args.args[0].notes).job_sizes == {"node": 20}
+    assert Guard(rig.reports.await_args.args[0].notes).handover.job_sizes == {"node": 20}
 
 
 def test_a_service_that_is_lost_with_many_others_is_unconfirmed_until_it_returns(monkeypatch):

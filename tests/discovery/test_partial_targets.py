@@ -50,7 +50,7 @@ class Following:
     def fail_over(self, has_notes=False):
         """The notes are lost when the source is set again."""
         self.guard = Guard(self.guard.notes if has_notes else b"")
-        self.source = UrlSource(lambda: URL("http://prometheus/api/v1/targets"), self.guard.job_sizes)
+        self.source = UrlSource(lambda: URL("http://prometheus/api/v1/targets"), self.guard.handover)
 
     def read(self, targets, after_s=5):
         self.now += after_s

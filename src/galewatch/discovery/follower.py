@@ -18,6 +18,7 @@ import msgspec
 from galewatch.discovery import node_conditions
 from galewatch.discovery.api import Acceptance
 from galewatch.discovery.guard import Guard, missing_from
+from galewatch.discovery.handover import Handover
 from galewatch.discovery.source import Deploy, Found, Source, SourceFailed, Subject
 from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput, Unavailable
@@ -89,16 +90,16 @@ class Follower:
         self._is_unguarded = True
         """The source has given a list that the guard has yet to pass, and the log to take."""
         self._reported_at, self._reported = -math.inf, (self.guard.peak, self.guard.losses)
-        self._reported_sizes = self.guard.job_sizes
+        self._reported_handover = self.guard.handover
         self._changes, self._conditions = 0, node_conditions.NodeConditions()
         self._writing = asyncio.Lock()
         self._accepted: dict[Acceptance, str] = {}
 
     async def run(
-        self, open_source: Callable[[dict[str, int] | None], Source], configured_version: Callable[[], int]
+        self, open_source: Callable[[Handover | None], Source], configured_version: Callable[[], int]
     ) -> NoReturn:
         # Its imports may be slow, and peers want an answer.
-        source = await asyncio.to_thread(open_source, self.guard.job_sizes)
+        source = await asyncio.to_thread(open_source, self.guard.handover)
         try:
             while True:
                 try:
@@ -150,7 +151,7 @@ class Follower:
             if found.node_conditions and node_conditions.are_read_by(logged.policy):
                 due = self._conditions.due(found.node_conditions, self._now(), found.nodes_confirmed_at)
                 await self._send(logged, due)
-            if self.guard.job_sizes != self._reported_sizes or (
+            if self.guard.handover != self._reported_handover or (
                 self._reported_at < found.answered_at
                 and time.monotonic() - self._reported_at >= REPORT_EVERY_S
             ):
@@ -193,7 +194,7 @@ class Follower:
         intervals_s = self._found.fleet.scrape_intervals_s if self._found else {}
         await self._gates.append(records.SourceRead(self.session, self.guard.notes, intervals_s))
         self._reported_at, self._reported = time.monotonic(), (self.guard.peak, self.guard.losses)
-        self._reported_sizes = self.guard.job_sizes
+        self._reported_handover = self.guard.handover
 
     async def _packed_world(self) -> bytes:
         return await self._gates.ask_any(api.WORLD, (await self._log.barrier()).index, PATIENCE_S)

@@ -17,6 +17,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from galewatch.discovery.handover import Handover
 from galewatch.discovery.source import ALIASES_MAX, UNLISTED_S, Subject
 from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput
@@ -50,7 +51,7 @@ class _Notes(NamedTuple):
     unlisted_since: dict[Subject, float]
     losses: tuple[str, ...] | None = None
     """None in the notes of 0.7.0 and earlier, which named no loss."""
-    job_sizes: dict[str, int] | None = None
+    handover: Handover | None = None
 
 
 class Guard:
@@ -69,14 +70,14 @@ class Guard:
         losses = saved.losses if isinstance(saved, _Notes) else None
         self.losses = losses if losses is not None else (_UNNAMED,) if self._sizes else ()
         """The names of the first two losses that it has ever held back."""
-        self.job_sizes = saved.job_sizes if isinstance(saved, _Notes) else None
-        """Those of the last list, by which the next follower can tell that its first is partial."""
+        self.handover = saved.handover if isinstance(saved, _Notes) else None
+        """That of the last list, by which the next follower can tell that its first is partial."""
         self._kept_ids: dict[str, str] = {}
         """For the new name of each host that is acted on: the id that it keeps."""
 
     @property
     def notes(self) -> bytes:
-        saved = _Notes(self._sizes, self._unlisted_since, self.losses, self.job_sizes)
+        saved = _Notes(self._sizes, self._unlisted_since, self.losses, self.handover)
         return msgspec.msgpack.encode(saved) if any(saved) else b""
 
     @property
@@ -90,7 +91,7 @@ class Guard:
 
     def admit(self, found: Table, logged: Table, acted_on: Collection[Subject], now: float) -> Table:
         """The inventory to log. `acted_on` includes those under a hold, and `now` is Unix time."""
-        is_inferred, self.job_sizes = found.is_inferred, found.job_sizes
+        is_inferred, self.handover = found.is_inferred, found.handover
         renamed = _renamed(found, logged) if is_inferred else {}
         self._kept_ids = {new: old for old, new in renamed.items() if ("host", old) in acted_on}
         found = _with_ids(found, self._kept_ids)

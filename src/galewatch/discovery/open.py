@@ -9,6 +9,7 @@ from yarl import URL
 
 from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
 from galewatch.actuators.urls import parse_http_url
+from galewatch.discovery.handover import Handover
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.polled import FileSource, UrlSource
 from galewatch.discovery.source import Source, SourceFailed
@@ -34,19 +35,19 @@ def check_source(setting: str) -> None:
 def open_source(
     setting: str,
     url: Callable[[], URL],
-    job_sizes: dict[str, int] | None = None,
+    handover: Handover | None = None,
     now: Callable[[], float] = time.time,
 ) -> Source:
     """It connects to nothing until it is read. `url` gives an HTTP source's, with its credentials.
 
-    `job_sizes` are those that the follower before found, if the source is a Prometheus.
+    `handover` is what the follower before noted, if the source is a Prometheus.
     """
     if kubernetes := _kubernetes_in(setting):
         # Its client library takes a second to import and 60 MB to hold, which only the follower pays.
         from galewatch.discovery.kubernetes.source import KubernetesSource
 
         return KubernetesSource(*kubernetes, now)
-    return FileSource(path) if (path := _file_in(setting)) else UrlSource(url, job_sizes)
+    return FileSource(path) if (path := _file_in(setting)) else UrlSource(url, handover)
 
 
 async def read_once(address: str, policy: Policy) -> Inventory:

@@ -12,6 +12,7 @@ from yarl import URL
 from galewatch.actuators.http import Caller, NoAnswer
 from galewatch.discovery import prometheus, targets
 from galewatch.discovery.absences import Absences
+from galewatch.discovery.handover import Handover
 from galewatch.discovery.reading import read_file
 from galewatch.discovery.source import BUSY_WAIT_MAX_S, Found, SourceFailed
 from galewatch.discovery.table import Changed, Table
@@ -67,10 +68,10 @@ class FileSource(_Polled):
 class UrlSource(_Polled):
     every_s = 5.0
 
-    def __init__(self, url: Callable[[], URL], job_sizes: dict[str, int] | None = None) -> None:
+    def __init__(self, url: Callable[[], URL], handover: Handover | None = None) -> None:
         super().__init__()
         self._url, self._caller = url, Caller(bytes_max=INVENTORY_BYTES_MAX)
-        self._memory = prometheus.Memory(Absences(job_sizes))
+        self._memory = prometheus.Memory(Absences(handover))
         self._busy: tuple[float, str] | None = None
         """Until when the server last asked to be left alone, and its words."""
 
@@ -99,7 +100,7 @@ class UrlSource(_Polled):
             return super()._parse(text, logged, policy)
         fleet = Table(prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic()))
         fleet.is_inferred, fleet.scrape_intervals_s = True, self._memory.intervals_s
-        fleet.job_sizes = self._memory.absences.job_sizes
+        fleet.handover = self._memory.absences.handover()
         return fleet
 
     async def close(self) -> None:

@@ -169,13 +169,15 @@ class _Reading:
         def protection(its: list[Target]) -> bool | None:
             return _protection([one for one in its if one.is_hosts_own(self._names)])
 
-        witnesses, protected = self._absences.of(("host", name)), protection(targets)
+        witnesses, protected = self._absences.of(("host", name), was.id if was else None), protection(targets)
         if was and was.protected and not protected:
             is_spoken_for = any(one.is_hosts_own(self._names) for one in targets)
             protected = witnesses.settle(protection, True) or not is_spoken_for
         if was and is_ready != was.ready:
             has_only_probes = all(one.is_probe for one in targets)
-            if witnesses.settle(partial(_serve, was.ready), was.ready, has_only_probes) == was.ready:
+            if (has_only_probes or is_ready or not witnesses.have_outlived_absent()) and (
+                witnesses.settle(partial(_serve, was.ready), was.ready, has_only_probes) == was.ready
+            ):
                 is_ready = was.ready
         return Host(
             name,
@@ -251,7 +253,8 @@ class _Reading:
         version, protected = _version(witnesses.targets), _protection(witnesses.targets)
         if was and was.version and version:
             # New instances explain a new version, even to a follower that began in mid-rollout.
-            version = witnesses.settle(_version, was.version, not witnesses.arrivals())
+            may_lack_unseen = not witnesses.arrivals() and witnesses.may_be_disputed(["version"])
+            version = witnesses.settle(_version, was.version, may_lack_unseen)
         if was and was.protected:
             protected = witnesses.settle(_protection, True)
         return Service(
@@ -308,7 +311,8 @@ def _settled_label(witnesses: Witnesses, keys: list[str], was: str | None, defau
     listed = _commonest(keys, witnesses.targets) or default
     if was in (None, listed):
         return listed
-    return witnesses.settle(partial(_commonest, keys), was) or default
+    may_lack_unseen = listed == default or witnesses.may_be_disputed(keys)
+    return witnesses.settle(partial(_commonest, keys), was, may_lack_unseen) or default
 
 
 def _protection(targets: list[Target]) -> bool | None:

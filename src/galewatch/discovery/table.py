@@ -8,6 +8,7 @@ from typing import TypeVar
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from galewatch.discovery.handover import Handover
 from galewatch.policy.inventory import (
     Host,
     Instance,
@@ -50,8 +51,8 @@ class Table:
         """It is made from scrape targets, so a subject that has none just now may still exist."""
         self.scrape_intervals_s: dict[str, float] = {}
         """Of those targets, by job."""
-        self.job_sizes: dict[str, int] | None = None
-        """How many of those targets each job has, with those that the list lacks for now."""
+        self.handover: Handover | None = None
+        """What the next follower must know of those targets."""
         if inventory:
             self.apply(Patch(inventory.hosts, inventory.tenants, inventory.services))
 
