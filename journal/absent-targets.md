@@ -38,3 +38,25 @@ CPU seconds of a third reading, in one process and not through a cluster, in tur
 | 55,000 | 3.4, 2.3, 4.0 | 3.2, 3.6, 4.9 |
 
 The larger peaks at 349 MB, against 192. The notes have one more part, and are logged whenever a job's size changes. A label that only a removed target lacked or disputed comes ten minutes late.
+
+## Targets that left for good
+
+The seeded test made its edits only in whole lists. So it missed [2382](bug-2382-a-departed-target-withholds-a-new-label.md) and [2383](bug-2383-a-departed-target-keeps-a-dead-host-ready.md), where an absent target outweighed what the listed ones said later.
+
+A follower sees an edit by comparing two lists. A new one cannot, so the notes now name each label on which a subject's targets differ (`discovery/handover.py`). Past four subjects, a label counts as disputed for all of their sort.
+Past 500 labels, all do. An edit of such a label that comes with a new follower still waits while a job is short.
+
+Each of these inputs has two histories:
+
+| The lists show | Taken as | Wrong if |
+|---|---|---|
+| A label is put on some targets, and in a later list the rest are gone | A late job: the label waits | They were removed |
+| A label is put on all listed targets while one that lacked it is absent | An edit of the subject | That one returns without it |
+| A host's only working target goes, long after the others failed | A late job: the host stays ready | The host died |
+
+CPU seconds of a third reading, in one process, in turns at a load of 24 to 57. Neither 0.8.0 nor a cluster was timed.
+
+| Targets | Before | After | Notes, in bytes |
+|---|---|---|---|
+| 132 | 0.027, 0.010, 0.011 | 0.013, 0.013, 0.029 | 17, then 266 |
+| 55,000 | 4.3, 5.4, 5.4 | 5.4, 6.0, 4.0 | 21, then 286 |

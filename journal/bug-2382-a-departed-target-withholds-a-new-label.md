@@ -1,13 +1,17 @@
 # Bug 2382: a departed target withholds a new label
 
-Open, and a regression since 0.8.0. Found by a model-run tester.
+Fixed. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
 
-A label put on all of a host's targets is ignored for ten minutes after any other target of that host left, so the host is drained under `hold --select maintenance=true`, with no page.
+A label put on all of a host's targets was ignored for ten minutes after any other target of that host left. So the host was drained under `hold --select maintenance=true`, with no page.
 
-**Promise.** A hold binds the agent, and [an edit passes at once](absent-targets.md). docs/discovery.md admits a delay for a label that only a removed target lacked. Here no target had the label until after the removal, so no absence can explain it.
+**Cause.** `Witnesses._label` counted the departed target's old labels against an edit of the others. The same mistake held back a rack that was edited on one target after another.
+And a new follower doubted every new label in the fleet while any job was short.
 
-**Cause.** `Witnesses._label` (`discovery/absences.py:165`) counts the departed target's old labels. `_was_taken_off` has no counterpart for a label that a listed target gains.
+**Fix.** An edit passes once it has reached every listed target, in place or by a pod's replacement. An absent target still disputes a label if it has a value that the others have not lately had.
+A follower also [notes which labels are disputed](absent-targets.md#targets-that-left-for-good), and its successor doubts a new value only for those.
 
-**Runs.** Failed 2 of 2 with Prometheus 3.5. With no departed target, and on 0.8.0, the hold bound (one run each).
+**Runs.** With Prometheus 3.5 the host was drained before the fix, and is held after it. The control passes, as do the three variants of 2210.
 
-**Test.** `tests/known_bugs/test_shared_and_departed_targets.py`.
+**Test.** `tests/discovery/test_departed_targets.py`. Its seeded test of edits failed 58 of 60 seeds before.
+
+**Cost.** See [the design](absent-targets.md#targets-that-left-for-good).

@@ -1,13 +1,17 @@
 # Bug 2383: a departed target keeps a dead host ready
 
-Open, and a regression since 0.8.0. Found by a model-run tester.
+Fixed. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
 
-A host whose targets fail in different polls stays ready for up to ten minutes if another of its targets lately left, so dead hosts widen a budget: three drains where one was allowed.
+A host whose targets failed in different polls stayed ready for up to ten minutes if another of its targets had lately left. So dead hosts widened a budget: three drains where one was allowed.
 
-**Promise.** D11: unready hosts widen no budget. docs/discovery.md does not list readiness among what a missing target counts for.
+**Cause.** Readiness was settled with the departed target's last health, and the last target's failure was no news if another had failed before.
 
-**Cause.** `_host` (`discovery/prometheus.py:178`) settles readiness with the departed target's last health. `is_news_to` (`discovery/absences.py:138`) sees no news in the last target's failure if another had failed before.
+**Fix.** An absent target keeps its host ready only if it was still up a scrape interval and 30 s after any listed one last was. That also covers a dead host whose last target is deregistered before its scrape fails.
 
-**Runs.** Failed 2 of 2 with Prometheus 3.5 (`VARIANT=ready`). With no departed target, and on 0.8.0, one host was drained (one run each).
+Never counting an absent target is simpler, and was only reasoned about. A late job would then make a host with a broken exporter unready, and an unconfirmed service keeps no unready host from a drain.
 
-**Test.** `tests/known_bugs/test_shared_and_departed_targets.py`.
+**Runs.** With Prometheus 3.5 and 10 of 20 hosts dead, 20 were listed as ready and three were drained. Now 10 are, and one is drained, as in the control.
+
+**Test.** `tests/discovery/test_departed_targets.py`. Its seeded test of failures and departures failed all 30 seeds before.
+
+**Cost.** One more number for each target, [timed with 2382](absent-targets.md#targets-that-left-for-good).

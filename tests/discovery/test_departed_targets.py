@@ -107,3 +107,27 @@ def test_a_late_target_that_outlived_a_broken_exporter_keeps_its_host_ready(foll
     for health in "up", "down":
         box1(following, own("node", health), own("db"), after_s=120)
     assert box1(following, own("node", "down")).ready
+
+
+def after_a_batch_job(monkeypatch, targets, had_batch):
+    following = Following(monkeypatch)
+    following.read([*nodes(), *targets, *[target("batch", "box1:9300")] * had_batch])
+    following.read([*nodes(), *targets])
+    return following
+
+
+@pytest.mark.parametrize("had_batch", [False, True])
+def test_a_label_that_is_put_on_all_of_a_hosts_targets_counts_at_once(monkeypatch, had_batch):
+    following = after_a_batch_job(monkeypatch, [target("node", "box1:9100")], had_batch)
+    table = following.read([*nodes(), target("node", "box1:9100", maintenance="true")])
+    assert table.hosts["box1"].labels.get("maintenance") == "true"
+
+
+@pytest.mark.parametrize("had_batch", [False, True])
+def test_a_host_whose_targets_fail_in_turn_is_not_ready(monkeypatch, had_batch):
+    def own(node, logs):
+        return [target("node", "box1:9100", node), target("logs", "box1:9080", logs)]
+
+    following = after_a_batch_job(monkeypatch, own("up", "up"), had_batch)
+    following.read([*nodes(), *own("up", "down")])
+    assert not following.read([*nodes(), *own("down", "down")]).hosts["box1"].ready
