@@ -8,6 +8,7 @@ In the other, the deployed service showed the outage 6 s before anything else di
 **Cause.** A survey never asked whether the errors began with the deploy. So a tie in a cycle went against the deploy, and so did the first seconds of an outage.
 
 **Fix,** in `replica/causes/suspects.py`. A deploy *has served* if the series that now fail were still seen well 2 s after it. New pods that were never well have not.
+At first this counted [the old version's samples](bug-2400-deploy-that-never-served-is-excused.md) and [the time before an alert](bug-2401-alert-passes-for-serving-well.md) too.
 
 - In a cycle, such a deploy is blamed only if its errors were seen a sample before the dependency's, or keep to half of its instances at most. Otherwise it is excused, and the outage pages.
   The dependency's other dependants count as witnesses again. In a cycle they are all downstream of the deploy, which had silenced them.

@@ -10,7 +10,8 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.deploys.releases import changes
+from galewatch.evidence.deploys.ledger import Ledger
+from galewatch.evidence.deploys.releases import bounded, changes
 from galewatch.evidence.observations import Observations
 from galewatch.native.library import Floats, Integers
 from galewatch.native.witnesses import RECENT, SURELY, Reader
@@ -185,6 +186,28 @@ class Sources:
             for deploy in changes(history)[-1:] if history else ():
                 return deploy.ts, deploy.progress
         return -math.inf, -math.inf
+
+    def arrived_at(self, own_service: int, slots: list[int]) -> float:
+        """When its latest deploy reached the first of these series. A notice may come well before that, so it
+        counts only where the inventory names no later time."""
+        seen, world, topology = self.seen, self.seen.world, self.seen.world.topology
+        series = seen.histories.series_of(world.catalog.services[own_service]) or 0
+        if not (deploys := changes(seen.histories.by_series.get(series, ()))):
+            return -math.inf
+        deploy, ledger = deploys[-1], seen.histories.ledgers.get(series, Ledger())
+        if self.of == "instance":
+            own = self.part.own_slots("instance", np.array(slots, np.int64)).tolist()
+        else:
+            own = topology.instances_of("service", own_service).tolist()
+        arrivals = []
+        for slot, number in zip(own, seen.fleet_instances(own), strict=True):
+            came = ledger.joined.get(number, ledger.passed.get(number, -math.inf))
+            listed = topology.instance_version(slot)
+            runs_it = bounded(listed) == deploy.version if listed else came > deploy.ts
+            if runs_it:
+                arrivals.append(came)
+        named = max((one.time for one in ledger.shown if one.version == deploy.version), default=-math.inf)
+        return max(deploy.ts, min(arrivals, default=named))
 
     # For other workers
 

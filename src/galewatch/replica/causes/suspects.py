@@ -186,6 +186,7 @@ class Inquiry:
         self._harmless_until = -math.inf
         """It did not cause what was failing by then: when all its failing series were last seen well, or
         if they never were, at the deploy."""
+        self._has_bad_samples = False
         self._failing, self._onset = ([], onset) if onset else self._own_failure()
         if is_wary:
             self._onset = self._onset._replace(is_wary=True)
@@ -204,11 +205,12 @@ class Inquiry:
 
     @cached_property
     def _has_served(self) -> bool:
-        """Whether the series that fail were seen well after the deploy. If so, the time at which they began
-        to fail does not point at it."""
+        """Whether the series that fail were seen well on the new version. If so, the time at which they
+        began to fail does not point at it. Only samples can show that: an alert may have been pending."""
         return (
             self._service != BLANK
-            and self._harmless_until - self._witnesses.deployed_at(self._service) >= SERVED_S
+            and self._has_bad_samples
+            and self._harmless_until - self._witnesses.arrived_at(self._service, self._failing) >= SERVED_S
         )
 
     @cached_property
@@ -269,7 +271,7 @@ class Inquiry:
             fired_ts = witnesses.fired_at(slots.tobytes())
             self._harmless_until = fired_ts - ALERTS_APART_S
             return slots.tolist(), Onset(fired_ts, fired_ts, self._harmless_until)
-        rose, period = sorted(rose), max(periods)
+        rose, period, self._has_bad_samples = sorted(rose), max(periods), True
         self._harmless_until = rose[0] - JITTERED_PERIODS * period
         if not any(learnt):
             self._harmless_until = min(self._harmless_until, witnesses.deployed_at(self._service))

@@ -203,6 +203,10 @@ class Witnesses:
         """When the latest deploy of one of the worker's own services began."""
         return self._sources.latest_deploy(self._sources.own_service(service))[0]
 
+    def arrived_at(self, service: int, slots: list[int]) -> float:
+        """When that deploy reached the first of these series."""
+        return self._sources.arrived_at(self._sources.own_service(service), slots)
+
     def is_deployed(self, service: int) -> bool:
         if (found := self._are_deployed.get(service)) is None:
             if (own := self._sources.own_service(service)) == BLANK:
