@@ -13,3 +13,8 @@
 
 **Cost.** If the series never returns, the veto stands until it is released, or for 30 days, and the need is read every ten seconds meanwhile. Not timed.
 It covers a target's own series, and not its instances'.
+
+**An attempt for instances, not merged.** Before a patch, a shard noted the firing series of each instance that left, under its service, its version, and its id or else its host.
+Once that instance was back, earlier vetoes waited for those series. One that stayed away, or returned with another version, counted as replaced.
+Both expected failures then passed, and a healthy replacement still ended the veto. The wider tests had not all finished when time ran out.
+One gap remained: a healthy neighbour ends the veto while the instance is away. Until it returns, that log is the same as a rollout's that starts the new instance first.
