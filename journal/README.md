@@ -221,6 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [Testing the fixes of sliced workers, entries set aside and deploys that served](testing-slices-set-aside-and-served-deploys.md)
 - [What an absent target still says](absent-targets.md)
 - [No one machine's clock dates evidence or times a hold](agreed-time.md)
 - [One table for succession, which reads `up`](one-table-for-succession.md)
@@ -932,3 +933,8 @@ Redesigns and checks that came of them:
 | [2392](bug-2392-a-drill-stops-its-original.md) | a drill stops its original |
 | [2393](bug-2393-a-bad-hotfix-waits-a-window.md) | a bad hotfix waits a whole window |
 | [2394](bug-2394-recover-writes-an-unreadable-cluster.md) | `recover --node` writes a cluster that cannot start |
+| [2400](bug-2400-deploy-that-never-served-is-excused.md) | a bad deploy that never served is excused in a cycle |
+| [2401](bug-2401-alert-passes-for-serving-well.md) | the time before an alert passes for serving well |
+| [2402](bug-2402-renamed-heartbeat-forgets-a-dead-host.md) | a renamed heartbeat forgets a host that has just died (open) |
+| [2403](bug-2403-second-stop-resolves-lost-facts-page.md) | a second entry that is set aside resolves the page about lost facts |
+| [2404](bug-2404-deaths-on-two-entries.md) | a divided gate takes minutes to set a deadly batch aside (open) |

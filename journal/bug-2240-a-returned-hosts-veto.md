@@ -18,3 +18,5 @@ It covers a target's own series, and not its instances'.
 Once that instance was back, earlier vetoes waited for those series. One that stayed away, or returned with another version, counted as replaced.
 Both expected failures then passed, and a healthy replacement still ended the veto. The wider tests had not all finished when time ran out.
 One gap remained: a healthy neighbour ends the veto while the instance is away. Until it returns, that log is the same as a rollout's that starts the new instance first.
+
+The attempt is `experiments/vetoes-across-absences.patch`. With it, seed 305 of `tests/check/test_random_policies.py` fails, for a reason that was not traced.
