@@ -938,3 +938,4 @@ Redesigns and checks that came of them:
 | [2402](bug-2402-renamed-heartbeat-forgets-a-dead-host.md) | a renamed heartbeat forgets a host that has just died (open) |
 | [2403](bug-2403-second-stop-resolves-lost-facts-page.md) | a second entry that is set aside resolves the page about lost facts |
 | [2404](bug-2404-deaths-on-two-entries.md) | a divided gate takes minutes to set a deadly batch aside (open) |
+| [2405](bug-2405-a-paused-shards-metric.md) | the test of a paused shard failed once (open) |

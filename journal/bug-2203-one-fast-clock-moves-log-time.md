@@ -12,3 +12,5 @@ At twice the rate those were 27 s, 16.9 s and 33.9 s. Nothing pages. By reading,
 **Fix.** The leader scales its monotonic clock to the median rate of the members' clocks. [The design](agreed-time.md) has the options, limits and cost.
 
 **Test.** `tests/log/test_agreed_time.py`, which grew from the expected failure.
+
+**A side effect.** A case that hurries the monotonic clocks through retention's hour, bug 2004's, was not staged in three runs of three afterwards: nothing expired. By reading, the leader takes that for a fast clock of its own, and slows it tenfold. Comparing the others' clocks with its own wall clock might avoid that, and is yet to be tried.

@@ -10,4 +10,4 @@ A first fix waited only in a `max` or `min`, and whenever the values differed. F
 
 **Test.** `tests/runbooks/test_query_shapes.py`, on a real Prometheus. `test_scrape_dates.py` checks that each of its queries answers the same when written out again.
 
-**Cost.** Such a series is unknown until Prometheus drops the ended one, and Prometheus evaluates the query twice.
+**Cost.** Such a series is unknown until Prometheus drops the ended one, and Prometheus evaluates the query twice. Three requests each for `sum by (host)` took 6 to 15 ms over 40 series, against 5 to 13 without the copy. Over 10,000 they took 1.3 to 2.2 s, against 0.6 to 0.9, and 0.1 for the bare query that 0.8.0 sent. The load average was 65 to 70.

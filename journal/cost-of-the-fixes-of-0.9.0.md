@@ -16,3 +16,15 @@
 | Gauge, ms | 57, 53, 55 | 66, 72, 79 |
 
 Two runs had a longer tail on fast series, which was not traced. This load sends no remote write and no queries, so it does not show what [labels in every batch](labels-in-every-batch.md) cost.
+
+After the fixes to series, discovery, clocks and fences, the same was run three times each with seed 2702.
+
+| | 0.8.0, `39ed4a0` | `b7e1d473` |
+|---|---|---|
+| Promises | Kept | Kept |
+| Missed; look-alikes acted on | 0 of 3,517; 0 of 237 | 0 of 3,517; 0 of 237 |
+| Time to decision, p99, s | 2.91, 2.83, 2.88 | 2.94, 2.74, 2.84 |
+| p99 on fast series, s | 3.38, 3.63, 3.12 | 2.32, 2.69, 3.06 |
+| Acknowledgement, p99, ms | 116, 138, 87 | 87, 163, 155 |
+| Cores | 3.47, 3.58, 2.98 | 3.30, 3.22, 3.30 |
+| Memory, MB | 949, 914, 927 | 948, 933, 953 |
