@@ -1,6 +1,5 @@
 """Recoveries, retractions, and the upgrade from 0.8.0."""
 
-import re
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -9,7 +8,7 @@ import pytest
 
 from galewatch.recovery.remains import Remains
 from tests.cluster import running_cluster
-from tests.operations.stage import faulty, ok
+from tests.operations.stage import ok
 from tests.programs import eventually
 
 ROOT = Path(__file__).parents[2]
@@ -44,18 +43,6 @@ def test_2220_members_that_started_without_the_recovered_log_take_it_later(tmp_p
         run_briefly()
         members = Remains.read(folder / "data/n1").latest().members
         assert members and members.generation
-
-
-@known("2222: the search skips kinds that today's policy lacks")
-def test_2222_a_retraction_lists_a_decision_of_a_renamed_kind(tmp_path):
-    with running_cluster(tmp_path) as cluster:
-        first = cluster.send(faulty("h1"))["first"]
-        cluster.ended(cluster.decided("drain_host", "h1"))
-        policy = cluster.json("GET", "/v1/policy")
-        renamed = re.sub(r"\bdrain_host\b", "evacuate", policy["text"])
-        cluster.json("PUT", f"/v1/policy?replaces={policy['version']}", renamed.encode())
-        told = cluster.json("POST", "/v1/retractions", {"signal": "hw_errors", "host": "h1", "first": first})
-        assert "drain_host" in [one["kind"] for one in told["decisions"]] or not told["complete"]
 
 
 @known("2225: the manual sends the whole log through a volume of 1 GiB")

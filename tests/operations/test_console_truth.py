@@ -103,9 +103,7 @@ def test_stop_works_with_the_gates_down(console, cluster):
     console.shows("#figures", "Decisions")
     with cluster.paused("gate", *cluster.names):
         console.browser.refresh()
-        console.shows(
-            "#banners", "nothing can be decided. This one cannot tell whether actions have been stopped"
-        )
+        console.shows("#banners", "nothing can be decided. It cannot tell whether actions have been stopped")
         console.click("#switch button", "Stop all actions")
         console.confirm()
         console.shows("#banners", "Someone stopped all actions")

@@ -11,6 +11,8 @@ from tests.runbooks.test_items import MASKS, UNIT, Fleet
 from tests.runbooks.test_ladders import REBOOT, RESTART, taken
 from tests.runbooks.test_outcomes import WHEN, go_on, rig_with
 
+NOT_SHOWN = "the evidence does not show that host_faulty is firing"
+
 
 def why(rig, kind, target="h1", of="host"):
     gate = rig.gate if isinstance(rig, Rig) else rig._gate
@@ -23,7 +25,7 @@ def why(rig, kind, target="h1", of="host"):
 
 def test_a_drain_and_its_undo_from_start_to_end():
     rig = Rig()
-    assert why(rig, "drain_host") == "not_needed: the evidence does not show that host_faulty is firing"
+    assert why(rig, "drain_host") == f"not_needed: {NOT_SHOWN}; host_faulty has had no samples"
     assert why(rig, "undrain_host") == "not_needed: no drain_host is in force"
     rig.fail("h1")
     assert why(rig, "drain_host") == "deciding: the replicas have yet to agree"
@@ -129,3 +131,14 @@ def test_one_units_undo_is_needed_while_another_unit_still_fails():
     fleet.order(records.Hold("host", "h1", True, author="ann", reason="wait"))
     fleet.units(10, a=0, b=1)
     assert why(fleet, "unmask") == "held: ann holds it back: wait"
+
+
+def test_a_host_that_fell_silent_while_failing_does_not_read_like_a_healthy_one():
+    rig = Rig()
+    rig.record(records.Hold("host", "h1", True))
+    rig.fail("h1")
+    rig.wait(400)
+    rig.heal("h2")
+    rig.wait(1)
+    assert why(rig, "drain_host", "h1").startswith(f"unknown: {NOT_SHOWN}; host_faulty cannot be judged")
+    assert why(rig, "drain_host", "h2") == f"not_needed: {NOT_SHOWN}"

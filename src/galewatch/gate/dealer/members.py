@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch.gate.view.listings import Listing, Row, Selector, Wanted
 from galewatch.matchers import compiled
@@ -39,4 +40,6 @@ def members(topology: Topology, wanted: Wanted) -> Listing:
     else:
         slots = np.unique(catalog.instances["host"].take(topology.instances_of("service", service))).tolist()
     rows = [Row("host", catalog.hosts[one], f"rack {topology.racks[one]}") for one in wanted.part_of(slots)]
+    if wanted.name == "rack":
+        rows = [replace(row, labels=topology.labels_of("host", row.target)) for row in rows]
     return Listing(len(slots), rows)

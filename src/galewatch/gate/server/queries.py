@@ -250,7 +250,8 @@ class Queries:
     async def _list(self, wanted: listings.Wanted) -> listings.Listing:
         await self._reach(wanted.index)
         if wanted.name in listings.OF_INVENTORY:
-            return await self._desk.ask(listings.LIST, wanted)
+            found = await self._desk.ask(listings.LIST, wanted)
+            return listings.with_standings(self._view, found) if wanted.name == "rack" else found
         if wanted.name == "silent":
             return await self._desk.silent(wanted)
         return listings.listed(self._view, wanted)

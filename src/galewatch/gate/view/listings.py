@@ -6,8 +6,10 @@ from typing import Literal, TypeVar
 import msgspec
 
 from galewatch.gate.state.pages import Page, targets_of
+from galewatch.gate.view.prospects import covers
 from galewatch.gate.view.view import View
 from galewatch.policy.schema import Target
+from galewatch.policy.world import target_key
 from galewatch.wire.methods import Method
 
 T = TypeVar("T")
@@ -33,6 +35,8 @@ class Row(msgspec.Struct, frozen=True):
     """A page does not say which sort its targets are."""
     target: str
     note: str = ""
+    labels: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """Those of a rack's host, until `with_standings` has used them."""
 
 
 class Listing(msgspec.Struct, frozen=True):
@@ -70,3 +74,16 @@ def listed(view: View, wanted: Wanted) -> Listing:
         for need in wanted.part_of(list(needs))
     ]
     return Listing(len(needs), rows)
+
+
+def with_standings(view: View, hosts: Listing) -> Listing:
+    """Notes what is in force on each host, and who holds it."""
+    rows, holds = [], list(view.memory.controls.all_holds)
+    for row in hosts.rows:
+        forces = view.standings[target_key("host", row.target)].forces()
+        notes = [row.note, *(f"{kind} is in force" for kind, force in forces if not force.shadow)]
+        notes += [
+            f"held by {hold.author}" for hold in holds if covers(hold, "host", row.target, row.labels or {})
+        ]
+        rows.append(Row(row.of, row.target, ", ".join(dict.fromkeys(notes))))
+    return Listing(hosts.total, rows)

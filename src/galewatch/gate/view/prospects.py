@@ -3,16 +3,23 @@
 import math
 from collections.abc import Sequence
 
-from galewatch.evidence.portrait import NeedView, Portrait
+from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Standing, plan
 from galewatch.gate.api import Explanation, Prospect
 from galewatch.gate.arbiter.effects import OTHER_CAUSE
 from galewatch.gate.records import Hold
-from galewatch.gate.state.coverage import Coverage
+from galewatch.gate.state.coverage import Coverage, Labels
 from galewatch.gate.view.view import View
 from galewatch.matchers import compiled
 from galewatch.policy.items import HOST, WHOLE, labels_in
+from galewatch.policy.schema import Action, Target
 from galewatch.policy.world import Need, target_key
+
+_LACKS = {
+    "unknown": "cannot be judged, for want of recent samples",
+    "never": "has had no samples",
+    "pending": "has had a bad sample, but no whole run",
+}
 
 
 def hosts_in_turn(view: View, service: str) -> set[str]:
@@ -29,18 +36,19 @@ def explain(view: View, target: str, portrait: Portrait, hosts: Sequence[Portrai
     needs = [need for need in view.kinds.needs_on_all([(portrait.of, target)]) if need.kind in portrait.needs]
     return Explanation(
         portrait,
-        {
-            need.kind: _taken(view, need) or _awaited(view, need, portrait.needs[need.kind], coverage)
-            for need in needs
-        },
-        [controls.with_prefix(hold) for hold in controls.all_holds if _covers(hold, target, portrait)],
+        {need.kind: _taken(view, need) or _awaited(view, need, portrait, coverage) for need in needs},
+        [
+            controls.with_prefix(hold)
+            for hold in controls.all_holds
+            if covers(hold, portrait.of, target, portrait.labels)
+        ],
     )
 
 
-def _covers(hold: Hold, target: str, portrait: Portrait) -> bool:
-    if hold.of != portrait.of:
+def covers(hold: Hold, of: Target, target: str, labels: Labels) -> bool:
+    if hold.of != of:
         return False
-    return compiled(hold.select).match(portrait.labels) if hold.select else hold.target == target
+    return compiled(hold.select).match(labels) if hold.select else hold.target == target
 
 
 def _taken(view: View, need: Need) -> Prospect | None:
@@ -81,9 +89,22 @@ def _on_its_ladder(view: View, need: Need, standing: Standing) -> Prospect | Non
     return Prospect("waiting", f"it is taken only once {earlier[0]} has not helped")
 
 
-def _awaited(view: View, need: Need, evidence: NeedView, coverage: Coverage) -> Prospect:
+def _not_shown(action: Action, portrait: Portrait) -> Prospect:
+    """Tells evidence against the action from a lack of evidence."""
+    states = {premise.condition: portrait.conditions[premise.condition].state for premise in action.when}
+    wanted = " and ".join(f"{premise.condition} is {premise.state}" for premise in action.when)
+    lacks = [f"; {name} {_LACKS[state]}" for name, state in states.items() if state in _LACKS]
+    may_be_needed = "unknown" in states.values() and all(
+        states[premise.condition].replace("pending", "clear") in (premise.state, "unknown")
+        for premise in action.when
+    )
+    reason = f"the evidence does not show that {wanted}{''.join(lacks)}"
+    return Prospect("unknown" if may_be_needed else "not_needed", reason)
+
+
+def _awaited(view: View, need: Need, portrait: Portrait, coverage: Coverage) -> Prospect:
     kind, action, controls = need.kind, view.kinds.policy.actions[need.kind], view.memory.controls
-    standing = view.standings.standing_for(need)
+    standing, evidence = view.standings.standing_for(need), portrait.needs[kind]
     if not evidence.is_selected:
         return Prospect("not_selected", f"the target's labels do not match {', '.join(action.select)}")
     if action.undoes and not view.standings[view.kinds.key_of(need)].is_under(action.undoes):
@@ -91,8 +112,7 @@ def _awaited(view: View, need: Need, evidence: NeedView, coverage: Coverage) -> 
     # The evidence is that of the whole target. An item has its turn only if its own series call for it.
     symptoms, has_turn = evidence.symptoms, kind in standing.turns
     if not (symptoms or has_turn):
-        wanted = " and ".join(f"{premise.condition} is {premise.state}" for premise in action.when)
-        return Prospect("not_needed", f"the evidence does not show that {wanted}")
+        return _not_shown(action, portrait)
     if prospect := _on_its_ladder(view, need, standing):
         return prospect
     if kind in view.kinds.sources and not (has_turn or action.undoes or evidence.look_alike):

@@ -345,8 +345,10 @@ async def _obey_on_action(request: web.Request, order: records.Approve | records
     except Refusal as error:
         if error.code != "conflict":
             raise
-        state = (await read_action(backend, order.action)).state
-        raise Refusal(error.code, f"{error}. Its state is {state}{_WHETHER_IT_RAN.get(state, '')}") from None
+        action = await read_action(backend, order.action)
+        fate = action.state + _WHETHER_IT_RAN.get(action.state, "")
+        why = f" ({action.note})" if action.state == "cancelled" and action.note else ""
+        raise Refusal(error.code, f"{error}. Its state is {fate}{why}") from None
     return json_response(await read_action(backend, order.action))
 
 

@@ -59,7 +59,9 @@ class Counts(msgspec.Struct):
 
 class MachineView(api.WorkerView, frozen=True):
     problem: str | None
-    """None if it is well."""
+    """None if it is well. What takes it out of service comes before any warning."""
+    down: bool
+    """It is out of service, in whole or in part."""
 
 
 class PageView(msgspec.Struct):
@@ -100,11 +102,11 @@ async def get_overview(request: web.Request) -> web.Response:
     backend, limit = request.app[BACKEND], query_number(request, "limit", 100, 1, LIST_LIMIT_MAX)
     index = head_of(request).index
     await backend.names.reach_settings(index)
-    problems, gateways = await asyncio.gather(
+    (outages, warnings), gateways = await asyncio.gather(
         _problems_of_members(backend), neighbours.answering(request.app, backend.settings.machines)
     )
     silent = (machine.name for machine in backend.settings.machines if machine.name not in gateways)
-    problems = dict.fromkeys(silent, "No answer from its gateway.") | problems
+    outages = dict.fromkeys(silent, "No answer from its gateway.") | outages
     seen = await backend.gates.ask_any(api.OVERVIEW, index)
     unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.number))
     pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))
@@ -116,7 +118,7 @@ async def get_overview(request: web.Request) -> web.Response:
             decisions=(await backend.gates.ask_any(api.DECISIONS, api.Read(index, 2**62, 1))).total,
             cannot_decide=_why_undecided(seen.workers, backend.settings.controls),
             controls=ControlsView.of(backend.settings),
-            machines=[_machine(worker, problems.get(worker.name)) for worker in seen.workers],
+            machines=[_machine(one, outages.get(one.name), warnings.get(one.name)) for one in seen.workers],
             counts=Counts.of(seen),
             unfinished=msgspec.convert(unfinished[:limit], list[ActionState], from_attributes=True),
             in_force=in_force[:limit],
@@ -137,9 +139,10 @@ def _why_undecided(workers: list[api.WorkerView], controls: Controls) -> str | N
     return None
 
 
-def _machine(worker: api.WorkerView, problem: str | None) -> MachineView:
-    silence = None if worker.voting else "Its replicas are not voting."
-    return MachineView(**msgspec.structs.asdict(worker), problem=problem or silence)
+def _machine(worker: api.WorkerView, outage: str | None, warning: str | None) -> MachineView:
+    outage = outage or (None if worker.voting else "Its replicas are not voting.")
+    problem = " ".join(filter(None, (outage, warning))) or None
+    return MachineView(**msgspec.structs.asdict(worker), problem=problem, down=bool(outage))
 
 
 @functools.cache
@@ -147,20 +150,21 @@ def _fanout(backend: Backend, port: Port) -> Fanout:
     return Fanout(backend.site, port)
 
 
-async def _problems_of_members(backend: Backend) -> dict[str, str]:
-    """The gate cannot tell: a machine whose own log hangs goes on reporting through the others."""
+async def _problems_of_members(backend: Backend) -> tuple[dict[str, str], dict[str, str]]:
+    """Outages and warnings, by machine.
+
+    The gate cannot tell: a machine whose own log hangs goes on reporting through the others.
+    """
     members = [machine for machine in backend.settings.machines if machine.holds_log]
     logs, gates, executors = await asyncio.gather(
         _fanout(backend, Port.LOG).ask(members, log_api.STATUS, None),
         _fanout(backend, Port.GATE).ask(members, api.STATUS, None),
         _fanout(backend, Port.EXECUTOR).ask(members, executor_api.TROUBLES, None),
     )
-    problems, answers = {}, {"log": set(logs), "gate": set(gates), "executor": set(executors)}
+    outages, answers = {}, {"log": set(logs), "gate": set(gates), "executor": set(executors)}
     for name in (member.name for member in members):
         if silent := [process for process, answered in answers.items() if name not in answered]:
-            problems[name] = f"No answer from its {' or '.join(silent)}."
-        elif troubles := executors[name].present:
-            problems[name] = troubles[0].summary
+            outages[name] = f"No answer from its {' or '.join(silent)}."
         elif waiting_for := logs[name].waiting_for:
-            problems[name] = f"It waits for {waiting_for}."
-    return problems
+            outages[name] = f"It waits for {waiting_for}."
+    return outages, {name: its.present[0].summary for name, its in executors.items() if its.present}

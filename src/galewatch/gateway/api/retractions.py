@@ -19,6 +19,7 @@ from galewatch.gate.retractions import RETRACTIONS_MAX
 from galewatch.gateway.api.controls import Reasoned
 from galewatch.gateway.api.decisions import read_decision
 from galewatch.gateway.api.orders import key_with_content, obey, refuse
+from galewatch.gateway.api.past_policies import PastPolicies
 from galewatch.gateway.api.scan import PARTS, Sought, entry_at, scan
 from galewatch.gateway.api.why import read_proposal
 from galewatch.gateway.backend.backend import Backend
@@ -166,14 +167,11 @@ def _describe(position: int, record: Retract) -> dict[str, object]:
 async def _account(backend: Backend, position: int) -> dict[str, object]:
     await backend.names.refresh(await backend.head_index())
     record = await _read(backend, position, await _recent(backend))
-    policy, retraction = backend.settings.policy, record.retraction
+    policies, retraction = await PastPolicies.of(backend), record.retraction
     keys = await backend.names.keys_of(retraction.series, retraction.catalog_version)
     names = {of: {key[at] for key in keys} for at, of in enumerate(("service", "host", "tenant"), 1)}
     relied, searched, complete = [], 0, True
-    try:
-        following = await _following(backend, record, keys, position)
-    except Expired:
-        following, complete = [], False
+    following: dict[int, list[int]] = {}
     async for line in _decisions_from(backend, record.retraction.first):
         heading = _headings.decode(line)
         if heading.position > position:
@@ -181,12 +179,21 @@ async def _account(backend: Backend, position: int) -> dict[str, object]:
         if (searched := searched + 1) > DECISIONS_SEARCHED_MAX:
             complete = False
             break
-        action = policy.actions.get(heading.kind)
-        if action and heading.subject in names[action.target]:
-            decision = msgspec.json.decode(line, type=Decision)
+        if not any(heading.subject in some for some in names.values()):
+            continue
+        decision = msgspec.json.decode(line, type=Decision)
+        policy = await policies.at(heading.position) or backend.settings.policy
+        if not _has_the_names_of(decision, policy):
+            complete = False
+        elif heading.subject in names[policy.actions[heading.kind].target]:
+            if (wanted := _longest_reach(record.signal, policy)) not in following:
+                try:
+                    following[wanted] = await _following(backend, record, keys, position, wanted, policy)
+                except Expired:
+                    following[wanted], complete = [], False
             try:
                 if (
-                    _premise_relied(decision, record, policy, following)
+                    _premise_relied(decision, record, policy, following[wanted])
                     or _look_alike_relied(decision, record, policy)
                     or await _voter_relied(backend, decision, record)
                 ):
@@ -203,12 +210,20 @@ def _reach(condition: Condition, policy: Policy) -> tuple[int, float]:
     return samples - 1, max(max(one.for_s, one.clears_for_s) + one.window_s for one in rules)
 
 
-async def _following(backend: Backend, record: Retract, keys: list[Key], end: int) -> list[int]:
+def _longest_reach(signal: str, policy: Policy) -> int:
+    return max((_reach(c, policy)[0] for c in policy.conditions.values() if c.signal == signal), default=0)
+
+
+def _has_the_names_of(decision: Decision, policy: Policy) -> bool:
+    conditions = {str(premise["condition"]) for premise in decision.premises if "condition" in premise}
+    return decision.kind in policy.actions and conditions <= policy.conditions.keys()
+
+
+async def _following(
+    backend: Backend, record: Retract, keys: list[Key], end: int, wanted: int, policy: Policy
+) -> list[int]:
     """The positions of a lone series' first samples after the range. A short run of them reaches into it."""
-    policy, retraction, positions = backend.settings.policy, record.retraction, list[int]()
-    wanted = max(
-        (_reach(c, policy)[0] for c in policy.conditions.values() if c.signal == record.signal), default=0
-    )
+    retraction, positions = record.retraction, list[int]()
     if wanted and len(keys) == 1:
         names = {part: {name} for part, name in zip(PARTS, keys[0][1:], strict=True) if name}
         sought = Sought(record.signal, policy.signals[record.signal].of, names)

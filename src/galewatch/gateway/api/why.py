@@ -12,10 +12,10 @@ from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import api
 from galewatch.gate.decisions import Decision, Voter
-from galewatch.gate.records import Configure, Proposal, Report, unpack_record
+from galewatch.gate.records import Proposal, Report, unpack_record
 from galewatch.gate.state.clock import LAG_ENTRIES_MAX, LAG_S_MAX
-from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.decisions import read_action, read_decision
+from galewatch.gateway.api.past_policies import PastPolicies
 from galewatch.gateway.api.scan import PARTS, Found, Sought, entry_at, read_labels, scan
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, query_number
@@ -50,7 +50,7 @@ async def get_why(request: web.Request) -> web.Response:
     decision = msgspec.json.decode(line, type=Decision)
     voters = sorted(decision.supporters + decision.others, key=lambda voter: voter.replica)
     premises = decision.premises if with_evidence else []
-    own = await _policy_at(backend, decision.position)
+    own = await (await PastPolicies.of(backend)).at(decision.position)
     policy = own or backend.settings.policy
     premises = [member for premise in premises for member in _by_member(premise, policy)]
     votes = []
@@ -75,20 +75,6 @@ def _by_member(premise: Premise, policy: Policy) -> list[Premise]:
     """A condition with `any` has no samples of its own, so each member's are shown."""
     condition = policy.conditions.get(str(premise.get("condition")))
     return [premise | {"member": name} for name in (condition.any if condition else ())] or [premise]
-
-
-async def _policy_at(backend: Backend, position: int) -> Policy | None:
-    """None if it was applied under an earlier release, or very many policies ago, or has expired."""
-    settings = await settings_at_head(backend)
-    earlier = [at for at in settings.controls.policies_at if at <= position]
-    if not earlier:
-        return None
-    try:
-        record = unpack_record((await entry_at(backend, earlier[-1])).payload)
-    except Expired:
-        return settings.policy if earlier[-1] == settings.controls.policies_at[-1] else None
-    assert isinstance(record, Configure)
-    return record.policy
 
 
 async def read_proposal(backend: Backend, decision: Decision, voter: Voter) -> Proposal:

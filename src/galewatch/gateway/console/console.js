@@ -1,7 +1,7 @@
 // Where the page starts: signing in and out.
 
 import { get, session } from "./api.js";
-import { Health } from "./health.js";
+import { Health, Outage } from "./health.js";
 import { usePoll } from "./poll.js";
 import { Shell } from "./shell.js";
 import { html, render, useEffect, useRef, useState } from "./ui.js";
@@ -17,7 +17,9 @@ function flawOf(token) {
 function SignIn({ cause, onSignIn }) {
   const [message, setMessage] = useState(cause);
   const [isChecking, setChecking] = useState(false);
-  const { data: status, error } = usePoll((read) => read("/v1/status"), [], 2000);
+  // Checking a token takes a quorum. Without one, the machine still tells a token that it knows about a stop.
+  const [unchecked, setUnchecked] = useState();
+  const { data: status, error, isCurrent } = usePoll((read) => read("/v1/status", {}, unchecked), [unchecked], 2000);
   const field = useRef();
   useEffect(() => {
     document.title = "Galewatch";
@@ -36,6 +38,7 @@ function SignIn({ cause, onSignIn }) {
     } catch (refusal) {
       const isJudged = refusal.status < 500;
       if (!isJudged) field.current.value = token;
+      setUnchecked(isJudged ? undefined : token);
       setMessage(`${isJudged ? "Refused" : "The token cannot be checked now"}: ${refusal.message}.`);
       setChecking(false);
     }
@@ -47,6 +50,9 @@ function SignIn({ cause, onSignIn }) {
     <p class="quiet">One that may read, approve or operate. The first is in the cluster's client.json.</p>
     <button class="primary" disabled=${isChecking}>${isChecking ? "Checking…" : "Sign in"}</button>
     <p id="sign-in-error" class="bad" role="alert">${message}</p>
+    ${unchecked && isCurrent && html`<div class="warnings"><div id="banners" role="alert">
+      <${Outage} stop=${status.stop} isCutOff=${!status.ready} />
+    </div></div>`}
   </form>`;
 }
 

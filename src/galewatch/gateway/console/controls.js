@@ -26,7 +26,7 @@ function ModeFields({ mode, expires_s }) {
       ${Object.entries(MODES).map(([name, meaning]) => html`<option value=${name}>${name}: ${meaning.toLowerCase()}</option>`)}
     </select></label>
     ${chosen === "approve" && html`<label>Minutes that an approval may take
-      <input name="minutes" type="number" step="any" min="0" required defaultValue=${(expires_s ?? 900) / 60} />
+      <input name="minutes" type="number" step="any" min="0.02" required defaultValue=${(expires_s ?? 900) / 60} />
     </label>`}`;
 }
 

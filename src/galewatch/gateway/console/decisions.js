@@ -5,7 +5,7 @@ import { actionPath } from "./api.js";
 import { Card, Empty, Heading, Loaded, named, PAGE_ROWS, Pager, Row } from "./parts.js";
 import { usePoll } from "./poll.js";
 import { changeQuery, href } from "./route.js";
-import { html, useShared } from "./ui.js";
+import { html, useLayoutEffect, useRef, useShared } from "./ui.js";
 import { clock, joined, number, pairs, spaced } from "./words.js";
 
 const POLL_MS = 2000;
@@ -36,18 +36,20 @@ function usePage(filter, { before, after }, size) {
   }, [filter, before, after], POLL_MS);
 }
 
-export function DecisionRows({ filter, query, size = PAGE_ROWS, ifEmpty }) {
+// `without` names kinds to leave out. The gateway filters by id alone, which a host may share with a tenant.
+export function DecisionRows({ filter, query, size = PAGE_ROWS, without = [], ifEmpty }) {
   return html`<${Loaded} poll=${usePage(filter, query, size)}>${({ rows, hasNewer, hasOlder }) => {
-    if (!rows.length && !hasNewer && !hasOlder) return html`<${Empty}>${ifEmpty}<//>`;
+    const shown = rows.filter(({ kind }) => !without.includes(kind));
+    if (!shown.length && !hasNewer && !hasOlder) return html`<${Empty}>${ifEmpty}<//>`;
     const steps = {
       Newest: (hasNewer || query.after) && { before: null, after: null },
       Newer: hasNewer && rows[0] && { before: null, after: rows[0].number },
       Older: hasOlder && rows[0] && { before: rows.at(-1).number, after: null },
       Oldest: hasOlder && { before: null, after: "0" },
     };
-    const extent = !rows.length ? "None here." : !hasNewer && !hasOlder ? `All ${rows.length}.`
+    const extent = !shown.length ? "None here." : !hasNewer && !hasOlder ? `All ${shown.length}.`
       : `Numbers ${number(rows[0].number)} to ${number(rows.at(-1).number)}`;
-    return html`${rowsOf(rows)}<${Pager} extent=${extent} steps=${steps} />`;
+    return html`${rowsOf(shown)}<${Pager} extent=${extent} steps=${steps} />`;
   }}<//>`;
 }
 
@@ -57,7 +59,9 @@ export const NewestDecisions = () => html`
   <//>`;
 
 export function Decisions({ query }) {
-  const { overview } = useShared(), { target, kind, outcome, since } = query;
+  const { overview } = useShared(), { target, kind, outcome, since } = query, field = useRef();
+  useLayoutEffect(() => void (field.current.value = target ?? ""), [target]);
+  const ifEmpty = html`No decision matches.${target && html` The target must be an exact id. <a href=${href("search", { q: target })}>Search for ${target}</a>`}`;
   const choose = ({ target: { name, value } }) => changeQuery({ [name]: value.trim(), before: null, after: null });
   const choice = (name, label, all, options) => html`<label>${label}
     <select id=${name} name=${name} value=${query[name] ?? ""} onChange=${choose}>
@@ -67,11 +71,10 @@ export function Decisions({ query }) {
     </select></label>`;
   return html`<${Heading} title="Decisions"><span class="quiet">${number(overview.decisions)} in all</span><//>
     <div class="filters">
-      <label>Target <input id="target" name="target" defaultValue=${target} placeholder="Any, or a whole id" autocapitalize="off" onChange=${choose}
-        ref=${(field) => field && field !== document.activeElement && void (field.value = target ?? "")} /></label>
+      <label>Target <input id="target" name="target" ref=${field} placeholder="Any, or a whole id" autocapitalize="off" onChange=${choose} /></label>
       ${choice("kind", "Kind", "Any", Object.keys(overview.controls.modes).map((name) => [name, name]))}
       ${choice("outcome", "Outcome", "Any", [...DECIDED.map((name) => [name, spaced(name)]), ...Object.entries(OUTCOMES)])}
       ${choice("since", "When", "Ever", Object.entries(SINCE))}
     </div>
-    <${Card} id="decisions"><${DecisionRows} filter=${{ target, kind, outcome, since }} query=${query} ifEmpty="No decision matches." /><//>`;
+    <${Card} id="decisions"><${DecisionRows} filter=${{ target, kind, outcome, since }} query=${query} ifEmpty=${ifEmpty} /><//>`;
 }

@@ -39,7 +39,7 @@ export function useOrders(generation) {
 }
 
 function Dialog({ title, path, body, fields, read, shortfall, generation, onClose, onTaken, onNote }) {
-  const dialog = useRef();
+  const dialog = useRef(), secondTap = useRef();
   const [isArmed, setArmed] = useState(false);
   const [isSending, setSending] = useState(false);
   const [trouble, setTrouble] = useState("");
@@ -67,6 +67,7 @@ function Dialog({ title, path, body, fields, read, shortfall, generation, onClos
         : `It may or may not have taken effect: ${error.message}.`;
     }
     refreshAll();
+    await secondTap.current;
     setSending(false);
     if (!cause) {
       onTaken();
@@ -75,6 +76,8 @@ function Dialog({ title, path, body, fields, read, shortfall, generation, onClos
     else onNote(cause);
   }
 
+  // If the dialog closed at once, the second half of a double tap would land on whatever lies under it.
+  const expectSecondTap = () => (secondTap.current = new Promise((resolve) => setTimeout(resolve, ARMED_AFTER_MS)));
   // An Enter that repeats has been held since it opened the dialog.
   const ignoreHeldEnter = (event) => event.repeat && event.key === "Enter" && event.preventDefault();
   return html`<dialog id="confirm" ref=${dialog} aria-labelledby="confirm-title" onClose=${onClose} onKeyDown=${ignoreHeldEnter}>
@@ -87,7 +90,7 @@ function Dialog({ title, path, body, fields, read, shortfall, generation, onClos
       <p id="confirm-error" class="bad" role="alert">${trouble}</p>
       <div class="buttons">
         <button type="button" id="confirm-back" disabled=${!isArmed} onClick=${() => dialog.current.close()}>Go back</button>
-        <button class="primary" id="confirm-send" disabled=${!isArmed || isSending}>${isSending ? "Sending…" : "Confirm"}</button>
+        <button class="primary" id="confirm-send" disabled=${!isArmed || isSending} onClick=${(event) => event.detail && expectSecondTap()}>${isSending ? "Sending…" : "Confirm"}</button>
       </div>
     </form>
   </dialog>`;

@@ -15,7 +15,7 @@ export function Health({ status, error }) {
 }
 
 // No machine is green on a page that is out of date.
-export const machineState = ({ problem }, error) => (error ? "unheard" : problem ? "down" : "ready");
+export const machineState = ({ down, problem }, error) => (error ? "unheard" : down ? "down" : problem ? "not ready" : "ready");
 
 export function Machines() {
   const { overview, error } = useShared();
@@ -23,20 +23,25 @@ export function Machines() {
     html`<span class="machine" data-state=${machineState(machine, error)}>${machine.name}</span>`)}</a>`;
 }
 
+const banner = (state, ...text) => html`<p data-state=${state}>${text}</p>`;
+
+export const Outage = ({ stop, isCutOff }) => html`
+  ${stop && banner("down", html`<span class="clamped">${stop.author ?? "Someone"} stopped all actions${stop.reason ? `: ${stop.reason}` : "."}</span>`)}
+  ${isCutOff && banner("down", "This machine is not ready. If the others say the same, nothing can be decided.",
+    !stop && " It cannot tell whether actions have been stopped.")}`;
+
+// The gravest come first, since a phone shows only a few lines.
 export function Banners() {
   const { status, isAnswering, overview, stop, error } = useShared();
   const current = error ? null : overview;
-  const unwell = current?.machines.filter((machine) => machine.problem) ?? [];
+  const unwell = current?.machines.filter((machine) => machine.problem).sort((a, b) => b.down - a.down) ?? [];
   // The gateway answers and has no overview: it reaches no majority of the members, or too few gates.
   const isCutOff = error && (isAnswering || error.status) && status?.ready === false;
-  const banner = (state, ...text) => html`<p data-state=${state}>${text}</p>`;
   return html`<div id="banners" role="alert">
+    <${Outage} stop=${stop} isCutOff=${isCutOff} />
     ${error && banner("down", `This page is out of date: ${error.message}. Trying again; any other machine serves it too.`)}
-    ${isCutOff && banner("down", "If the other machines say the same, nothing can be decided.",
-      !stop && " This one cannot tell whether actions have been stopped.")}
     ${current?.cannot_decide && banner("down", `Nothing can be decided: ${current.cannot_decide}.`)}
-    ${stop && html`<p data-state="down"><span class="clamped">${stop.author ?? "Someone"} stopped all actions${stop.reason ? `: ${stop.reason}` : "."}</span></p>`}
-    ${unwell.slice(0, UNWELL_NAMED).map(({ name, problem }) => banner("not ready", `${name}: ${problem}`))}
+    ${unwell.slice(0, UNWELL_NAMED).map((machine) => banner(machineState(machine), `${machine.name}: ${machine.problem}`))}
     ${unwell.length > UNWELL_NAMED && banner("not ready", html`<a href=${href("cluster")}>${number(unwell.length)} machines are unwell.</a>`)}
     ${overview?.controls.actuator === false && banner("shadow", "Shadow mode: there is no actuator, so nothing is executed.")}
   </div>`;

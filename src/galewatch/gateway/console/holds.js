@@ -21,7 +21,7 @@ function Scope() {
       ${["host", "service", "tenant"].map((of) => html`<option value=${of}>Every ${of} with certain labels</option>`)}
     </select></label>
     ${by === "target" || by === "rack"
-      ? html`<label>Its id <input name="which" ...${plain} /></label>`
+      ? html`<label>Its id <input name="which" pattern=${String.raw`.*\S.*`} ...${plain} /></label>`
       : html`<label>Matchers, one a line <textarea name="which" rows="2" placeholder=${"role=db\nid=~web-.*"} ...${plain} /></label>`}`;
 }
 

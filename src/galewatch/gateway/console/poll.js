@@ -20,9 +20,9 @@ export function usePoll(load, inputs, everyMs, { evenHidden = false } = {}) {
     let isLive = true, isDue = false, wake = () => {}, data;
     const fail = (error) => isLive && setState((last) => ({ ...last, error }));
     const refresh = () => wake((isDue = true));
-    function read(path, query) {
+    function read(path, query, token) {
       const timer = setTimeout(() => fail(SLOW), SLOW_MS);
-      return get(path, query).finally(() => clearTimeout(timer));
+      return get(path, query, token).finally(() => clearTimeout(timer));
     }
     async function keepLoading() {
       while (isLive) {

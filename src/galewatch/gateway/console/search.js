@@ -9,6 +9,7 @@ import { joined } from "./words.js";
 
 const SUGGESTED = 8;
 const POLL_MS = 15000;
+const NO_MATCH = "No name matches. An alias must be typed whole.";
 
 // The decision with this number or the action with this id, as a list of one or none.
 async function numbered(read, q) {
@@ -92,7 +93,7 @@ export function Search() {
           <span class="grow"><strong>${option.target}</strong> <span class="quiet">${option.note}</span></span>
           <span class="quiet">${option.of}</span>
         </div>`)}
-      ${!options.length && html`<p class="empty">${error ? `Cannot search: ${error.message}.` : isCurrent ? "Nothing matches." : "Searching…"}</p>`}
+      ${!options.length && html`<p class="empty">${error ? `Cannot search: ${error.message}.` : isCurrent ? NO_MATCH : "Searching…"}</p>`}
     </div>
   </div>`;
 }
@@ -102,6 +103,6 @@ export function Results({ query }) {
   const row = ({ to, of, target, note }) => html`<${Row} key=${to} to=${to} title=${html`<strong>${target}</strong>`} note=${joined(of, note)} />`;
   return html`<${Heading} over="Search" title=${query.q ?? ""} />
     <${Card} id="list"><${Loaded} poll=${poll}>${({ first, rows, more }) => html`
-      ${first.map(row)}<${Paged} rows=${rows.map(row)} offset=${offset} more=${more} ifEmpty="No name matches." />`}
+      ${first.map(row)}<${Paged} rows=${rows.map(row)} offset=${offset} more=${more} ifEmpty=${NO_MATCH} />`}
     <//><//>`;
 }

@@ -21,8 +21,10 @@ export function Target({ view, query }) {
   // A link that gives no sort may fit several targets, and the search lists them all.
   useEffect(() => void (!given && poll.error?.status === 400 && location.replace(href("search", { q: id }))), [poll.error]);
   const waiting = why?.history.filter(isWaiting) ?? [];
+  const ofOtherSorts = Object.keys(useShared().overview.controls.modes).filter((kind) => why && !(kind in why.actions));
   const timeline = html`<${Card} id="timeline" title="Timeline">
-    <${DecisionRows} filter=${{ target: id }} query=${query} size=${TIMELINE_ROWS} ifEmpty="Nothing has been decided about it." />
+    <${DecisionRows} filter=${{ target: id }} query=${query} size=${TIMELINE_ROWS} without=${ofOtherSorts}
+      ifEmpty="Nothing has been decided about it." />
   <//>`;
   return html`
     <${Heading} over=${of ?? "Target"} title=${id}>
