@@ -838,6 +838,7 @@ Redesigns and checks that came of them:
 | [2102](bug-2102-policy-test-replays-an-old-query.md) | `policy test` read an edited query's old answers as the new one's |
 | [2103](bug-2103-doctor-passes-a-refused-password.md) | `doctor` passed a password that gets 403 |
 | [2104](bug-2104-short-dates-are-guessed.md) | `send` read `27/1/6` as 2006 |
+| [2105](bug-2105-console-hides-a-stop-or-a-dead-machine.md) | the console hid a stop or a dead machine, and gave false reasons |
 | [2121](bug-2121-a-status-that-was-not-written-yet.md) | a Kubernetes test failed now and then |
 | [2131](bug-2131-old-members-act-after-a-recovery.md) | three old members acted beside the recovered cluster |
 | [2132](bug-2132-rejoin-grows-with-the-log.md) | a wiped member's rejoin grows with the log |
@@ -856,7 +857,7 @@ Redesigns and checks that came of them:
 | [2214](bug-2214-a-large-loss-leaves-services-confirmed.md) | 2214. Services that are lost in a large loss are not `unconfirmed` |
 | [2220](bug-2220-an-early-start-discards-the-recovered-log.md) | members that start before the recovered log is copied discard it |
 | [2221](bug-2221-a-recovery-repeats-a-scales-undo.md) | after a recovery, a scale is undone twice |
-| [2222](bug-2222-a-retraction-omits-a-renamed-kind.md) | a retraction omits the decisions of a renamed kind |
+| [2222](bug-2222-a-retraction-omits-a-renamed-kind.md) | a retraction omitted the decisions of a renamed kind |
 | [2223](bug-2223-a-recent-page-stops-the-upgrade-from-0-8-0.md) | a recent page stops the upgrade from 0.8.0 |
 | [2224](bug-2224-an-old-hold-cannot-be-released.md) | a hold from 0.8.0 could not be released |
 | [2225](bug-2225-the-recovered-log-outgrows-the-witness-volume.md) | the chart's recovery has room for only 1 GiB of log |
