@@ -1,6 +1,6 @@
 # Bug 2382: a departed target withholds a new label
 
-Fixed. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
+Narrowed: `tests/known_bugs/test_removed_targets.py` shows what is left. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
 
 A label put on all of a host's targets was ignored for ten minutes after any other target of that host left. So the host was drained under `hold --select maintenance=true`, with no page.
 

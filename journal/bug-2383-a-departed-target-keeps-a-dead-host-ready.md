@@ -1,6 +1,6 @@
 # Bug 2383: a departed target keeps a dead host ready
 
-Fixed. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
+Narrowed: `tests/known_bugs/test_removed_targets.py` shows what is left. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
 
 A host whose targets failed in different polls stayed ready for up to ten minutes if another of its targets had lately left. So dead hosts widened a budget: three drains where one was allowed.
 
