@@ -14,7 +14,7 @@ import pytest
 from galewatch.actuators import credentials
 from galewatch.actuators.receivers import setting
 from galewatch.cluster.config import Machine
-from galewatch.executor import channel, deliveries, paging, troubles
+from galewatch.executor import channel, deliveries, paging, traces, troubles
 from galewatch.trouble import Trouble
 from tests.executor.receiver import running_receiver
 
@@ -170,11 +170,11 @@ def test_a_trouble_goes_to_the_receivers_that_match_it_and_is_resolved_after_a_r
 def test_a_trouble_is_also_resolved_under_the_routing_key_that_it_was_first_sent_with(
     tmp_path, monkeypatch, old_key_works
 ):
-    monkeypatch.setattr(deliveries, "RETRY_MAX_S", 0)
+    monkeypatch.setattr(traces, "RETRY_MAX_S", 0)
     monkeypatch.setattr(deliveries, "REQUEUE_EVERY_S", 0)
     settings, present, seen = settings_of(""), list(DOWN), []
-    wanted = ["trigger old", "trigger new"]
-    wanted += ["resolve new", "resolve old"] * (1 if old_key_works else channel.FORMER_TRIES)
+    wanted = ["trigger old", "trigger new", "resolve new"]
+    wanted += ["resolve old"] * (1 if old_key_works else channel.FORMER_TRIES)
 
     def answer(body):
         seen.append(f"{body['event_action']} {body['routing_key']}")
@@ -193,4 +193,4 @@ def test_a_trouble_is_also_resolved_under_the_routing_key_that_it_was_first_sent
             logged[key], taken = setting.check(json.dumps(given), key)
             credentials.keep(tmp_path, taken)
         run_executor(tmp_path, None, present, is_over, settings)
-    assert seen == wanted
+    assert seen[:2] + sorted(seen[2:]) == wanted

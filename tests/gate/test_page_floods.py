@@ -9,7 +9,7 @@ import pytest
 from galewatch.gate.state import pages as module
 from galewatch.gate.state.pages import Cause, Pages, PageState
 
-NO_RECEIVERS = SimpleNamespace(matching=lambda *_: set())
+NO_RECEIVERS = SimpleNamespace(matching=lambda *_: set(), settings=dict)
 
 
 class Book:
@@ -104,7 +104,7 @@ def test_pages_restored_at_every_step_and_in_any_order_are_the_same(small, seed)
     keys = [f"{word} {number}" for word in "ab" for number in range(5)]
     for _ in range(400):
         state = restored.state = copy.deepcopy(restored.state)
-        for name in "listed", "sources", "news":
+        for name in "listed", "sources", "news", "given", "to_reword":
             rows = list(getattr(state, name).items())
             setattr(state, name, dict(draw.sample(rows, len(rows))))
         restored.pages = Pages(state, restored.clock, NO_RECEIVERS)

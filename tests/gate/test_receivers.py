@@ -169,7 +169,7 @@ def test_standing_pages_follow_a_receivers_setting():
     put(rig, "duty", "team=db", type="pagerduty", url="http://moved")
     take(rig, "duty", [rig.pages[KEY].number], value=former)
     assert short(rig.pages[KEY].owed) == ["duty"]
-    put(rig, "duty", "team=web", type="pagerduty")
+    put(rig, "duty", "team=web", type="pagerduty", url="http://moved")
     assert (rig.pages[KEY].receivers, short(rig.pages[KEY].unresolved)) == ((), ["duty"])
     rig.record(records.Setting("receiver.duty", None))
     assert rig.pages[KEY].unresolved == () and "receiver.duty" not in rig.gate.memory.controls.settings
@@ -230,15 +230,20 @@ def test_receivers_have_a_limit():
 
 
 def test_an_incident_remembers_the_settings_that_it_was_sent_under_until_its_resolve_is_taken():
-    rig, settings = rig_with(protected=True), []
-    listed = rig.gate.memory.pages.listed
+    def left():
+        return {setting.parse(one.opened.place).url: one.due is not None for one in by_id.values()}
+
+    rig = rig_with(protected=True)
+    by_id = rig.gate.memory.pages.leftovers.by_id
     rig.fail("h0")
     for url in "http://first", "http://second", "http://second", "http://third":
         put(rig, "duty", type="pagerduty", url=url)
-        settings.append(("receiver.duty", rig.gate.memory.controls.setting("receiver.duty")))
     rig.heal("h0")
+    resolved_before = list(by_id)
     rig.fail("h0")
+    assert left() == {"http://first": False, "http://second": False}
     rig.heal("h0")
-    assert listed[KEY].former == tuple(settings[:2])
-    take(rig, "duty", resolves=[listed[KEY].number])
-    assert listed[KEY].former == ()
+    rig.record(records.Paged(leftovers=resolved_before))
+    assert left() == {"http://first": True, "http://second": True}
+    rig.record(records.Paged(leftovers=list(by_id)))
+    assert left() == {}

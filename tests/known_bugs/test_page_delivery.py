@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
@@ -18,8 +17,8 @@ from galewatch.gateway.backend import settings
 from galewatch.node.supervisor import Supervisor
 from tests.executor.test_paging import settings_of
 from tests.executor.test_settings import site_in
-from tests.gate.test_receivers import KEY, rig_with, take
-from tests.known_bugs.staging import given, run_in_virtual_time, with_control
+from tests.gate.test_receivers import rig_with
+from tests.known_bugs.staging import run_in_virtual_time, with_control
 from tests.known_bugs.test_disagreements import bug
 
 ADDRESS = "http://receiver.invalid/"
@@ -87,43 +86,6 @@ def scene(tmp_path, monkeypatch):
     return scene
 
 
-@with_control("retry_after_s", 0, 30, "2091: a message is not looked at again after its pause")
-def test_2091_an_old_resolve_does_not_close_a_standing_pages_incident(scene, retry_after_s):
-    async def story():
-        scene.set_receiver(type="pagerduty", routing_key="made-up")
-        scene.rig.fail("h0")
-        number = scene.rig.pages[KEY].number
-        await scene.wait(5)
-        scene.status, scene.retry_after_s = 429, retry_after_s
-        scene.rig.heal("h0")
-        await scene.wait(10)
-        take(scene.rig, "r", resolves=[number])  # Another machine delivers the resolve, and the next page.
-        await scene.wait(5)
-        scene.status = 200
-        scene.rig.fail("h0")
-        take(scene.rig, "r", [scene.rig.pages[KEY].number])
-        await scene.wait(60)
-
-    scene.run(story())
-    given(KEY in scene.rig.pages and scene.taken)
-    assert scene.taken[-1]["event_action"] == "trigger"
-
-
-@with_control("where", "team=db", "team=web", "858: an edited receiver forgets the resolves that it owes")
-def test_858_an_alertmanager_gets_its_resolve_after_its_where_is_edited(scene, where):
-    async def story():
-        scene.set_receiver(type="alertmanager")
-        scene.rig.fail("h0")
-        await scene.wait(5)
-        scene.set_receiver(type="alertmanager", where=[where])
-        await scene.wait(5)
-        scene.rig.heal("h0")
-        await scene.wait(75)
-
-    scene.run(story())
-    assert datetime.fromisoformat(scene.taken[-1][0]["endsAt"]) < datetime.now(UTC)
-
-
 @with_control("is_copy", False, True, "2096: a generation that nobody has resumed delivers resolves")
 def test_2096_a_stopped_drill_leaves_the_originals_incident_open(scene, is_copy):
     async def story():
@@ -148,19 +110,6 @@ def test_2096_a_machine_still_pages_while_its_local_stop_is_not_logged(tmp_path,
         return await supervisor._status(None)
 
     assert asyncio.run(status()).pages
-
-
-@with_control("name", "receiver.r", "pager", "2095: only a named receiver's failure is a trouble")
-def test_2095_a_receiver_that_takes_nothing_is_a_trouble(scene, name):
-    async def story():
-        scene.set_pager() if name == "pager" else scene.set_receiver(type="webhook")
-        scene.rig.fail("h0")
-        await scene.wait(110)
-        troubles.extend(scene.paging.troubles)
-
-    scene.status, troubles = 500, []
-    scene.run(story())
-    assert troubles
 
 
 @bug("2095: each send to an Alertmanager makes a lookup of its own")

@@ -1,22 +1,30 @@
-"""All that one machine has to send to one receiver. Each has its own, so one that is down delays no other."""
+"""All that one machine has to send to one receiver. Each has its own, so one that is down delays no other.
+
+A channel is for a *place*: a receiver's type, address and credentials. It outlives an edit of the receiver
+for as long as anything may be open there.
+
+Each listing of the gate's pages says what the receiver should have. A message is checked against the newest
+listing just before it leaves, and again afterwards (see `traces.py`).
+"""
 
 import asyncio
 import logging
 import math
 import time
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property
 
 from galewatch.actuators.receivers.messages import Notice, Page
 from galewatch.actuators.receivers.open import open_sender
 from galewatch.actuators.receivers.sender import NotTaken, Sender
-from galewatch.actuators.receivers.setting import leaves_incidents, parse
+from galewatch.actuators.receivers.setting import parse
 from galewatch.cluster.config import ZONES, Site
 from galewatch.errors import InvalidInput
-from galewatch.executor.deliveries import Deliveries, Delivery, Step
+from galewatch.executor.deliveries import UNLISTED_PATIENCE_S, Deliveries, Delivery, Step
 from galewatch.executor.notices import NoticeQueue
+from galewatch.executor.traces import Identity, Trace, Traces
 from galewatch.gate import work
 from galewatch.gate.records import Taken, setting_digest
 from galewatch.gate.state.actions import number_of
@@ -26,178 +34,290 @@ log = logging.getLogger(__name__)
 
 TURN_S = 5.0
 """How long each zone has to deliver a message and log that, before the next one tries."""
+FRESH_S = 5.0
+"""For how long after it came a listing is good enough to send by."""
 TROUBLE_AFTER_S = 60.0
 FAILURE_COUNTS_S = 90.0
 """Longer than any wait between two tries, so a failure is forgotten only when nothing is left to send."""
 FORMER_TRIES = 5
-"""A resolve to an earlier setting is then given up, since its key may have been revoked."""
+"""A resolve that a former place rejects outright is then given up, since its key may have been revoked."""
+_TROUBLE_LABELS = {"page": "trouble"}
+
+
+class _Unsent(NotTaken):
+    """The message was out of date when it was to leave, or the receiver had asked for a pause."""
 
 
 class Channel:
-    def __init__(self, site: Site, name: str, setting: str) -> None:
-        """`name` is a receiver's or `pager`. A pager whose `setting` is empty takes every page."""
-        self._site, self.name, self.setting = site, name, setting
-        self._receiver = None if name == "pager" else parse(setting)
-        self._owes_resolves = bool(self._receiver and self._receiver.keeps_incidents)
+    def __init__(
+        self,
+        site: Site,
+        name: str,
+        place: str,
+        save: Callable[[Trace], Awaitable[None]],
+        on_paged: Callable[["Channel", Page], None],
+    ) -> None:
+        """`name` is a receiver's or `pager`. A pager whose `place` is empty takes every page."""
+        self._site, self.name, self.place, self._save, self._on_paged = site, name, place, save, on_paged
+        self.setting: str | None = None
+        """None if the receiver is no longer at this place."""
+        self._is_pager = name == "pager"
+        self._keeps_incidents = not self._is_pager and parse(place).keeps_incidents
         self._of_gate = Deliveries((site.machine.zone + 1) / ZONES)
         self._resolves = Deliveries(1, needs_listing=True)
+        self._leftovers = Deliveries(1, needs_listing=True)
+        """These two send each message once, as its first step. A leftover's id stands in for its number."""
+        self._leftover_pages: dict[int, Page] = {}
         self._of_machine = Deliveries(1)
         self._notices = NoticeQueue()
-        self._unlogged: dict[int, Delivery] = {}
-        self._unlogged_resolves: dict[int, Delivery] = {}
-        """These two hold what the gate takes for undelivered."""
-        self._former: dict[int, list[str]] = {}
-        """By a page's number: the earlier settings that its resolve must also go to."""
-        self._former_of_troubles: dict[str, list[str]] = {}
-        """The same for this machine's own pages, by key."""
-        self._standing_troubles: list[str] = []
+        self.traces = Traces(self._identity)
+        self._unlogged: dict[Deliveries, list[Delivery]] = {}
+        """What the gate takes for undelivered."""
+        self._edited: int | None = None
+        self._standing: Mapping[Identity, Page] = {}
+        self._standing_troubles: dict[Identity, Page] = {}
+        self._shown_at, self._stale_since = -math.inf, math.inf
         self._key_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
         self._failing_since, self._failed_at, self._failure = math.inf, -math.inf, ""
 
-    def succeed(self, old: "Channel") -> None:
-        """Takes on the resolves of this machine's own pages that went to the receiver's last setting."""
-        self._former_of_troubles = old._former_of_troubles
-        if self._receiver and leaves_incidents(old.setting, self.setting):
-            for key in old._standing_troubles:
-                self._former_of_troubles.setdefault(key, []).append(old.setting)
+    def follow(self, setting: str | None) -> None:
+        if setting != self.setting:
+            self.setting, self._notices = setting, NoticeQueue()
+            self._start_afresh(self._of_gate, self._resolves, self._of_machine)
+
+    def _start_afresh(self, *some: Deliveries) -> None:
+        for deliveries in some:
+            deliveries.clear()
+            self._unlogged.pop(deliveries, None)
 
     @cached_property
     def _sender(self) -> Sender:
         try:
-            return open_sender(self._site.folder, self.name, self.setting)
+            return open_sender(self._site.folder, self.name, self.place)
         except InvalidInput as error:
             raise NotTaken(str(error)) from None
 
     @property
     def sender(self) -> Sender | None:
         try:
-            return self._sender if self.setting else None
+            return self._sender if self.place else None
         except NotTaken:
             return None
+
+    @property
+    def destination(self) -> Hashable:
+        """The same for receivers that share their alerts or incidents, as two with one routing key do."""
+        sender = self.sender
+        return (
+            (self._is_pager, urls)
+            if sender and sender.keeps_pages and (urls := sender.known_urls())
+            else self
+        )
+
+    def _identity(self, page: Page) -> Identity:
+        return page.key, 0 if self._keeps_incidents else page.number
 
     # The gate's pages and notices
 
     @property
     def is_owed(self) -> bool:
-        return bool(self._unlogged or self._unlogged_resolves or self._notices)
+        has_traces = any(not trace.is_trouble for trace in self.traces)
+        return any(self._unlogged.values()) or bool(self._notices) or has_traces
+
+    @property
+    def is_done(self) -> bool:
+        return self.setting is None and not self._leftover_pages and not any(self.traces)
 
     def taken(self) -> Taken | None:
         """What the gate has yet to hear."""
-        pages, resolves = (
-            [number for number, delivery in unlogged.items() if delivery.taken]
-            for unlogged in (self._unlogged, self._unlogged_resolves)
-        )
+        pages, resolves = self._taken_of(self._of_gate), self._taken_of(self._resolves)
         if not (pages or resolves or self._notices.taken):
             return None
-        return Taken(self.name, setting_digest(self.setting), pages, resolves, sorted(self._notices.taken))
+        notices = sorted(self._notices.taken)
+        return Taken(self.name, setting_digest(self.setting), pages, resolves, notices, self._edited)
 
-    def show(self, listing: work.Pages, console: str, turn: Callable[[str], int], now: float) -> None:
+    def resolved_leftovers(self) -> list[int]:
+        return self._taken_of(self._leftovers)
+
+    def _taken_of(self, deliveries: Deliveries) -> list[int]:
+        return [one.page.number for one in self._unlogged.get(deliveries, ()) if one.taken]
+
+    def show(
+        self, listing: work.Pages, console: str, turn: Callable[[str], int], now: float
+    ) -> dict[Identity, Page]:
+        """Takes a listing that was true at `now`. Returns the pages that should be open here."""
+
         def wait_s(key: str) -> float:
             return TURN_S * (turn(key) + ZONES * listing.is_reserve)
 
-        name, self._unlogged, self._unlogged_resolves, self._former = self.name, {}, {}, {}
-        for one in listing.own:
+        def owe(deliveries: Deliveries, page: Page, stands: bool = True) -> None:
+            delivery = deliveries.show(page, now, wait_s=wait_s(page.key), stands=stands)
+            self._unlogged.setdefault(deliveries, []).append(delivery)
+
+        name, standing, self._unlogged, self._leftover_pages = self.name, [], {}, {}
+        if (edit := listing.edits.get(name)) and edit.position != self._edited:
+            self._edited = edit.position  # It may have been edited, and put back, between two listings.
+            self._start_afresh(self._of_gate, self._resolves)
+        for one in listing.own if self.setting is not None else ():
             page = Page(one.key, one.summary, one.time, one.details, one.number)
-            is_owed = name in one.owed if self._receiver else not one.delivered
-            if self._receiver:
-                page = replace(page, labels=one.labels, link=_link(console, one.decision))
-            if is_owed or not self._receiver or (name in one.receivers and not self._owes_resolves):
-                delivery = self._of_gate.show(
-                    page, now, wait_s=wait_s(one.key), taken=not is_owed, stands=not one.resolved
-                )
-                if is_owed:
-                    self._unlogged[one.number] = delivery
+            page = self._labelled(page, one.labels, _link(console, one.decision))
+            is_for_it = self._is_pager or name in one.receivers
+            if stands := is_for_it and not one.resolved:
+                standing.append(page)
+            if not one.delivered if self._is_pager else name in one.owed:
+                owe(self._of_gate, page, stands)
             elif name in one.unresolved:
-                self._unlogged_resolves[one.number] = self._resolves.show(page, now, wait_s=wait_s(one.key))
-                self._former[one.number] = [setting for its, setting in one.former if its == name]
+                owe(self._resolves, page)
+            elif is_for_it and not self._keeps_incidents:
+                self._of_gate.show(page, now, wait_s=wait_s(one.key), taken=True, stands=stands)
+        for id_, left in listing.leftovers.items():
+            if (left.opened.receiver, left.opened.place) == (name, self.place):
+                page = Page(left.key, left.summary, left.time, {}, left.opened.number)
+                page = self._leftover_pages[id_] = self._labelled(page, left.labels, _link(console, 0))
+                if left.due is None:
+                    standing.append(page)
+                else:
+                    owe(self._leftovers, replace(page, number=id_))
         self._of_gate.keep_only_shown(now, set(listing.others))
         self._resolves.keep_only_shown(now, set())
+        self._leftovers.keep_only_shown(now, set())
         notices = {
             number: Notice(one.action, one.summary, one.labels, _link(console, number))
-            for one in listing.notices.get(name, ())
+            for one in (listing.notices.get(name, ()) if self.setting else ())
             for number in [number_of(one.action)]
         }
         self._notices.show(notices, now, wait_s(name))
+        self._shown_at, self._stale_since = time.monotonic(), math.inf
+        return {self._identity(page): page for page in standing}
+
+    def compare(self, standing: Mapping[Identity, Page], now: float) -> None:
+        """Call it after `show`, with all that should be open at its `destination`."""
+        self._standing = standing
+        owed = (self._message(sort, one) for sort, some in self._unlogged.items() for one in some)
+        self.traces.judge(False, standing, now, set(map(self._identity, owed)))
+
+    def _labelled(self, page: Page, labels: dict[str, str], link: str) -> Page:
+        return page if self._is_pager else replace(page, labels=labels, link=link)
+
+    def _message(self, deliveries: Deliveries, delivery: Delivery) -> Page:
+        page = delivery.page
+        return self._leftover_pages.get(page.number, page) if deliveries is self._leftovers else page
 
     # This machine's own pages
 
-    def show_troubles(self, standing: list[Page], gone: list[Page], console: str, now: float) -> set[str]:
-        """Returns the keys of those that have `gone`, and whose resolves it has yet to deliver."""
-        labels, unresolved = {"page": "trouble"}, set()
-        if self._receiver and not (self._receiver.gets == "pages" and self._receiver.matches(labels)):
-            return set()
-        self._standing_troubles = [page.key for page in standing]
-        for pages, stands in (standing, True), (gone, False):
-            for page in pages:
-                sent = replace(page, labels=labels, link=_link(console, 0)) if self._receiver else page
-                delivery = self._of_machine.show(sent, now, taken=not stands, stands=stands)
-                if not stands and (
-                    delivery.due < math.inf or (self.sender and self.sender.owes_resolve(sent))
-                ):
-                    unresolved.add(page.key)
+    @property
+    def gets_troubles(self) -> bool:
+        if self.setting is None or self._is_pager:
+            return self.setting is not None
+        receiver = parse(self.setting)
+        return receiver.gets == "pages" and receiver.matches(_TROUBLE_LABELS)
+
+    def show_troubles(self, standing: list[Page], console: str, now: float, *, is_all: bool) -> None:
+        """Only if that `is_all` of them is any other resolved."""
+        pages = [self._labelled(page, _TROUBLE_LABELS, _link(console, 0)) for page in standing]
+        self._standing_troubles = {self._identity(page): page for page in pages}
+        for page in pages if self.gets_troubles else ():
+            self._of_machine.show(page, now)
         self._of_machine.keep_only_shown(now, set())
-        return unresolved
+        if is_all:
+            sender, corrected = self.sender, (trace.page for trace in self.traces if trace.is_corrected)
+            owed_to_peers = {
+                self._identity(page) for page in corrected if sender and sender.owes_resolve(page)
+            }
+            self.traces.judge(True, self._standing_troubles, now, owed_to_peers)
 
     # Sending
 
-    def sends_due(
-        self, before_trouble: Callable[[Page], Awaitable[None]], on_paged: Callable[["Channel", Page], None]
-    ) -> Iterator[Coroutine[None, None, None]]:
-        async def send(deliveries: Deliveries, delivery: Delivery, step: Step) -> None:
-            page = delivery.page
-            if self.setting and step == "page" and deliveries is self._of_machine:
-                await before_trouble(page)
-            # PagerDuty knows only the key, so a page must not overtake the resolve of the one before.
-            async with self._key_locks.setdefault(page.key, asyncio.Lock()):
-                refusal = await self._try(call := self._call_for(deliveries, step), page)
-                if call == "resolve" and not refusal:
-                    refusal = await self._resolve_at_former(delivery, deliveries is self._of_machine)
-            if refusal and not delivery.failures:
-                log.warning("could not send the page %.200s to the %s: %s", page.key, self.name, refusal)
-            elif not refusal and step == "page" and deliveries is not self._resolves:
-                on_paged(self, page)
-            deliveries.finish(delivery, step, time.monotonic(), taken=not refusal)
-
+    def sends_due(self) -> Iterator[Coroutine[None, None, None]]:
         now = time.monotonic()
-        for deliveries in self._of_machine, self._of_gate, self._resolves:
+        if now - self._shown_at > FRESH_S:
+            self._stale_since = min(self._stale_since, now)
+        if (sender := self.sender) and sender.is_paused:
+            return
+        for deliveries in self._of_machine, self._of_gate, self._resolves, self._leftovers:
             for delivery, step in deliveries.start(now):
-                yield send(deliveries, delivery, step)
+                yield self._deliver(deliveries, delivery, step)
+        for are_troubles in True, False:
+            for trace, page in self.traces.start(are_troubles):
+                yield self._correct(trace, page)
         for batch in self._notices.start(now, self._sender.notices_at_once) if self._notices else ():
             yield self._tell(batch)
 
-    def _call_for(self, deliveries: Deliveries, step: Step) -> Step | None:
-        """Where the gate keeps count of resolves, only those that it lists are sent."""
-        if deliveries is self._resolves:
-            return "resolve" if step == "page" else None
-        is_for_gate_to_say = self._owes_resolves and deliveries is self._of_gate and step != "page"
-        return None if is_for_gate_to_say or not self.setting else step
+    async def _deliver(self, deliveries: Deliveries, delivery: Delivery, step: Step) -> None:
+        page, call, refusal = self._message(deliveries, delivery), self._call_for(deliveries, step), None
+        if call and self.place:
+            is_trouble = deliveries is self._of_machine
+            refusal = await self._send(call, page, is_trouble, lambda: deliveries.wants(delivery, step))
+        if isinstance(refusal, _Unsent):
+            deliveries.put_back(delivery)
+            return
+        if refusal and not delivery.failures:
+            log.warning("could not send the page %.200s to the %s: %s", page.key, self.name, refusal)
+        elif not refusal and call == "page":
+            self._on_paged(self, page)
+        is_over = not refusal or self._gives_up(refusal, delivery.failures)
+        deliveries.finish(delivery, step, time.monotonic(), taken=is_over)
 
-    async def _try(self, step: Step | None, page: Page) -> NotTaken | None:
+    def _call_for(self, deliveries: Deliveries, step: Step) -> Step | None:
+        """Incidents are resolved only when the gate says so, and troubles only as corrections."""
+        if deliveries in (self._resolves, self._leftovers):
+            return "resolve" if step == "page" else None
+        if step == "resolve" and deliveries is self._of_machine:
+            return None
+        return step if step == "page" or not self._keeps_incidents else None
+
+    async def _correct(self, trace: Trace, page: Page) -> None:
+        def is_wrong() -> bool:
+            return not trace.is_corrected and trace.opens != self._stands(page, trace.is_trouble)
+
+        refusal = await self._send("resolve" if trace.opens else "page", page, trace.is_trouble, is_wrong)
+        trace.is_corrected |= bool(refusal and self._gives_up(refusal, trace.failures))
+        self.traces.finish(trace, time.monotonic(), failed=bool(refusal))
+
+    def _gives_up(self, refusal: NotTaken, earlier_failures: int) -> bool:
+        return self.setting is None and refusal.is_final and earlier_failures + 1 >= FORMER_TRIES
+
+    def _stands(self, page: Page, is_trouble: bool) -> bool:
+        return self._identity(page) in (self._standing_troubles if is_trouble else self._standing)
+
+    async def _send(
+        self, call: Step, page: Page, is_trouble: bool, is_wanted: Callable[[], bool]
+    ) -> NotTaken | None:
+        """Every page and resolve leaves through here. Returns why it was not taken."""
+        opens = call != "resolve"
+        # PagerDuty knows only the key, so a page must not overtake the resolve of the one before.
+        async with self._key_locks.setdefault(page.key, asyncio.Lock()):
+            sender = self.sender
+            keeps_pages = bool(sender and sender.keeps_pages)
+
+            def objection() -> _Unsent | None:
+                is_known = is_trouble or not keeps_pages or self._knows_enough(opens)
+                is_paused = sender and sender.is_paused
+                return None if is_wanted() and is_known and not is_paused else _Unsent("it was not sent")
+
+            if (refusal := objection()) or not keeps_pages:
+                return refusal or await self._try(call, page)
+            if not opens and self._stands(page, is_trouble):
+                return None  # It stands for another receiver at the same destination, which will resolve it.
+            trace = self.traces.begin(page, opens, is_trouble, time.monotonic())
+            await self._save(trace)
+            began = time.monotonic()
+            outcome = objection() or await self._try(call, page)
+            self.traces.end(trace, began, time.monotonic(), outcome)
+            return outcome
+
+    def _knows_enough(self, opens: bool) -> bool:
+        """A machine that can get no listing pages in the end, since it may be that none can."""
+        now = time.monotonic()
+        return now - self._shown_at <= FRESH_S or (opens and now - self._stale_since >= UNLISTED_PATIENCE_S)
+
+    async def _try(self, step: Step, page: Page) -> NotTaken | None:
         try:
-            if step:
-                sender = self._sender
-                await {"page": sender.page, "repeat": sender.repeat, "resolve": sender.resolve}[step](page)
+            sender = self._sender
+            await {"page": sender.page, "repeat": sender.repeat, "resolve": sender.resolve}[step](page)
         except NotTaken as refusal:
             return self._note(refusal)
-        return self._note(None) if step == "page" else None
-
-    async def _resolve_at_former(self, delivery: Delivery, is_trouble: bool) -> NotTaken | None:
-        page, failed = delivery.page, None
-        for setting in (
-            self._former_of_troubles.get(page.key, []) if is_trouble else self._former.get(page.number, [])
-        ):
-            sender = open_sender(self._site.folder, self.name, setting)
-            try:
-                await sender.resolve(page)
-            except NotTaken as refusal:
-                failed = NotTaken(f"under an earlier setting, {refusal}")
-            finally:
-                await sender.close()
-        if failed and delivery.failures + 1 < FORMER_TRIES:
-            return failed
-        if is_trouble:
-            self._former_of_troubles.pop(page.key, None)
-        return None
+        return self._note(None) if step == "page" or sender.keeps_pages else None
 
     async def _tell(self, batch: dict[int, Notice]) -> None:
         try:
@@ -222,7 +342,7 @@ class Channel:
         return refusal
 
     def troubles(self, now: float) -> list[Trouble]:
-        if self._failed_at - self._failing_since < TROUBLE_AFTER_S or not (self._receiver and self.is_owed):
+        if self._failed_at - self._failing_since < TROUBLE_AFTER_S or not (self.setting and self.is_owed):
             return []
         is_recent = now - self._failed_at <= FAILURE_COUNTS_S
         return [Trouble(self.name, f"The {self.name} takes nothing: {self._failure}")] * is_recent

@@ -91,6 +91,17 @@ class Deliveries:
             chosen.append((delivery, delivery.step))
         return chosen
 
+    def wants(self, delivery: Delivery, step: Step) -> bool:
+        """Whether a step that has started is still the one to take."""
+        return self._all.get((delivery.page.key, delivery.page.number)) is delivery and delivery.step == step
+
+    def put_back(self, delivery: Delivery) -> None:
+        """In place of `finish`, if nothing was sent."""
+        delivery.sending, self._sending = False, self._sending - 1
+
+    def clear(self) -> None:
+        self._all, self._queue = {}, []
+
     def finish(self, delivery: Delivery, step: Step, now: float, *, taken: bool) -> None:
         self._sending -= 1
         delivery.sending, delivery.taken = False, delivery.taken or taken

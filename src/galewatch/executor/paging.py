@@ -5,20 +5,22 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable
-from functools import partial
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Hashable
 from typing import NoReturn
 
 from galewatch.actuators import api
 from galewatch.actuators.receivers.messages import Page
 from galewatch.actuators.receivers.sender import Sender
+from galewatch.actuators.receivers.setting import place_of
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.executor import troubles
 from galewatch.executor.channel import Channel
 from galewatch.executor.settings import Settings
-from galewatch.executor.unresolved import Unresolved
+from galewatch.executor.traces import Identity, Trace
+from galewatch.executor.unresolved import Saved, Unresolved
 from galewatch.gate import work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Paged
@@ -29,9 +31,10 @@ from galewatch.wire.fanout import Fanout
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 1.0
-SAVE_EVERY_S = 0.5
 SAVE_PATIENCE_S = 2.0
 """A trouble's page waits this long to be noted on disk, and no longer: the disk may be the trouble."""
+GATE_SAVE_PATIENCE_S = 0.25
+"""The gate's pages wait less, since their traces seldom matter."""
 CONFIRM_EVERY_S = 10.0
 """How often a listing of pages that has not changed is checked against the head of the log."""
 PROBE_PEERS_EVERY_S = 15.0
@@ -43,33 +46,43 @@ CLOSE_AFTER_S = 120.0
 class Paging:
     def __init__(self, site: Site, log_client: LogClient, gates: GateClient, settings: Settings) -> None:
         self._site, self._log, self._gates, self._settings = site, log_client, gates, settings
-        self._by_name: dict[str, Channel] = {}
+        self._by_place: dict[tuple[str, str], Channel] = {}
         self._retired: list[tuple[float, Sender]] = []
         self._peer_troubles: list[Trouble] = []
         self.trouble_pages = troubles.TroublePages(site.machine.name)
-        self._unresolved = Unresolved(site.data / "troubles")
+        self._unresolved = Unresolved(site.data / "troubles", self._traces)
         self.paged_index = 0
         """When the gate's pages last changed."""
         self._listed_index = 0
         self._bell, self._news = Bell(), False
+        places = [(one.name, one.place) for one in self._channels() if one.place and one.gets_troubles]
+        for name, place, page, opens, is_trouble in self._unresolved.read(places):
+            self._channel(name, place).traces.restore(page, opens, is_trouble, time.monotonic())
 
     @property
     def troubles(self) -> list[Trouble]:
         now = time.monotonic()
         return self._peer_troubles + [one for channel in self._channels() for one in channel.troubles(now)]
 
+    def _receivers(self) -> dict[str, str]:
+        return {"pager": self._settings.pager, **self._settings.receivers}
+
     def _channels(self) -> list[Channel]:
-        """One whose setting has changed starts afresh, since what it took for sent went elsewhere."""
-        wanted = {"pager": self._settings.pager, **self._settings.receivers}
-        before = dict(self._by_name)
-        for name, channel in before.items():
-            if channel.setting != wanted.get(name) and (sender := self._by_name.pop(name).sender):
+        """One for each receiver, and one for each former place where something may be open."""
+        settings = {(name, place_of(name, setting)): setting for name, setting in self._receivers().items()}
+        for place in settings:
+            self._channel(*place)
+        for place, channel in list(self._by_place.items()):
+            channel.follow(settings.get(place))
+            if channel.is_done and (sender := self._by_place.pop(place).sender):
                 self._retired.append((time.monotonic() + CLOSE_AFTER_S, sender))
-        for name in wanted.keys() - self._by_name.keys():
-            self._by_name[name], self._listed_index = Channel(self._site, name, wanted[name]), 0
-            if name in before:
-                self._by_name[name].succeed(before[name])
-        return list(self._by_name.values())
+        return list(self._by_place.values())
+
+    def _channel(self, name: str, place: str) -> Channel:
+        if (name, place) not in self._by_place:
+            self._by_place[name, place] = Channel(self._site, name, place, self._save, self._note_paged)
+            self._listed_index = 0
+        return self._by_place[name, place]
 
     def senders(self) -> list[Sender]:
         return [sender for channel in self._channels() if (sender := channel.sender)]
@@ -79,29 +92,53 @@ class Paging:
         confirm_at = 0.0
         while True:
             with contextlib.suppress(Unavailable):
-                if taken := {one.receiver: one for one in map(Channel.taken, self._channels()) if one}:
-                    by_pager = taken.pop("pager", None)
-                    await self._gates.append(Paged(by_pager.pages if by_pager else [], list(taken.values())))
+                await self._log_deliveries()
             # Apart from that record, which full disks refuse, since repeats need a listing.
             with contextlib.suppress(Unavailable):
                 is_owed = any(channel.is_owed for channel in self._channels())
                 if self.paged_index > self._listed_index or is_owed or time.monotonic() >= confirm_at:
                     asked, head = time.monotonic(), await self._log.barrier()
                     pages = await self._pages_at(head.index)
-                    # Until this machine has heard of a new pager, it would call the pages delivered.
-                    if self._settings.pager or not pages.has_pager:
-                        for channel in self._channels():
-                            channel.show(pages, pages.console or self._settings.console, turn, asked)
-                        self._listed_index = pages.index
+                    if self._has_settings_of(pages):
+                        self._show(pages, turn, asked)
                         confirm_at = asked + CONFIRM_EVERY_S if pages.own else math.inf
-                        self._tell()
             await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _log_deliveries(self) -> None:
+        channels = self._channels()
+        taken = {one.receiver: one for one in map(Channel.taken, channels) if one}
+        leftovers = [id_ for channel in channels for id_ in channel.resolved_leftovers()]
+        if taken or leftovers:
+            by_pager = taken.pop("pager", None)
+            await self._gates.append(Paged(by_pager.pages if by_pager else [], [*taken.values()], leftovers))
+
+    def _has_settings_of(self, listing: work.Pages) -> bool:
+        """Until this machine has heard of an edit, it would send the new place's pages to the old."""
+        receivers = self._receivers()
+        is_behind = any(receivers.get(name) != edit.setting for name, edit in listing.edits.items())
+        return not is_behind and bool(self._settings.pager or not listing.has_pager)
+
+    def _show(self, listing: work.Pages, turn: Callable[[str], int], asked: float) -> None:
+        self._channels()
+        for left in listing.leftovers.values():
+            self._channel(left.opened.receiver, left.opened.place)
+        console = listing.console or self._settings.console
+        destinations = {channel: channel.destination for channel in self._by_place.values()}
+        standing = defaultdict[Hashable, dict[Identity, Page]](dict)
+        for channel, destination in destinations.items():
+            standing[destination] |= channel.show(listing, console, turn, asked)
+        for channel, destination in destinations.items():
+            channel.compare(standing[destination], asked)
+        self._listed_index = listing.index
+        self._tell()
 
     async def _pages_at(self, index: int) -> work.Pages:
         """It waits for this one index, since a gate that lags might never reach the newest."""
+        keys = sorted({one.page.key for one in self._traces() if not one.is_trouble})
+        wanted = work.PagesWanted(self._site.machine.name, index, keys)
         while True:
             with contextlib.suppress(Unavailable):
-                return await self._gates.ask(work.PAGES, work.PagesWanted(self._site.machine.name, index))
+                return await self._gates.ask(work.PAGES, wanted)
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def follow_machine(self, gather: Callable[[], Awaitable[list[Trouble]]]) -> NoReturn:
@@ -112,24 +149,20 @@ class Paging:
             present = await gather()
             told = await executors.ask(others, api.TROUBLES, None) if present else {}
             now = time.monotonic()
-            pages, gone = self.trouble_pages.step(present, told, now, time.time()), []
-            if self._settings.pager or self._settings.receivers:
-                self._unresolved.add(pages)
-                # Before then, a page of the last executor's may be for a trouble that has yet to show again.
-                if now - started > troubles.LINGER_S:
-                    gone = self._unresolved.all_but(pages)
-            owed = [one.show_troubles(pages, gone, self._settings.console, now) for one in self._channels()]
-            self._unresolved.forget({page.key for page in gone}.difference(*owed))
+            pages = self.trouble_pages.step(present, told, now, time.time())
+            # Before then, a page of the last executor's may be for a trouble that has yet to show again.
+            is_all = now - started > troubles.LINGER_S
+            for channel in self._channels():
+                channel.show_troubles(pages, self._settings.console, now, is_all=is_all)
             self._tell()
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def keep_sending(self, tasks: asyncio.TaskGroup) -> NoReturn:
-        before_trouble = partial(self._unresolved.await_saving, patience_s=SAVE_PATIENCE_S)
         while True:
             await self._bell.wait(lambda: self._news, LOOK_EVERY_S)
             self._news = False
             for channel in self._channels():
-                for send in channel.sends_due(before_trouble, self._note_paged):
+                for send in channel.sends_due():
                     tasks.create_task(send).add_done_callback(lambda _: self._tell())
 
     def _note_paged(self, channel: Channel, page: Page) -> None:
@@ -140,9 +173,17 @@ class Paging:
 
     async def keep_saving(self) -> NoReturn:
         """On its own, so that a disk that hangs delays no page."""
-        while True:
-            await self._unresolved.save()
-            await asyncio.sleep(SAVE_EVERY_S)
+        await self._unresolved.keep_saving()
+
+    async def _save(self, trace: Trace) -> None:
+        await self._unresolved.await_saving(SAVE_PATIENCE_S if trace.is_trouble else GATE_SAVE_PATIENCE_S)
+
+    def _traces(self) -> list[Saved]:
+        return [
+            Saved(*place, trace.page, trace.opens, trace.is_trouble)
+            for place, channel in self._by_place.items()
+            for trace in channel.traces
+        ]
 
     async def keep_resolving(self) -> NoReturn:
         while True:

@@ -1,53 +1,76 @@
-"""The trouble pages of this machine that may be firing, kept on disk for the next executor.
+"""This machine's traces (see `traces.py`), kept on disk for the next executor.
 
-A page is noted before it is sent, and stays until every receiver and peer has taken its resolve. The file has
-its room from the start and is written in place, since one of the troubles is a full disk.
+A trace is saved before its message is sent. The file has its room from the start and is written in place,
+since one of a machine's troubles is a full disk.
 """
 
 import asyncio
 import contextlib
 import os
+import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple, NoReturn
 
 import msgspec
 
 from galewatch.actuators.receivers.messages import Page
 from galewatch.bell import Bell
 
-FILE_BYTES = 16 << 10
+FILE_BYTES = 64 << 10
+SAVE_EVERY_S = 0.5
+
+
+class Saved(NamedTuple):
+    receiver: str
+    place: str
+    page: Page
+    opens: bool
+    is_trouble: bool
 
 
 class Unresolved:
-    def __init__(self, path: Path) -> None:
-        self._path, self._bell = path, Bell()
-        self._pages: dict[str, Page] = {}
+    def __init__(self, path: Path, gather: Callable[[], list[Saved]]) -> None:
+        self._path, self._gather, self._bell = path, gather, Bell()
+        self._asked = self._tried = 0
+        """How many savings have been asked for, and how many of those a finished try has covered."""
+        self._writing_since: float | None = None
+
+    def read(self, trouble_places: list[tuple[str, str]]) -> list[Saved]:
+        """Up to 0.8.0 the file held only troubles' pages, which are taken to have gone to these places."""
+        found: list[Saved] | dict[str, Page] = []
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            self._pages = msgspec.json.decode(path.read_bytes(), type=dict[str, Page])
-        self._saved: dict[str, Page] | None = None
+            found = msgspec.json.decode(self._path.read_bytes(), type=list[Saved] | dict[str, Page])
+        if isinstance(found, list):
+            return found
+        return [Saved(*place, page, True, True) for place in trouble_places for page in found.values()]
 
-    def add(self, pages: list[Page]) -> None:
-        self._pages.update((page.key, page) for page in pages)
+    async def keep_saving(self) -> NoReturn:
+        saved = None
+        while True:
+            asked = self._asked
+            if (wanted := self._gather()) != saved:
+                self._writing_since = time.monotonic()
+                with contextlib.suppress(OSError):  # The next round tries again.
+                    await asyncio.to_thread(self._write, wanted)
+                    saved = wanted
+            self._tried, self._writing_since = asked, None
+            self._bell.ring()
+            await self._bell.wait(lambda: self._asked > self._tried, SAVE_EVERY_S)
 
-    def all_but(self, standing: list[Page]) -> list[Page]:
-        return [self._pages[key] for key in self._pages.keys() - {page.key for page in standing}]
+    async def await_saving(self, patience_s: float) -> None:
+        """A write that has hung for that long already is not waited for."""
+        asked = self._asked = self._asked + 1
+        self._bell.ring()
+        if self._writing_since is not None:
+            patience_s -= time.monotonic() - self._writing_since
+        await self._bell.wait(lambda: self._tried >= asked, patience_s)
 
-    def forget(self, keys: set[str]) -> None:
-        for key in keys:
-            del self._pages[key]
-
-    async def save(self) -> None:
-        if (wanted := dict(self._pages)) != self._saved:
-            with contextlib.suppress(OSError):  # The next call tries again.
-                await asyncio.to_thread(self._write, wanted)
-                self._saved = wanted
-                self._bell.ring()
-
-    async def await_saving(self, page: Page, patience_s: float) -> None:
-        await self._bell.wait(lambda: page.key in (self._saved or ()), patience_s)
-
-    def _write(self, pages: dict[str, Page]) -> None:
+    def _write(self, traces: list[Saved]) -> None:
         with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-            size = max(FILE_BYTES, os.fstat(file.fileno()).st_size)
-            file.write(msgspec.json.encode(pages).ljust(size))
+            data, size = msgspec.json.encode(traces).ljust(FILE_BYTES), file.seek(0, os.SEEK_END)
+            file.write(b" " * (len(data) - size))  # If there is no room to grow, what it holds stays whole.
+            file.seek(0)
+            file.write(data.ljust(size))
             file.flush()
             os.fsync(file.fileno())

@@ -199,12 +199,16 @@ class Taken(msgspec.Struct, frozen=True):
     pages: list[int]
     resolves: list[int]
     notices: list[int]
+    edited: int | None = None
+    """The position of its last edit, for a setting that was changed and put back."""
 
 
 class Paged(Tagged, frozen=True):
     numbers: list[int] = []
     """Of the pages that the pager has taken."""
     by_receivers: list[Taken] = []
+    leftovers: list[int] = []
+    """The ids of those whose resolves have been taken."""
 
 
 class Warn(Tagged, frozen=True):

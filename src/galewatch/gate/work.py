@@ -4,7 +4,8 @@ import msgspec
 
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.actions import Act
-from galewatch.gate.state.pages import Notice, Page
+from galewatch.gate.state.leftovers import Leftover
+from galewatch.gate.state.pages import Edit, Notice, Page
 from galewatch.wire.rpc import Method
 
 
@@ -47,6 +48,8 @@ class PagesWanted(msgspec.Struct, frozen=True):
     machine: str
     index: int
     """How far the gate must have applied first."""
+    keys: list[str] = []
+    """Pages to list as its own, even if another machine now looks after them."""
 
 
 class Pages(msgspec.Struct, frozen=True):
@@ -60,6 +63,8 @@ class Pages(msgspec.Struct, frozen=True):
     notices: dict[SettingName, list[Notice]] = {}
     """The oldest that wait for each receiver that this machine looks after."""
     console: str | None = None
+    edits: dict[SettingName, Edit] = {}
+    leftovers: dict[int, Leftover] = {}
 
 
 WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)

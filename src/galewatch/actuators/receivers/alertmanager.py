@@ -26,6 +26,8 @@ Call = Coroutine[None, None, str | None]
 
 
 class Alertmanager(Sender):
+    keeps_pages = True
+
     def __init__(self, urls: Callable[[], list[URL]]) -> None:
         super().__init__(urls)
         self._peer_callers = defaultdict[tuple[URL, str | None], Caller](new_caller)
@@ -96,7 +98,7 @@ class Alertmanager(Sender):
                 owed[page.key, page.number] = page, time.monotonic()
         alerts = [_as_alert(page, resolved)]
         if why_not := await self._any_of(self._to_any_address(url, alerts) for url in urls):
-            raise NotTaken(why_not)
+            raise NotTaken(why_not, is_lost=True)
 
     async def _to_any_address(self, url: URL, alerts: list[dict[str, object]]) -> str | None:
         return await self._any_of(await self._calls_to(url, alerts))

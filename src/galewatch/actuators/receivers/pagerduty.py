@@ -10,6 +10,8 @@ SOURCE_MAX = 255
 
 
 class PagerDuty(Sender):
+    keeps_pages = True
+
     async def page(self, page: Page) -> None:
         payload = {
             "summary": shorten(page.summary, TEXT_MAX),
@@ -31,4 +33,5 @@ class PagerDuty(Sender):
         try:
             await self._post(url.with_fragment(None), event | more)
         except NotTaken as refusal:
-            raise NotTaken(str(refusal).replace(routing_key, "***")) from None
+            refusal.args = (str(refusal).replace(routing_key, "***"),)
+            raise

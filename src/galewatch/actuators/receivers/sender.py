@@ -1,11 +1,11 @@
 """What every type of receiver has in common."""
 
-import asyncio
 import time
 from collections.abc import Callable, Sequence
 
 from yarl import URL
 
+from galewatch.actuators.base import Outcome
 from galewatch.actuators.http import Caller, NoAnswer
 from galewatch.actuators.receivers.messages import Notice, Page
 from galewatch.errors import InvalidInput
@@ -16,21 +16,37 @@ PAUSE_MAX_S = 60.0
 class NotTaken(Exception):
     """The receiver did not take a message. The text says why, and holds no secret."""
 
-    def __init__(self, why: str, status: int = 0) -> None:
+    def __init__(self, why: str, status: int = 0, *, is_lost: bool = False) -> None:
         super().__init__(why)
         self.is_about_the_message = status in (400, 413, 422)
+        self.is_final = 400 <= status < 500 and status not in (408, 429)
+        self.may_have_arrived = is_lost or status >= 500  # A proxy may have passed it on.
 
 
 class Sender:
     """Sends to one receiver. A call that returns has been taken, and any other raises `NotTaken`."""
 
     notices_at_once = 1
+    keeps_pages = False
+    """Whether the receiver holds a page open until it is resolved."""
 
     def __init__(self, urls: Callable[[], list[URL]]) -> None:
         """`urls` is asked at each call, since it reads the credentials' file."""
         self._read_urls = urls
         self._caller = new_caller()
         self._paused_until = 0.0
+
+    @property
+    def is_paused(self) -> bool:
+        """Send nothing meanwhile: Slack turns off a webhook that does not keep to its `Retry-After`."""
+        return time.monotonic() < self._paused_until
+
+    def known_urls(self) -> tuple[URL, ...]:
+        """Empty if the credentials cannot be read."""
+        try:
+            return tuple(self._urls())
+        except NotTaken:
+            return ()
 
     async def page(self, page: Page) -> None:
         raise NotImplementedError
@@ -63,8 +79,6 @@ class Sender:
             raise NotTaken(str(error)) from None
 
     async def _post(self, url: URL, body: object) -> None:
-        """It keeps to a `Retry-After`, since Slack turns off a webhook that does not."""
-        await asyncio.sleep(self._paused_until - time.monotonic())
         await post(self._caller, url, body, on_pause=self._pause)
 
     def _pause(self, seconds: float) -> None:
@@ -86,7 +100,7 @@ async def post(
     try:
         answer = await caller.call("POST", url, body, address=address)
     except NoAnswer as error:
-        raise NotTaken(str(error)) from None
+        raise NotTaken(str(error), is_lost=error.outcome is Outcome.LOST) from None
     if not 200 <= answer.status < 300:
         on_pause(answer.retry_after_s)
         raise NotTaken(f"it answered {answer.quoted}", answer.status)

@@ -38,11 +38,12 @@ def parse(logged: str) -> Receiver:
     return _decode(logged)
 
 
-def leaves_incidents(old: str | None, new: str | None) -> bool:
-    """Whether a receiver that is owed resolves has another address or routing key."""
-    if not (old and new and parse(old).keeps_incidents and parse(new).keeps_incidents):
-        return False
-    return parse(old).url != parse(new).url
+@lru_cache(4 * RECEIVERS_MAX)
+def place_of(name: str, logged: str) -> str:
+    """A receiver's or the pager's setting, less all that does not say where its messages go."""
+    if name == "pager":
+        return logged
+    return msgspec.json.encode(Receiver(parse(logged).type, parse(logged).url)).decode()
 
 
 def _decode(text: str) -> Receiver:

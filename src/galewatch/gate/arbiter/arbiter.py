@@ -241,6 +241,8 @@ class Arbiter:
             else:
                 self.retitled.add(key)  # It may be back, or have other replicas.
         self.commons.follow(change)
+        if change.details and self.routing.receivers("pages"):
+            self.pages.follow_labels({self.outline.fleet.name_at(of, slot) for of, slot, _ in change.details})
         if self._controls.holds:
             self.vetoes.follow(change)
             self.holds.follow(change)

@@ -66,15 +66,14 @@ class Orders:
                 self._follow_modes({order.kind})
             case records.Setting():
                 self._check_setting(order)
-                if order.name == "pager" and order.value and not controls.setting("pager"):
-                    self._pages.raise_again()
-                old = controls.setting(order.name)
+                receivers = self._pages.receivers()
                 controls.settings[order.name] = order
                 if order.value is None and order.name not in records.SETTINGS:
                     del controls.settings[order.name]
-                if records.role_of(order.name) == "receiver":
-                    self._pages.remember_former(order.name, old, controls.setting(order.name))
-                    self._pages.follow_receiver(order.name)
+                if order.name == "pager":
+                    self._pages.follow_receiver(order.name, receivers)
+                elif records.role_of(order.name) == "receiver":
+                    self._pages.follow_receiver(order.name, receivers)
                     self._notices.follow_receiver(order.name)
                 elif records.role_of(order.name) == "actuator":
                     kinds = self._outline.policy.actions

@@ -145,6 +145,9 @@ class Fleet:
         """The service, and those that stand in for it."""
         return sorted(self._services_in[self.pool_of[service]]) if service in self.pool_of else [service]
 
+    def name_at(self, of: Target, slot: int) -> str:
+        return self._sorts[of].names[slot]
+
     def owner(self, of: Target, target: str) -> str:
         sort = self._sorts[of]
         return sort.owners[sort.slots[target]]

@@ -9,27 +9,32 @@ A standing page is never dropped. Once `STANDING_MAX` stand, each further cause 
 which there is one for each first word of a key: `more failed`, `more unknown`.
 
 The pager gets every page. A receiver gets those that it matches for any one source, so a source that matches
-a further receiver raises its page again at once.
+a further receiver raises its page again at once, whether it has joined or was given other labels.
+
+A page speaks only of the sources that it has now. When one leaves, the next review words the page afresh.
+
+Every change to a page passes through `Pages._put`, which sees to it that whatever a receiver may have open,
+and should not, is owed a resolve: in the page's `unresolved`, or as one of the `leftovers`.
 """
 
 import heapq
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from functools import reduce
+from collections.abc import Container, Iterable, Iterator
+from functools import partial, reduce
 from itertools import chain
 from typing import NamedTuple, Protocol
 
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.actuators.receivers.setting import Receiver, leaves_incidents
+from galewatch.actuators.receivers.setting import Receiver, parse, place_of
 from galewatch.gate.state.actions import number_of
 from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.leftovers import Leftover, Leftovers, LeftoverState, Opened
 
 STANDING_MAX = 8192
 RESOLVED_MAX = 4096
 TARGETS_NAMED_MAX = 20
-FORMER_MAX = 16
 KEPT_S = 3600.0
 """A resolved page is listed this long. So is one about an event, which nothing resolves."""
 AGAIN_FIRST_S, AGAIN_LAST_S = 10.0, 3600.0
@@ -42,9 +47,11 @@ Labels = dict[str, str]
 
 
 class Router(Protocol):
+    def settings(self) -> dict[str, str]: ...
     def receivers(self, gets: str) -> dict[str, Receiver]: ...
     def matching(self, gets: str, each: Iterable[Labels]) -> set[str]: ...
     def of_page(self, key: str, source: str) -> Labels: ...
+    def target_in(self, key: str) -> str: ...
 
 
 class Page(msgspec.Struct, frozen=True):
@@ -68,9 +75,6 @@ class Page(msgspec.Struct, frozen=True):
     """The receivers that hold an incident open under its key, and have yet to take a resolve."""
     labels: Labels = {}
     """Those that its sources shared when it was raised. It has none unless it has receivers."""
-    former: tuple[tuple[str, str], ...] = ()
-    """Receivers, each with an earlier setting under which it may hold an incident open. Its resolve goes
-    there too. Not sooner, since two routing keys may lead to the same incident."""
 
     @property
     def decision(self) -> int:
@@ -101,6 +105,19 @@ class Cause(NamedTuple):
     """For an overflow page, the key that had no room."""
 
 
+class Given(NamedTuple):
+    """What one source has to say under one key."""
+
+    after: int
+    """The number of the newest page at that time. So a page with a higher one has told of it."""
+    cause: Cause
+
+
+class Edit(NamedTuple):
+    position: int
+    setting: str
+
+
 class PageState(msgspec.Struct):
     """Only the order of `notices` matters."""
 
@@ -112,6 +129,14 @@ class PageState(msgspec.Struct):
     raised: int = 0
     notices: dict[int, Notice] = {}
     """By the number of the decision, the oldest first."""
+    given: dict[str, tuple[Given, ...]] = {}
+    """By source. Those that 0.8.0 left standing are missing."""
+    to_reword: dict[str, bool] = {}
+    to_reroute: dict[str, bool] = {}
+    """Sets of keys: since the last review, a source has left, or a target has changed in the inventory."""
+    edits: dict[str, Edit] = {}
+    """Each receiver's last. What it took before then does not count."""
+    leftovers: LeftoverState = msgspec.field(default_factory=LeftoverState)
 
 
 def without(names: Iterable[str], name: str) -> tuple[str, ...]:
@@ -144,6 +169,57 @@ def _overflow_key(key: str) -> str:
     return f"more {key.partition(' ')[0]}"
 
 
+def _is_overflow(key: str) -> bool:
+    return key.startswith("more ")
+
+
+def _unrecorded(key: str, source: str) -> Given:
+    target = _target_in(source)
+    return Given(0, Cause(key, f"The page '{key}' still stands for {target}", {"target": target}))
+
+
+def _overflowing(cause: Cause) -> Cause:
+    summary = f"Over {STANDING_MAX:,} pages stand, so more like this one share a page: {cause.summary}"
+    return Cause(_overflow_key(cause.key), summary, cause.details, stands_for=cause.key)
+
+
+def _opened(page: Page | None, settings: dict[str, str]) -> set[Opened]:
+    """The alerts and incidents that a listed page accounts for. The log hides if the pager keeps any."""
+    if page is None:
+        return set()
+    found, told = set(), {*page.receivers, *page.owed}
+    for name in settings.keys() & {"pager", *told, *page.unresolved}:
+        place = place_of(name, settings[name])
+        if name == "pager" or (parse(place).type == "alertmanager" and name in told):
+            found.add(Opened(name, place, page.number))
+        elif parse(place).keeps_incidents and (name in page.unresolved or not page.resolved):
+            found.add(Opened(name, place, 0))
+    return found
+
+
+def _unresolved(page: Page, were_open: set[Opened], settings: dict[str, str]) -> tuple[str, ...]:
+    """The receivers that have an incident open, or are about to, though the page does not stand for them."""
+    standing_for = () if page.resolved else page.receivers
+    names = {*page.owed, *(one.receiver for one in were_open)}.difference(standing_for, ["pager"])
+    return tuple(
+        name
+        for name in sorted(names & settings.keys())
+        if parse(settings[name]).keeps_incidents
+        and (name in page.owed or Opened(name, place_of(name, settings[name]), 0) in were_open)
+    )
+
+
+def _holds(page: Page | None, settings: dict[str, str], left: Opened) -> bool:
+    """Whether a leftover of the page's key must stay open for now."""
+    if page is None or page.resolved:
+        return False
+    name = left.receiver
+    if left.number not in (0, page.number):  # The key must not look resolved until its new alert is there.
+        return not page.delivered if name == "pager" else name in page.owed
+    # A receiver that is unset may go on under another name.
+    return name == "pager" or name in page.receivers or name not in settings
+
+
 def _again_after_s(page: Page, news: Cause) -> float:
     longest = SAME_ALARM_S if news.is_own_incident else AGAIN_LAST_S
     return min(AGAIN_FIRST_S * 6.0 ** min(page.repeats, 8), longest)
@@ -153,6 +229,7 @@ class Pages:
     def __init__(self, state: PageState, clock: Clock, router: Router) -> None:
         self._state, self._clock, self._router = state, clock, router
         self.changed = False
+        self._leftovers = Leftovers(state.leftovers, clock)
         self._standing = {key for key, page in state.listed.items() if not page.resolved}
         self._keys = {page.number: key for key, page in state.listed.items()}
         self._givers = defaultdict[str, set[str]](set)
@@ -176,8 +253,7 @@ class Pages:
             return
         if key in self._givers:
             self._overflowed[overflow_key].add(key)
-        summary = f"Over {STANDING_MAX:,} pages stand, so more like this one share a page: {cause.summary}"
-        shared = Cause(overflow_key, summary, cause.details, stands_for=key)
+        shared = _overflowing(cause)
         if overflow_key in self._standing and not self._reaches_more(overflow_key, self._labels(key)):
             self._state.news[overflow_key] = shared
         else:
@@ -201,36 +277,68 @@ class Pages:
             state.sources[source] = keys
         else:
             del state.sources[source]
+        said = {one.cause.key: one for one in state.given.pop(source, ())}
         for key, cause in by_key.items():
             if key not in before:
-                self._givers[key].add(source)
-                its_own = (self._router.of_page(one, source) for one in [key])
-                if key in self._standing and not self._reaches_more(key, its_own):
-                    is_fresh = self._clock.steady - state.listed[key].steady < SAME_ALARM_S
-                    state.news[key] = cause if is_fresh else cause._replace(covers_others=False)
-                else:
-                    self.notify(cause)
-        for key in set(before).difference(keys):
-            self._givers[key].remove(source)
-            if not self._givers[key]:
-                del self._givers[key]
-                self._resolve(key)
-                self._leave_overflow(key)
-            elif key in self._standing:
-                self._withdraw_from_unmatched(key)
+                said[key] = self._join(source, cause)
+        for key in sorted(set(before).difference(keys)):
+            self._leave(source, key, said.pop(key, None))
+        if said:
+            state.given[source] = tuple(said.values())
+
+    def _join(self, source: str, cause: Cause) -> Given:
+        key, after = cause.key, self._state.raised
+        self._givers[key].add(source)
+        its_own = (self._router.of_page(one, source) for one in [key])
+        if key in self._standing and not self._reaches_more(key, its_own):
+            if self._clock.steady - self._state.listed[key].steady >= SAME_ALARM_S:
+                cause = cause._replace(covers_others=False)
+            self._add_news(cause)
+        else:
+            self.notify(cause)
+        return Given(after, cause)
+
+    def _add_news(self, cause: Cause) -> None:
+        """It is told no later than the news that it replaces would have been."""
+        waiting = self._state.news.get(cause.key, cause)
+        self._state.news[cause.key] = cause._replace(
+            covers_others=cause.covers_others and waiting.covers_others,
+            is_own_incident=cause.is_own_incident or waiting.is_own_incident,
+        )
+
+    def _leave(self, source: str, key: str, said: Given | None) -> None:
+        state, page_key = self._state, self._page_for(key)
+        if (news := state.news.get(page_key)) and key in (news.key, news.stands_for):
+            is_about_its_target = news.details.get("target") == _target_in(source)
+            if news.summary.endswith(said.cause.summary) if said else is_about_its_target:
+                del state.news[page_key]
+        self._givers[key].remove(source)
+        if not self._givers[key]:
+            del self._givers[key]
+            self._resolve(key)
+            self._leave_overflow(key)
+        elif key in self._standing:
+            self._withdraw_from_unmatched(key)
+        if page_key in self._standing:
+            state.to_reword[page_key] = True
+
+    def _page_for(self, key: str) -> str:
+        return key if key in self._standing else _overflow_key(key)
 
     def _withdraw_from_unmatched(self, key: str) -> None:
         """For each receiver, a page is over once the sources that it matches have gone."""
         if not (names := self._state.listed[key].receivers):
             return
-        receivers, sources, matched = self._router.receivers("pages"), self._givers[key], self._matched[key]
+        receivers, matched = self._router.receivers("pages"), self._matched[key]
+        sources = self._givers.get(key, {""})
         for name in names:
             for source in chain(sources & {matched.get(name, "")}, sources):
                 if receivers[name].matches(self._router.of_page(key, source)):
                     matched[name] = source
                     break
             else:
-                self._withdraw(key, name, receivers[name].keeps_incidents)
+                page = self._state.listed[key]
+                self._put(key, replace(page, receivers=without(page.receivers, name)))
 
     def has_source(self, source: str) -> bool:
         return source in self._state.sources
@@ -242,68 +350,97 @@ class Pages:
         return sorted(source for source in self._state.sources if source.startswith(prefix))
 
     def delivered(self, numbers: list[int]) -> None:
-        listed = self._state.listed
-        for number in numbers:
-            if (key := self._keys.get(number)) is not None and not listed[key].delivered:
-                listed[key], self.changed = replace(listed[key], delivered=True), True
-
-    def taken(self, receiver: str, numbers: list[int], resolves: list[int]) -> None:
         for page in self._numbered(numbers):
-            self._put(replace(page, owed=without(page.owed, receiver)))
+            self._put(page.key, replace(page, delivered=True))
+
+    def taken(self, receiver: str, numbers: list[int], resolves: list[int], edited: int | None) -> None:
+        """`edited` is the position of the last edit of that receiver which their sender knew of."""
+        if edited is not None and (edit := self._state.edits.get(receiver)) and edit.position != edited:
+            return
+        for page in self._numbered(numbers):
+            self._put(page.key, replace(page, owed=without(page.owed, receiver)))
         for page in self._numbered(resolves):
-            former = tuple(one for one in page.former if one[0] != receiver)
-            self._put(replace(page, unresolved=without(page.unresolved, receiver), former=former))
+            if receiver in page.unresolved:  # Not through `_put`, which would find that resolve owed.
+                self._state.listed[page.key] = replace(page, unresolved=without(page.unresolved, receiver))
+                self.changed = True
 
-    def remember_former(self, name: str, old: str | None, new: str | None) -> None:
-        """Call it before `follow_receiver`, with a receiver's old setting and its new one."""
-        for page in list(self._state.listed.values()) if leaves_incidents(old, new) else ():
-            if name in page.unresolved or (name in page.receivers and not page.resolved):
-                self._put(replace(page, former=(*page.former, (name, old))[-FORMER_MAX:]))
+    def resolved_leftovers(self, ids: list[int]) -> None:
+        self.changed |= self._leftovers.drop(ids)
 
-    def follow_receiver(self, name: str) -> None:
-        """Its setting has changed. It gets the standing pages that it now matches, as a new pager does."""
-        receiver = self._router.receivers("pages").get(name)
-        for key, page in sorted(self._state.listed.items()):
+    def receivers(self) -> dict[str, str]:
+        return self._router.settings()
+
+    def follow_receiver(self, name: str, before: dict[str, str]) -> None:
+        """Its setting, or the pager's, has changed. `before` is what `receivers` gave until then.
+
+        A receiver gets the standing pages that it now matches. A pager gets them only if it is the first.
+        """
+        state, receiver = self._state, self._router.receivers("pages").get(name)
+        state.edits.pop(name, None)
+        if setting := self._router.settings().get(name):
+            state.edits[name] = Edit(self._clock.position, setting)
+        for key, page in sorted(state.listed.items()):
+            receivers, owed = without(page.receivers, name), without(page.owed, name)
             if receiver and not page.resolved and any(map(receiver.matches, self._labels(key))):
-                labels = page.labels if page.receivers else _shared(self._labels(key))
-                receivers, owed = (tuple(sorted({*names, name})) for names in (page.receivers, page.owed))
-                unresolved = without(page.unresolved, name)
-                self._put(replace(page, receivers=receivers, owed=owed, unresolved=unresolved, labels=labels))
-            elif receiver:
-                unresolved = page.unresolved if receiver.keeps_incidents else without(page.unresolved, name)
-                owed = page.owed if page.resolved else without(page.owed, name)
-                self._put(replace(page, owed=owed, unresolved=unresolved))
-                if not page.resolved and name in page.receivers:
-                    self._withdraw(key, name, receiver.keeps_incidents)
-            else:
-                self._put(
-                    replace(page, owed=without(page.owed, name), unresolved=without(page.unresolved, name))
-                )
-                self._withdraw(key, name, False)
+                receivers, owed = (tuple(sorted({*names, name})) for names in (receivers, owed))
+                # Alertmanager knows an alert by its labels, so they change only with the page's number.
+                page = replace(page, labels=page.labels or _shared(self._labels(key)))
+                state.to_reroute[key] = True
+            elif receiver and page.resolved and name in page.owed:
+                owed = page.owed
+            self._put(key, replace(page, receivers=receivers, owed=owed), before)
+        for key in sorted(self._standing) if name == "pager" and setting and name not in before else ():
+            state.raised += 1
+            page = state.listed[key]
+            again = replace(page, number=state.raised, delivered=False, owed=page.receivers)
+            self._put(key, again, before)
+        self.changed = True
 
-    def _withdraw(self, key: str, name: str, is_owed_resolve: bool) -> None:
-        page = self._state.listed[key]
-        unresolved = tuple(sorted({*page.unresolved, name})) if is_owed_resolve else page.unresolved
-        self._put(replace(page, receivers=without(page.receivers, name), unresolved=unresolved))
+    def follow_labels(self, targets: Container[str]) -> None:
+        """The inventory has changed what it says of these."""
+        about = (keys for source, keys in self._state.sources.items() if _target_in(source) in targets)
+        found = set(map(self._page_for, chain.from_iterable(about)))
+        found.update(key for key in self._standing if self._router.target_in(key) in targets)
+        for key in sorted(found & self._standing):
+            self._state.to_reroute[key] = True
 
     def _numbered(self, numbers: list[int]) -> Iterator[Page]:
         return (self._state.listed[self._keys[number]] for number in numbers if number in self._keys)
 
-    def _put(self, page: Page) -> None:
-        if page != self._state.listed[page.key]:
-            self._state.listed[page.key], self.changed = page, True
+    def _put(self, key: str, page: Page | None, before: dict[str, str] | None = None) -> None:
+        """Lists a page in place of the key's last, or with None forgets that.
 
-    def raise_again(self) -> None:
-        """For a pager that was not there when the standing pages were raised."""
-        for key in sorted(self._standing):
-            self._forget(page := self._state.listed[key])
-            self._state.raised = number = self._state.raised + 1
-            self._state.listed[key] = replace(page, number=number, delivered=False, owed=page.receivers)
-            self._keys[number] = key
+        `before` is given if the settings have changed too.
+        """
+        listed, settings = self._state.listed, self._router.settings()
+        earlier = listed.get(key)
+        were_open = _opened(earlier, settings if before is None else before)
+        if earlier:
+            self._keys.pop(earlier.number, None)
+        if page:
+            if (unresolved := _unresolved(page, were_open, settings)) != page.unresolved:
+                page = replace(page, unresolved=unresolved)
+            self._keys[page.number] = key
+            if page != earlier:
+                listed[key] = page
+        else:
+            del listed[key]
+        self.changed |= page != earlier
+        are_open = _opened(page, settings)
+        if earlier:
+            for one in sorted(were_open - are_open):
+                self._leftovers.add(Leftover(key, one, earlier.summary, earlier.time, earlier.labels))
+        self._leftovers.follow(key, are_open, partial(_holds, page, settings))
 
     def review(self) -> None:
         """Call it about once a second."""
         listed, news, steady = self._state.listed, self._state.news, self._clock.steady
+        for keys, renew in (self._state.to_reword, self._reword), (self._state.to_reroute, self._reroute):
+            for key in sorted(keys):
+                del keys[key]
+                if key in self._standing:
+                    renew(key)
+        self.changed |= self._leftovers.expire()
         for key in sorted(news):
             if (page := listed.get(key)) is None:  # 0.5.0 dropped standing pages in a flood.
                 self.notify(news.pop(key))
@@ -315,7 +452,7 @@ class Pages:
         for page in [page for page in listed.values() if page.delivered and steady - page.steady > KEPT_S]:
             if page.resolved:
                 if not (page.owed or page.unresolved):
-                    self._forget(page)
+                    self._put(page.key, None)
             elif page.key not in self._givers and page.key not in self._overflowed:
                 self._resolve(page.key)
         if (surplus := len(listed) - len(self._standing) - RESOLVED_MAX) > 0:
@@ -323,7 +460,48 @@ class Pages:
             for page in heapq.nsmallest(
                 surplus, resolved, lambda p: (not p.is_taken_by_all or bool(p.unresolved), p.steady, p.number)
             ):
-                self._forget(page)
+                self._put(page.key, None)
+
+    def _reword(self, key: str) -> None:
+        """A source has left. If nobody has been told of any that remain, the page is soon raised again."""
+        page, given = self._state.listed[key], self._given(key)
+        told = [one.cause for one in given if one.after < page.number]
+        if len(told) < len(given):
+            newest = given[-1].cause
+            self._add_news(newest if told else newest._replace(is_own_incident=True))
+        cause = told[-1] if told else given[-1].cause
+        summary, details = self._worded(cause)
+        self._put(key, replace(page, summary=summary, details=details))
+        self._check_labels(cause)
+
+    def _reroute(self, key: str) -> None:
+        if self._reaches_more(key, self._labels(key)):
+            self._raise(self._state.news.get(key) or self._given(key)[-1].cause)
+        elif not _is_overflow(key):
+            self._withdraw_from_unmatched(key)
+            self._check_labels(self._given(key)[-1].cause)
+
+    def _check_labels(self, cause: Cause) -> None:
+        """Alertmanager or a webhook may route by a page's labels. It is raised again once they fit nobody."""
+        page = self._state.listed[cause.key]
+        if not page.receivers or _is_overflow(page.key):
+            return
+        receivers = self._router.receivers("pages")
+        may_route = any(receivers[name].type in ("alertmanager", "webhook") for name in page.receivers)
+        if may_route and not any(page.labels.items() <= its.items() for its in self._labels(page.key)):
+            self._add_news(cause._replace(covers_others=False, is_own_incident=True))
+
+    def _given(self, page_key: str) -> list[Given]:
+        """What each source of a standing page says, the newest last. A page with none speaks for itself."""
+        found = []
+        for key in sorted(self._overflowed.get(page_key, [page_key])):
+            for source in sorted(self._givers.get(key, ())):
+                said = (one for one in self._state.given.get(source, ()) if one.cause.key == key)
+                after, cause = next(said, None) or _unrecorded(key, source)
+                found.append(Given(after, cause if key == page_key else _overflowing(cause)))
+        page = self._state.listed[page_key]
+        found.sort(key=lambda one: one.after)
+        return found or [Given(0, Cause(page_key, page.summary, page.details))]
 
     def _worded(self, cause: Cause) -> tuple[str, dict[str, str]]:
         """A summary and details that speak for all of its page's sources."""
@@ -335,26 +513,21 @@ class Pages:
 
     def _raise(self, cause: Cause, repeats: int = 0) -> None:
         state, clock, key, (summary, details) = self._state, self._clock, cause.key, self._worded(cause)
-        if earlier := state.listed.get(key):
-            self._forget(earlier)
         state.raised += 1
         state.news.pop(key, None)
         page = Page(key, summary, details, clock.steady, False, state.raised, clock.time, False, repeats)
-        state.listed[key] = self._routed(page, earlier, cause.stands_for)
+        self._put(key, self._routed(page, state.listed.get(key), cause.stands_for))
         self._standing.add(key)
-        self._keys[state.raised], self.changed = key, True
 
     def _routed(self, page: Page, earlier: Page | None, stands_for: str) -> Page:
         """It takes the place of the `earlier` page of its key, and so inherits what that still owed."""
-        names, unresolved = self._router.matching("pages", self._labels(page.key, stands_for)), set[str]()
-        if earlier:
+        names = self._router.matching("pages", self._labels(page.key, stands_for))
+        if earlier and stands_for and not earlier.resolved:
             # An overflow page does not remember its events, so it keeps the receivers that they brought.
-            names.update(earlier.receivers if stands_for and not earlier.resolved else earlier.owed)
-            unresolved = {*earlier.unresolved, *(() if earlier.resolved else self._with_incidents(earlier))}
-            page = replace(page, former=earlier.former)
-        labels = _shared(self._labels(page.key, stands_for)) if names else {}
-        receivers, gone = tuple(sorted(names)), tuple(sorted(unresolved - names))
-        return replace(page, receivers=receivers, owed=receivers, unresolved=gone, labels=labels)
+            names.update(earlier.receivers)
+        owed = tuple(sorted(names.union(earlier.owed if earlier else ())))
+        labels = _shared(self._labels(page.key, stands_for)) if owed else {}
+        return replace(page, receivers=tuple(sorted(names)), owed=owed, labels=labels)
 
     def _labels(self, key: str, stands_for: str = "") -> Iterator[Labels]:
         """One or more sets: each source's."""
@@ -364,10 +537,6 @@ class Pages:
 
     def _reaches_more(self, key: str, each: Iterable[Labels]) -> bool:
         return not self._router.matching("pages", each) <= set(self._state.listed[key].receivers)
-
-    def _with_incidents(self, page: Page) -> list[str]:
-        receivers = self._router.receivers("pages") if page.receivers else {}
-        return [name for name in page.receivers if receivers[name].keeps_incidents]
 
     def _leave_overflow(self, key: str) -> None:
         overflow_key = _overflow_key(key)
@@ -383,10 +552,4 @@ class Pages:
             self._standing.remove(key)
             self._matched.pop(key, None)
             self._state.news.pop(key, None)
-            unresolved = tuple(sorted({*page.unresolved, *self._with_incidents(page)}))
-            self._put(replace(page, resolved=True, steady=self._clock.steady, unresolved=unresolved))
-
-    def _forget(self, page: Page) -> None:
-        del self._state.listed[page.key]
-        self._keys.pop(page.number, None)
-        self.changed = True
+            self._put(key, replace(page, resolved=True, steady=self._clock.steady))

@@ -114,8 +114,15 @@ class Dispatcher:
         pages = Pages(
             self._view.clock.index, [], [], has_pager, is_reserve, notices, controls.setting("console")
         )
-        for page in self._view.memory.pages.listed.values():
-            if is_reserve or (groups and self._group_of(page.key) in groups):
+        state, keys = self._view.memory.pages, set(wanted.keys)
+
+        def is_own(key: str) -> bool:
+            return is_reserve or key in keys or bool(groups and self._group_of(key) in groups)
+
+        pages.edits.update(state.edits)
+        pages.leftovers.update((id_, one) for id_, one in state.leftovers.by_id.items() if is_own(one.key))
+        for page in state.listed.values():
+            if is_own(page.key):
                 pages.own.append(page)
             elif not page.resolved:
                 pages.others.append(page.number)

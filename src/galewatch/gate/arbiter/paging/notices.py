@@ -46,9 +46,10 @@ class Notices:
     def hear(self, paged: Paged) -> None:
         """An executor's word of what has been delivered, pages too."""
         self._pages.delivered(paged.numbers)
+        self._pages.resolved_leftovers(paged.leftovers)
         for one in paged.by_receivers:
             if one.setting == setting_digest(self._controls.setting(one.receiver)):
-                self._pages.taken(one.receiver, one.pages, one.resolves)
+                self._pages.taken(one.receiver, one.pages, one.resolves, one.edited)
                 self._taken(one.receiver, one.notices)
 
     def _taken(self, receiver: str, numbers: list[int]) -> None:

@@ -19,9 +19,26 @@ _PHRASES = (
 _CULPRITS: dict[str, Target] = {"dependency": "service", "host": "host"}
 
 
+def _parts_of(key: str) -> tuple[str, str, str]:
+    """Its fixed words, the next word, and the rest."""
+    begins = (one for one in _PHRASES if f"{key} ".startswith(f"{one} "))
+    words = next(begins, key.partition(" ")[0])
+    second, _, rest = key.removeprefix(words).lstrip().partition(" ")
+    return words, second, rest
+
+
 class Routing:
     def __init__(self, outline: Outline, controls: Controls, targets: Targets) -> None:
         self._outline, self._controls, self._targets = outline, controls, targets
+
+    def settings(self) -> dict[str, str]:
+        """Those of the pager, and of each receiver that gets pages."""
+        return {
+            name: one.value
+            for name, one in self._controls.settings.items()
+            if one.value
+            and (name == "pager" or (role_of(name) == "receiver" and parse(one.value).gets == "pages"))
+        }
 
     def receivers(self, gets: str) -> dict[str, Receiver]:
         """By the name of the setting."""
@@ -47,12 +64,14 @@ class Routing:
             "target": target
         }
 
+    def target_in(self, key: str) -> str:
+        """The target that the key of a page about an event names, if it names any."""
+        return _parts_of(key)[2]
+
     def of_page(self, key: str, source: str) -> Labels:
         """For one of its sources. A page about an event has none, and its key names any target."""
         actions = self._outline.policy.actions
-        begins = (one for one in _PHRASES if f"{key} ".startswith(f"{one} "))
-        words = next(begins, key.partition(" ")[0])
-        kind, _, rest = key.removeprefix(words).lstrip().partition(" ")
+        words, kind, rest = _parts_of(key)
         topic, _, target = source.partition("\n")
         about: Labels = {}
         match topic.split(" "):
