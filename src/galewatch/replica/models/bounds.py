@@ -127,22 +127,23 @@ class BoundedReasoner:
         self._failures = 0
         """Since the last answer."""
         self._failure: Abstention | None = None
+        self._long_pause: tuple[float, Abstention] | None = None
+        """The end and cause of a pause that outlasts a vote. It is a trouble until an answer follows it."""
         self._answerable: Question | None = None
         self._probing: asyncio.Task[None] | None = None
         self._is_closing = False
 
     @property
     def troubles(self) -> list[Trouble]:
-        if self._failure is None or (
-            self._failures < FAILURES_TO_PAGE and self._failure.retry_after_s < VOTE_USEFUL_S
-        ):
+        failure = self._failure if self._failures >= FAILURES_TO_PAGE else None
+        if self._long_pause and self._answered_at < self._long_pause[0]:
+            failure = self._long_pause[1]
+        if failure is None:
             return []
         model = self._settings.name or self._settings.url.partition("#")[0]
-        key = "reasoner_budget" if self._failure.outcome == "over_budget" else "reasoner_failing"
+        key = "reasoner_budget" if failure.outcome == "over_budget" else "reasoner_failing"
         return [
-            Trouble(
-                key, f"Its replicas abstain, because their reasoner {model} gives no vote: {self._failure}"
-            )
+            Trouble(key, f"Its replicas abstain, because their reasoner {model} gives no vote: {failure}")
         ]
 
     async def reason(self, question: Question) -> Conclusion:
@@ -220,6 +221,8 @@ class BoundedReasoner:
                 pause_s, min(PAUSE_S_MAX, PAUSE_S * (1 + max(0, beyond) / self._settings.calls_at_once))
             )
         self._paused_until = max(self._paused_until, time.monotonic() + pause_s)
+        if pause_s >= VOTE_USEFUL_S:
+            self._long_pause = self._paused_until, failure
         self._start_probing(question)
         return failure
 
@@ -231,10 +234,13 @@ class BoundedReasoner:
         """Asks until it is answered, and drops the answer. So an outage pages, and its page ends, even when
         no replica has anything more to ask."""
         wait_s, since = PROBE_AFTER_S, time.monotonic()
-        while self._failure or self._answered_at < since:
+        while self._is_in_doubt(since):
             await asyncio.sleep(wait_s)
             wait_s = min(2 * wait_s, PROBE_AFTER_S_MAX)
             with contextlib.suppress(Abstention):
-                if self._failure or self._answered_at < since:
+                if self._is_in_doubt(since):
                     await self.reason(self._answerable or failed)
         self._probing = None
+
+    def _is_in_doubt(self, since: float) -> bool:
+        return bool(self._failure or self.troubles) or self._answered_at < since

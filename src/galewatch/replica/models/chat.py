@@ -76,6 +76,7 @@ class ChatModel:
         try:
             completion = await self._complete(question, charge)
         except openai.RateLimitError as error:
+            self._was_refused = True  # Providers also answer so for a key whose quota is spent.
             charge.settle(0, 0)
             raise Abstention(
                 "rate_limited", "it answers 429", retry_after_s(error.response.headers)

@@ -1,3 +1,5 @@
+"""A model whose quota has run out."""
+
 import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -12,12 +14,8 @@ from tests.models.test_models import logged, with_key
 from tests.models.test_odd_reasoners import bounded
 
 
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("2211: an answer clears the failure, and leaves its pause")
-def test_2211_a_long_pause_is_a_trouble_although_an_earlier_call_is_answered():
+@pytest.mark.parametrize("is_answered", [True, False])
+def test_a_long_pause_is_a_trouble_however_an_earlier_call_ends(is_answered):
     async def scene():
         asked, limited = asyncio.Event(), asyncio.Event()
 
@@ -26,6 +24,8 @@ def test_2211_a_long_pause_is_a_trouble_although_an_earlier_call_is_answered():
                 raise Abstention("rate_limited", "it answers 429", 3600)
             asked.set()
             await limited.wait()
+            if not is_answered:
+                raise Abstention("malformed", "it gave no JSON")
             return Conclusion(True, {}, "yes", [])
 
         reasoner = bounded(AsyncMock(return_value=SimpleNamespace(answer=answer)), timeout_s=20)
@@ -39,8 +39,7 @@ def test_2211_a_long_pause_is_a_trouble_although_an_earlier_call_is_answered():
     assert [trouble.key for trouble in asyncio.run(scene())] == ["reasoner_failing"]
 
 
-@known("2212: a 429 does not count as a refusal")
-def test_2212_a_replaced_key_is_read_after_a_429(tmp_path):
+def test_a_replaced_key_is_read_after_a_429(tmp_path):
     async def scene():
         reasoner = machine(tmp_path).open(logged(tmp_path, setting_for(with_key(provider.url))))
         await outcome_of(reasoner)
