@@ -1,6 +1,7 @@
 """A machine's first start after `recover`."""
 
 import fcntl
+import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -12,6 +13,8 @@ from galewatch.cluster.bundle import write_bundle
 from galewatch.cluster.config import Cluster, Site
 from galewatch.cluster.folder import parse_machines
 from galewatch.errors import InvalidInput
+from galewatch.log import records
+from galewatch.log.storage.survey import PROMISES, Promises
 from galewatch.recovery import install, lock
 from galewatch.recovery.rebuild import rebuild
 from tests.recovery.test_salvage import LOG, folder, salvaged
@@ -104,3 +107,50 @@ def test_a_folder_that_the_data_does_not_belong_to_is_refused(site, change, caus
             Site(site.folder, msgspec.structs.replace(site.cluster, **change), site.machine, site.data)
         )
     assert is_recovered(site)
+
+
+@pytest.fixture
+def late(site, tmp_path):
+    """What `recover` left. The member has started without it, and waited."""
+    (site.folder / "recovered").rename(tmp_path / "late")
+    install.prepare(site)
+    (site.data / "log").mkdir()
+    (site.data / "log" / PROMISES).write_bytes(records.encode(Promises(site.cluster.lineage)))
+    return tmp_path / "late"
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_late_copy_is_taken_once_it_is_whole_whenever_the_member_restarts(site, late, seed):
+    draw = random.Random(seed)
+    target = draw.choice([site.folder, site.data]) / "recovered"
+    files = [*sorted(late.glob("*/data/*/*")), *late.glob("*/pending/n1")]
+    for path in draw.sample(files, len(files)):
+        copy, contents = target / path.relative_to(late), path.read_bytes()
+        for size in 0, draw.randrange(len(contents)), len(contents):
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            copy.write_bytes(contents[:size])
+            install.prepare(site)
+    found = salvaged(site.data)
+    assert found.tail[:8] == LOG[:8] and found.members.generation == site.cluster.generation
+    assert not target.exists()
+
+
+def test_a_copy_that_lacks_a_seal_is_not_taken(site, tmp_path):
+    found = salvaged(folder(tmp_path / "sealed", LOG, sealed_at=20))
+    rebuild(site.folder, site.cluster, found, "token", False)
+    site = Site.load(site.folder, "n1", site.data)
+    next(site.recovered.glob("data/seals/*")).unlink()
+    install.prepare(site)
+    assert site.pending_recovery.exists() and not is_recovered(site)
+
+
+def test_a_log_that_was_put_in_the_data_folder_needs_no_room_for_a_second_copy(site, late):
+    inodes = {path.stat().st_ino for path in late.glob("*/data/log/*")}
+    late.rename(site.data / "recovered")
+    install.prepare(site)
+    assert {path.stat().st_ino for path in site.data.glob("log/*")} == inodes
+    assert not (site.data / "recovered").exists()
+
+
+def test_a_member_that_only_waited_does_not_outdate_the_disks_that_hold_the_log(site, late):
+    assert salvaged(site.data, site.data / f"before-{site.cluster.generation}").tail == LOG[:8]

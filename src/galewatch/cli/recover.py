@@ -15,6 +15,7 @@ from galewatch.cluster.config import ZONES, Chart, Cluster, Machine, load_cluste
 from galewatch.cluster.folder import check_machines, client_token, parse_machines, prepare_certificates
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
+from galewatch.log.entries import Entry
 from galewatch.recovery.backup import back_up
 from galewatch.recovery.lock import locked
 from galewatch.recovery.logged import Logged, logged_in
@@ -23,11 +24,13 @@ from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import Salvage, salvage
 
 _LOST = """\
-May be lost: whatever the cluster acknowledged after that, or after the survivors were cut off.
+May be lost: whatever the cluster acknowledged after position {position}, of {when}.
   - Evidence and decisions. Their positions and numbers will be used again.
   - The record of actions that ran. The fleet may have drains and throttles that nobody will undo.
   - Holds, modes, settings, policies, inventories, and new or revoked tokens.
-If these are the last disks of three members or more, and not backups, nothing was acknowledged after that."""
+These folders do not show that any later entry was committed. Those that they hold are kept, but if
+their members were cut off, the others may have given the same positions to other entries.
+If these are the last disks of three members that were ready, and not backups, they lack nothing."""
 
 
 def backup(
@@ -137,7 +140,6 @@ def _machines(
 
 
 def _report(found: Salvage, machines: list[Machine], logged: Logged) -> str:
-    when = datetime.fromtimestamp(found.last.time, UTC)
     lines = [f"Using {one.data}, which reaches position {one.latest().last.last}." for one in found.sources]
     lines += [
         f"Ignoring {one.data}, which is from before a later recovery or restore." for one in found.outdated
@@ -150,12 +152,16 @@ def _report(found: Salvage, machines: list[Machine], logged: Logged) -> str:
             "Lost: all that came after the upgrade's hand-over, since these folders hold no seal from after "
             "it. To keep that, add the data folder or a backup of a member that was upgraded."
         )
-    lines.append(f"The log ends at position {found.last.last}, on {when:%Y-%m-%d at %H:%M:%S} UTC.")
-    lines.append(_LOST)
+    lines.append(f"The log ends at position {found.last.last}, on {_when(found.last)}.")
+    lines.append(_LOST.format(position=(committed := found.committed).last, when=_when(committed)))
     lines.append("Machines: " + " ".join(f"{one.name}={one.host}:{one.port}" for one in machines))
     if dropped := logged.machines.keys() - {one.name for one in machines}:
         lines.append(f"Left out, although the log lists them: {' '.join(sorted(dropped))}")
     return "\n".join(lines)
+
+
+def _when(entry: Entry) -> str:
+    return f"{datetime.fromtimestamp(entry.time, UTC):%Y-%m-%d at %H:%M:%S} UTC"
 
 
 def _gather_credentials(folder: Path, paths: list[Path], logged: Logged) -> list[str]:

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from galewatch.cluster.config import Site, load_cluster
-from galewatch.cluster.folder import copy_tree, sync, write_client, write_file, write_json
+from galewatch.cluster.folder import copy_tree, sync, write_client, write_file, write_settings
 from galewatch.errors import InvalidInput
 
 
@@ -34,8 +34,8 @@ def write_bundle(site: Site, target: Path) -> None:
         copy_tree(path, copy)
         for parent in path.relative_to(folder).parents:
             sync(target / parent)
-    write_json(
-        target / "cluster.json",
+    write_settings(
+        target,
         msgspec.structs.replace(cluster, token="", token_digest=cluster.first_token_digest),
     )
 

@@ -216,6 +216,12 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         )
 
 
+def parse_lineage(lineage: str) -> tuple[str, int]:
+    """The cluster's id, and the generation that its last `recover` began, or 0."""
+    cluster, _, generation = lineage.partition("-")
+    return cluster, int(generation or 0)
+
+
 def token_digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 

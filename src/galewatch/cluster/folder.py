@@ -10,12 +10,13 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
-from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine, Port, Site
+from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine, Port, ReasonerSettings, Site
 from galewatch.errors import InvalidInput
 
 _ADDRESS = re.compile(
     r"(?P<name>\w[\w.-]{0,62})=(?:\[(?P<v6>[0-9a-fA-F:]+)\]|(?P<host>[\w.-]+)):(?P<port>\d{1,5})", re.A
 )
+_REASONERS_SINCE_0_6_0 = "calls", "models"
 
 
 class _Client(msgspec.Struct):
@@ -63,7 +64,16 @@ def write_cluster(folder: Path, cluster: Cluster, token: str | None = None) -> N
     if (folder / "ca.key").exists() or not (folder / "ca.pem").exists():
         prepare_certificates(folder, cluster)
     write_client(folder, cluster, token or client_token(folder, cluster))
-    write_json(folder / "cluster.json", cluster)
+    write_settings(folder, cluster)
+
+
+def write_settings(folder: Path, cluster: Cluster) -> None:
+    """Writes `cluster.json`. A release refuses a field that it lacks, and the operator may go back to one."""
+    fields = msgspec.to_builtins(cluster)
+    for name in _REASONERS_SINCE_0_6_0:
+        if getattr(cluster.reasoner, name) == getattr(ReasonerSettings(), name):
+            del fields["reasoner"][name]
+    write_json(folder / "cluster.json", fields)
 
 
 def write_client(folder: Path, cluster: Cluster, token: str) -> None:

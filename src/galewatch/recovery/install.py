@@ -1,13 +1,17 @@
 """Puts what `recover` left in the cluster's folder into a machine's data folder, at its first start after.
 
     recovered/GENERATION/data/          a whole data folder, the same for every log member
-    recovered/GENERATION/pending/NAME   this machine has not started since
+    recovered/GENERATION/pending/NAME   this machine has not started since; it lists the files in `data/`
+
+`recovered/` may also be put into the data folder itself, as under the chart, where only that has room. It may
+come after the machine's first start, since no log is founded meanwhile. A copy is taken only if it is whole.
 
 A machine takes it once. If it took it again after losing its disk, three lost disks would go unnoticed.
 What the data folder held before is kept beside the new, in `before-GENERATION`. Every step can be repeated,
 and the log moves last, so a crash anywhere is mended by the next start.
 """
 
+import contextlib
 import logging
 import shutil
 from pathlib import Path
@@ -16,27 +20,13 @@ import msgspec
 
 from galewatch.cluster.config import Site
 from galewatch.cluster.folder import copy_tree, sync
-from galewatch.errors import InvalidInput, Malformed
-from galewatch.log import records
-from galewatch.log.storage.survey import PROMISES, Promises
+from galewatch.errors import InvalidInput
 from galewatch.recovery.lock import in_turn
+from galewatch.recovery.remains import PARTS, Remains, holds_entries, origin
 
 log = logging.getLogger(__name__)
 
 _BEFORE = "before-"
-PARTS = ("roster.json", "replicas", "gate", "seals", "log")
-
-
-def origin(data: Path) -> tuple[str, int] | None:
-    """The cluster that wrote this data folder, and its last recovery. None if the folder does not say."""
-    try:
-        promises, _ = records.decode(
-            msgspec.msgpack.Decoder(Promises), (data / "log" / PROMISES).read_bytes()
-        )
-    except (OSError, Malformed):
-        return None
-    cluster, _, generation = promises.cluster.partition("-")
-    return cluster, int(generation or 0)
 
 
 def parts(data: Path) -> list[Path]:
@@ -44,20 +34,47 @@ def parts(data: Path) -> list[Path]:
     return [data / name for name in PARTS if (data / name).exists()]
 
 
+def listing(data: Path) -> bytes:
+    """What a file in `pending/` holds: the size of each file that goes with it."""
+    files = filter(Path.is_file, data.rglob("*"))
+    return msgspec.json.encode({str(path.relative_to(data)): path.stat().st_size for path in files})
+
+
 def prepare(site: Site) -> None:
-    cluster, pending, found = site.cluster, site.pending_recovery, origin(site.data)
+    cluster, found = site.cluster, origin(site.data)
     if found and found[0] != cluster.id:
         raise InvalidInput(f"{site.data} belongs to cluster {found[0]}, not to {cluster.id}")
     if found and found[1] > cluster.generation:
         raise InvalidInput(
             f"{site.data} is from a later recovery than {site.folder}: use the folder that `recover` rewrote"
         )
-    if found[1] < cluster.generation if found else pending.exists():
+    in_data = cluster.recovered_in(site.data)
+    copies = [one for one in dict.fromkeys((in_data, site.recovered)) if _has_arrived(site, one)]
+    is_outdated = found and found[1] < cluster.generation
+    if is_outdated or (copies and not (found and holds_entries(site.data))):
         _set_aside(site)
-        if pending.exists() and site.machine.holds_log:
-            _copy_in(site.recovered / "data", site.data)
-    if pending.exists():
+        if copies and site.machine.holds_log:
+            _take(copies[0] / "data", site.data, may_move=copies[0] == in_data)
+    if site.recovered in copies:
         _note_taken(site)
+    if in_data in copies:
+        shutil.rmtree(in_data.parent, ignore_errors=True)
+
+
+def _has_arrived(site: Site, recovered: Path) -> bool:
+    """A copy may be under way, or have run out of room. Its log could then lack the recovery's own stop."""
+    pending, data = recovered / "pending" / site.machine.name, recovered / "data"
+    if not pending.exists() or not site.machine.holds_log:
+        return pending.exists()
+    with contextlib.suppress(OSError, InvalidInput, msgspec.DecodeError):
+        # Earlier releases listed nothing.
+        sizes = msgspec.json.decode(pending.read_bytes() or b"{}", type=dict[str, int])
+        if origin(data) and all((data / name).stat().st_size == size for name, size in sizes.items()):
+            members = Remains.read(data).latest().members
+            if members and members.generation == site.cluster.generation:
+                return True
+    log.warning("%s is not whole, so it is not used: copy it again, and restart this machine", recovered)
+    return False
 
 
 def _note_taken(site: Site) -> None:
@@ -85,10 +102,14 @@ def _set_aside(site: Site) -> None:
         log.warning("the data from before the recovery is kept in %s, which may be deleted", before)
 
 
-def _copy_in(source: Path, data: Path) -> None:
+def _take(source: Path, data: Path, may_move: bool) -> None:
+    """Only the log is ever moved. It goes last, so until then the source stays whole."""
     for part in parts(source):
-        draft = data / f"{part.name}.draft"
-        shutil.rmtree(draft, ignore_errors=True)
-        copy_tree(part, draft)
+        if may_move and part.name == "log":
+            for path in *part.iterdir(), (draft := part):
+                sync(path)
+        else:
+            shutil.rmtree(draft := data / f"{part.name}.draft", ignore_errors=True)
+            copy_tree(part, draft)
         draft.rename(data / part.name)
         sync(data)

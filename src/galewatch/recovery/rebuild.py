@@ -26,6 +26,7 @@ from galewatch.log.settings import Settings
 from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises, open_name
 from galewatch.log.storage.tail import Tail
+from galewatch.recovery.install import listing
 from galewatch.recovery.salvage import Salvage
 
 AUTHOR = "recover"
@@ -47,8 +48,9 @@ def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_t
         recovered / "data" / "log", cluster, members, found, _orders(cluster, found, token, revoke_tokens)
     )
     _copy_derived(recovered / "data", found)
+    listed = listing(recovered / "data")
     for machine in cluster.machines:
-        (recovered / "pending" / machine.name).touch()
+        write_file(recovered / "pending" / machine.name, listed * machine.holds_log)
     for path in recovered / "pending", recovered / "data", recovered, recovered.parent, folder:
         sync(path)
     write_cluster(folder, cluster, token)
@@ -58,7 +60,10 @@ def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_t
 
 
 def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> list[Record]:
-    cause = f"it was recovered from {len(found.sources)} data folder(s), up to position {found.last.last}"
+    cause = (
+        f"it was recovered from {len(found.sources)} data folder(s), "
+        f"for certain up to position {found.committed.last}"
+    )
     former = _left_behind(found.members, cluster) if found.members else []
     orders: list[Record] = [
         NewGeneration(cluster.generation, cause, cluster.machines, revoke_tokens, former, author=AUTHOR)

@@ -4,6 +4,9 @@ import contextlib
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
+from galewatch.cluster.config import parse_lineage
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records, segment
 from galewatch.log.entries import Entry, Horizon, Kind
@@ -11,8 +14,28 @@ from galewatch.log.ledger.ledger import Ledger, members_in
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.storage.expired import EXPIRED, horizon_in
-from galewatch.log.storage.survey import SNAPSHOT
-from galewatch.recovery.install import PARTS, origin
+from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises
+
+PARTS = ("roster.json", "replicas", "gate", "seals", "log")
+
+
+def origin(data: Path) -> tuple[str, int] | None:
+    """The cluster that wrote this data folder, and its last recovery. None if the folder does not say."""
+    try:
+        promises, _ = records.decode(
+            msgspec.msgpack.Decoder(Promises), (data / "log" / PROMISES).read_bytes()
+        )
+    except (OSError, Malformed):
+        return None
+    return parse_lineage(promises.cluster)
+
+
+def holds_entries(data: Path) -> bool:
+    """Sound or not. A member that has only waited for a log holds none."""
+    return any(
+        path.name == SNAPSHOT or Segment.named(path.name) or (path.suffix == ".open" and path.stat().st_size)
+        for path in (data / "log").glob("*")
+    )
 
 
 @dataclass
@@ -78,7 +101,9 @@ class Remains:
     def generation(self) -> int:
         changes = [members_in(entry) for entry in self.unsealed.values() if entry.kind == Kind.MEMBERS]
         logged = [members.generation for members in (*changes, self.ledger().members) if members]
-        return max([*logged, (origin(self.data) or ("", 0))[1]])
+        # A member that has only waited for a recovered log must not outdate the folders that hold one.
+        named = origin(self.data) if holds_entries(self.data) else None
+        return max([*logged, named[1] if named else 0])
 
 
 def entries_in(contents: bytes) -> list[Entry]:

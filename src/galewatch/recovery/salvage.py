@@ -56,6 +56,21 @@ class Salvage:
         return self.tail[-1] if self.tail else self.ledger.last
 
     @property
+    def committed(self) -> Entry:
+        """The last entry that these folders show to have been committed: it is sealed, or gates have read it.
+
+        A leader that is cut off goes on appending, while the others give the same positions to other entries.
+        """
+        attested, known = copy.deepcopy(self.ledger.attested), self.ledger.last.index
+        for entry in self.tail:
+            attested.apply(entry)
+            # Marks that reach their own entry speak of another leader's log.
+            if attested.confirmed >= entry.index:
+                break
+            known = max(known, attested.confirmed, attested.sealed)
+        return next((entry for entry in self.tail if entry.index == known), self.ledger.last)
+
+    @property
     def seals(self) -> list[Seal]:
         """Those that the gates will find. A source may name more, if the log ends before their votes."""
         return self.ledger_at_end().attested.seals

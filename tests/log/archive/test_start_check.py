@@ -14,6 +14,7 @@ from galewatch.log.entries import Head, Kind, Latest
 from galewatch.log.ledger.orders import pack_record
 from galewatch.log.server import start_check
 from galewatch.log.server.process import _Process
+from tests.known_bugs.staging import run_in_virtual_time
 
 CLAIM = Claim("a", 1, "n1/x/1", 0)
 
@@ -35,7 +36,7 @@ class Scene:
         _Process._write(server, 1, api.Write(Kind.RECORD, pack_record(record), []))
         return not server._member.append.called
 
-    async def sighting(self):
+    async def sighting(self, is_first=False):
         self.held.append(self.holds(CLAIM) and self.holds(Steps([CLAIM])) and not self.holds(Stop(True)))
         return self._seen
 
@@ -49,7 +50,7 @@ class Scene:
 
     async def begin_generation(self, ended, cause, above):
         self.held.append(self.holds(CLAIM))
-        if len(self.held) > 3:  # A leader may ignore the request.
+        if len(self.held) > 4:  # A leader may ignore the request.
             self.generation = above + 1
 
     def close(self):
@@ -73,3 +74,14 @@ def test_a_sighted_entry_that_cannot_be_read_does_not_hold_them_for_ever(tmp_pat
     scene = Scene(tmp_path, monkeypatch, Sighting("c", 0, 1, 2.0), is_readable=False)
     asyncio.run(scene.check.run())
     assert not scene.holds(CLAIM)
+
+
+@pytest.mark.parametrize("call_s", [0.1, 1, 2, 4, 4.9])
+@pytest.mark.parametrize(("time", "generation"), [(1.0, 0), (2.0, 1)])
+def test_a_slow_archive_holds_them_only_briefly_and_still_shows_a_loss_first(
+    tmp_path, monkeypatch, call_s, time, generation
+):
+    scene, seen = Scene(tmp_path, monkeypatch, None), Sighting("c", 0, 1, time)
+    scene.sighting = lambda is_first=False: asyncio.sleep((1 if is_first else 7) * call_s, seen)
+    run_in_virtual_time(asyncio.wait_for(scene.check.run(), 10))
+    assert (all(scene.held), scene.generation, scene.holds(CLAIM)) == (True, generation, False)

@@ -78,9 +78,12 @@ async def add_machine(request: web.Request) -> web.Response:
     addition = await read_json(request, Addition)
     new, machines = parse_machine(addition.machine, addition.zone, holds_log=False), await _enlisted(backend)
     order = records.Enlist([new], author=author, key=key_of(request))
+    successors = [one for one in (await backend.log.membership()).machines if one.name not in machines]
     try:
+        if any(one.name == new.name for one in successors):
+            raise Refusal("conflict", f"{new.name} is replacing a log member, and is listed once it has")
         if machines.get(new.name) != new:
-            _check_newcomer(backend, new, list(machines.values()))
+            _check_newcomer(backend, new, [*machines.values(), *successors])
     except InvalidInput as error:
         await refuse(request, order, error)
     else:
@@ -125,7 +128,10 @@ async def _replace_member(request: web.Request, author: str, name: str, address:
         raise web.HTTPNotFound(text=f"no machine is named {name!r}")
     if not old.holds_log:
         raise Refusal("conflict", f"{name} holds no log: add the new machine, and remove this one")
-    _check_newcomer(backend, new, [*machines.values(), old])
+    # One that the log has taken on must be able to finish, even if an `add` of its name crossed with it.
+    listed = [*machines.values(), old]
+    if new in listed or new not in (await backend.log.membership()).machines:
+        _check_newcomer(backend, new, listed)
     try:
         await backend.log.replace_member(name, new, timeout_s=0)
     except Unavailable:

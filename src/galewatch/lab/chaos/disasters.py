@@ -75,7 +75,7 @@ class Disasters:
         """`calls` is where the targets list the requests that they get."""
         self._stage, self._calls, self._random = stage, calls, Random(seed)
         self._tenants, self._traffic = tenants, Traffic(tenants)
-        self._killed_at = 0.0
+        self._killed_at, self._safe = 0.0, 0
         self._stored_at_kill: dict[int, str] = {}
         self._backups = stage.cluster.folder.with_name("backups")
 
@@ -134,7 +134,7 @@ class Disasters:
     async def _survive(self, disaster: Callable[["Disasters"], Awaitable[int]]) -> None:
         async with Client(self._stage.cluster.client, patience_s=REJOIN_S) as client:
             await self._an_action("the cluster")
-            safe = (await client.call("GET", "/v1/head"))["position"]
+            safe = self._safe = (await client.call("GET", "/v1/head"))["position"]
             decisions = [one for one in await client.decisions(limit=100_000) if one["position"] <= safe]
             await asyncio.sleep(SYNCED_S)
             end = await disaster(self)
@@ -202,6 +202,13 @@ class Disasters:
         )
         for name in *names, *stage.workers:
             stage.install(name)
+        if lost:  # The survivors were cut off, so their log's end may never have been committed.
+            certain = int(re.findall(r"acknowledged after position (\d+)", said)[0])
+            self._stored_at_kill = {
+                position: text
+                for position, text in self._stored_at_kill.items()
+                if position <= max(certain, self._safe)
+            }
         return int(re.findall(r"The log ends at position (\d+)", said)[0])
 
 

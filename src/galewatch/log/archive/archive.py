@@ -30,6 +30,8 @@ __all__ = ["Archive", "check_address"]
 
 T = TypeVar("T")
 
+_SIGHTING_BYTES_MAX = 4096
+
 
 class Archive:
     def __init__(self, archives: Archives, cluster: str, machine: str) -> None:
@@ -65,6 +67,10 @@ class Archive:
             return b""
         name = _sighting(generation, count - 1)
         return self._from_any([self.archives.current], name, lambda store, size: store.read(name, 0, size))
+
+    def first_sighting(self, generation: int) -> bytes:
+        """It takes one call, where finding the newest takes seven. They differ only in write-once storage."""
+        return self._current().read(_sighting(generation, 0), 0, _SIGHTING_BYTES_MAX)
 
     def keep_sighting(self, generation: int, sighting: bytes) -> None:
         """Replaces the newest. Write-once storage refuses that, and is given one under the next number."""

@@ -155,11 +155,12 @@ class Archiver:
     def _voters(self) -> list[str]:
         return [voter.name for voter in self._member.members.voters]
 
-    async def sighting(self) -> Sighting | None:
-        """The archive's, if it can be read now."""
+    async def sighting(self, is_first: bool = False) -> Sighting | None:
+        """The archive's newest or first, if it can be read now."""
+        read = self.archive.first_sighting if is_first else self.archive.sighting
         if self.archive.archives.created:
             with contextlib.suppress(Unavailable):
-                return unpack(await _Duty().call(self.archive.sighting, self._member.members.generation))
+                return unpack(await _Duty().call(read, self._member.members.generation))
         return None
 
     async def keep_looking_out(self) -> NoReturn:

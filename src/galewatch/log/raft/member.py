@@ -13,7 +13,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from galewatch.cluster.config import Machine
+from galewatch.cluster.config import Machine, parse_lineage
 from galewatch.errors import InvalidInput
 from galewatch.log import messages
 from galewatch.log.archive_setting import change_in
@@ -66,7 +66,7 @@ class Member:
         """Those of `founders` that hold the log are the members until the log itself says otherwise."""
         self.store = Store(disk, Witness(witness_disk, name, cluster), cluster, settings)
         self.state = State(name, founders, self.store, clock, rng, settings)
-        self._rejoin = Rejoin(self.state)
+        self._rejoin = Rejoin(self.state, may_found=not parse_lineage(cluster)[1])
         self._election = Election(self.state, self._rejoin)
         self._relay = Relay(self.state)
         self._race = Race(self.state)

@@ -11,6 +11,9 @@ Every start begins with an inquiry. Until the reports admit it, the member neith
   remembers one, that founds the cluster. Otherwise each votes only for logs as complete as all those
   reported, and as its own witness remembers. One that has lost its witness goes by all the others'.
 
+After `recover`, nothing founds the cluster: its log exists, and may be on its way. An empty one would know
+of no stop, and of no revoked token.
+
 In each case the member takes the highest term reported, and counts its vote in that term as spent.
 """
 
@@ -52,8 +55,9 @@ class Starts:
 
 
 class Rejoin:
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, may_found: bool) -> None:
         self._state = state
+        self._may_found = may_found
         self.incarnation = state.rng.getrandbits(63)
         self.starts = Starts(self.incarnation)
         self.admitted = False
@@ -91,6 +95,11 @@ class Rejoin:
         if self.done or (self.admitted and doubt is None):
             return None
         is_new = self._seems_new()
+        if is_new and self._awaits_recovered_log():
+            return (
+                "the recovered log, which no member that has answered holds. Are their volumes mounted? "
+                "If it was never copied, put DIR/recovered into each member's data folder, and restart them"
+            )
         if not is_new and self._reports and self._all_seem_empty():
             return (
                 "a member whose data folder holds the log: those that have answered are empty, but a witness "
@@ -193,12 +202,15 @@ class Rejoin:
     def _all_seem_empty(self) -> bool:
         return not self._state.store.holds_entries and all(r.end == _NOTHING for r in self._reports.values())
 
+    def _awaits_recovered_log(self) -> bool:
+        return not self._may_found and self._all_seem_empty()
+
     def _start_over(self) -> None:
         self.admitted = self._votes_in_doubt = False
         self._reports.clear()
 
     def _consider(self) -> None:
-        if self.admitted:
+        if self.admitted or self._awaits_recovered_log():
             return
         state, store, peers, majority = (
             self._state,

@@ -2,12 +2,13 @@
 
 Snapshots that are put back restart every member, so whichever leads has yet to finish this. The lookouts
 would find the same loss, but an action could get ahead of them. An archive or a worker that does not answer
-is left to its lookout, since three members must be able to act with neither.
+in time is left to its lookout, since three members must be able to act with neither.
 """
 
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import Port, Site
@@ -26,6 +27,8 @@ from galewatch.wire.fanout import Fanout
 RETRY_S = 0.1
 PATIENCE_S = 5.0
 """For workers, which may be starting too, and for a sighted entry, which may be only in a dead archive."""
+ARCHIVE_PATIENCE_S = 8.0
+"""For all of its calls together. One that answers each slowly still gives its first sighting in time."""
 _WITH_CLAIMS = b"claim", b"steps"
 _UNCHECKED = Declined(
     "the log is still being compared with what its workers and its archive saw", overloaded=True
@@ -47,10 +50,21 @@ class StartCheck:
             head = await _head(log)
             while self._member.store.commit_index < head.index:  # Only then does it know its archive.
                 await asyncio.sleep(RETRY_S)
-            of_workers, of_archive = await asyncio.gather(self._ask_workers(), self._archiver.sighting())
-            seen = {**of_workers, sightings.ARCHIVE: of_archive}
-            await asyncio.gather(*(self._compare(log, who, one) for who, one in seen.items() if one))
+            await asyncio.gather(
+                self._check_workers(log),
+                self._check_archive(log, self._archiver.sighting()),
+                self._check_archive(log, self._archiver.sighting(is_first=True)),
+            )
         self._is_done = True
+
+    async def _check_workers(self, log: LogClient) -> None:
+        seen = await self._ask_workers()
+        await asyncio.gather(*(self._compare(log, who, one) for who, one in seen.items() if one))
+
+    async def _check_archive(self, log: LogClient, asking: Awaitable[Sighting | None]) -> None:
+        with contextlib.suppress(TimeoutError):
+            if seen := await asyncio.wait_for(asking, ARCHIVE_PATIENCE_S):
+                await self._compare(log, sightings.ARCHIVE, seen)
 
     async def _ask_workers(self) -> dict[str, Sighting | None]:
         workers = [one for one in roster.read(self._site).machines if not one.holds_log]
