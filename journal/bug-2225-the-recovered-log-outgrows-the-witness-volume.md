@@ -1,7 +1,11 @@
-# Bug 2225: the chart's recovery has room for only 1 GiB of log
+# Bug 2225: the chart's recovery had room for only 1 GiB of log
 
-**Found by** a model-run tester, on real processes. **Open.** The manual has each member's bundle, which holds the whole recovered log, copied to its witness volume. With a log of 1.1 GiB, about ten minutes of the ordinary load, the copy fails for lack of room. A cluster with an archive keeps few enough segments, but one with only a retention does not.
+**Found by** a model-run tester, on real processes. The manual sent the whole recovered log through each member's witness volume. A log of 1.1 GiB did not fit.
 
-**Cause.** `deploy/chart/templates/machines.yaml` fixes the witness volume at 1 GiB, beside 200 GiB for data, and `recovery/install.py` looks for the log only in the machine's folder. A storage class that lets the claims grow is a way round it.
+**Cause.** That volume has 1 GiB, and `recovery/install.py` looked for the log only in the machine's folder.
 
-**Test.** `tests/known_bugs/test_operators_tools.py`, an expected failure.
+**Fix.** It also looks in the data folder, and from there it moves the log, so no room is needed for a second copy. Since [members now wait](bug-2220-an-early-start-discards-the-recovered-log.md), the log can be copied into running pods.
+
+**Rejected.** A larger witness volume: a StatefulSet's claims cannot be changed by an upgrade, and it would double the storage.
+
+**Tests.** `tests/recovery/test_install.py` and `tests/deploy/test_chart.py`. `kubectl cp` itself needs a kubelet, and was not run.

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -266,3 +267,31 @@ def test_an_outage_fails_only_readiness_and_the_budget_allows_one_eviction(relea
     release.sees_a_drain()
     release.kubelet.held_back = set()
     release.await_ready(MEMBERS)
+
+
+def test_a_recovery_onto_empty_volumes_whose_pods_start_before_the_log_is_copied(release):
+    kubelet, selector = release.kubelet, "--selector=app.kubernetes.io/instance=gw"
+    folders = [kubelet.folder / f"data-{name}/galewatch" for name in MEMBERS]
+
+    def end_pods():
+        kubelet.held_back = set(MEMBERS)
+        release.kubectl("delete", "pod", "--wait=false", selector)
+        eventually(lambda: not kubelet.pods, "the pods to end")
+
+    end_pods()
+    galewatch("recover", release.folder, "--data", folders[0], "--yes")
+    for folder in folders:
+        shutil.rmtree(folder)
+    secrets = galewatch("machine", "secrets", "-c", release.folder)
+    release.plane.kubectl("apply", "--server-side", "-f-", stdin=secrets)
+    kubelet.held_back = set()
+    eventually(
+        lambda: sum(pod.passes("startup") for pod in kubelet.pods.values()) == 5, "the pods to run", 300
+    )
+    for folder in folders:
+        shutil.copytree(release.folder / "recovered", folder / "recovered")  # As `kubectl cp`.
+    end_pods()
+    kubelet.held_back = set()
+    release.await_ready(MEMBERS)
+    release.run("resume")
+    release.sees_a_drain()

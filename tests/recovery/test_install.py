@@ -126,13 +126,20 @@ def test_a_late_copy_is_taken_once_it_is_whole_whenever_the_member_restarts(site
     files = [*sorted(late.glob("*/data/*/*")), *late.glob("*/pending/n1")]
     for path in draw.sample(files, len(files)):
         copy, contents = target / path.relative_to(late), path.read_bytes()
-        for size in 0, draw.randrange(len(contents)), len(contents):
+        least = int(copy == site.pending_recovery)  # Empty, it would be an earlier release's.
+        for size in least, draw.randrange(least, len(contents)), len(contents):
             copy.parent.mkdir(parents=True, exist_ok=True)
             copy.write_bytes(contents[:size])
             install.prepare(site)
     found = salvaged(site.data)
     assert found.tail[:8] == LOG[:8] and found.members.generation == site.cluster.generation
     assert not target.exists()
+
+
+def test_a_recovery_by_an_earlier_release_is_taken(site):
+    site.pending_recovery.write_bytes(b"")
+    install.prepare(site)
+    assert is_recovered(site)
 
 
 def test_a_copy_that_lacks_a_seal_is_not_taken(site, tmp_path):

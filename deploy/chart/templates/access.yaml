@@ -35,6 +35,10 @@ data:
 {{- else if eq $object.kind "ValidatingAdmissionPolicyBinding" }}
 {{- $_ := set $object.spec "policyName" $name }}
 {{- end }}
+{{- /* See rollout.yaml for why a policy is kept. */}}
+{{- if hasPrefix "ValidatingAdmissionPolicy" $object.kind }}
+{{- $_ := set $object.metadata "annotations" (dict "helm.sh/resource-policy" "keep") }}
+{{- end }}
 {{- if ne $object.kind "ServiceAccount" }}
 ---
 {{ toYaml $object }}

@@ -2,6 +2,9 @@
 A rollout ignores the disruption budget, and in a parallel StatefulSet it also ignores unready pods of lower
 numbers. With members 0 and 1 down it would take member 4, and the quorum with it. This policy refuses that
 deletion, and the controller tries again once they are back. It is in no namespace, hence its name.
+
+It outlives the release. Once the last policy with a kind of parameter is deleted, an API server stops watching
+that kind until it restarts, and a second install would be judged by the first one's last state.
 */}}
 {{- $name := printf "galewatch-rollout.%s.%s" .Release.Namespace .Release.Name }}
 apiVersion: admissionregistration.k8s.io/v1
@@ -9,6 +12,7 @@ kind: ValidatingAdmissionPolicy
 metadata:
   name: {{ $name }}
   labels: { {{ include "galewatch.labels" . }} }
+  annotations: {helm.sh/resource-policy: keep}
 spec:
   paramKind: {apiVersion: apps/v1, kind: StatefulSet}
   matchConstraints:
@@ -37,6 +41,7 @@ kind: ValidatingAdmissionPolicyBinding
 metadata:
   name: {{ $name }}
   labels: { {{ include "galewatch.labels" . }} }
+  annotations: {helm.sh/resource-policy: keep}
 spec:
   policyName: {{ $name }}
   paramRef:

@@ -67,8 +67,8 @@ def _has_arrived(site: Site, recovered: Path) -> bool:
     if not pending.exists() or not site.machine.holds_log:
         return pending.exists()
     with contextlib.suppress(OSError, InvalidInput, msgspec.DecodeError):
-        # Earlier releases listed nothing.
-        sizes = msgspec.json.decode(pending.read_bytes() or b"{}", type=dict[str, int])
+        unlisted = b"{}" * (recovered == site.recovered)  # Earlier releases' bundles list nothing.
+        sizes = msgspec.json.decode(pending.read_bytes() or unlisted, type=dict[str, int])
         if origin(data) and all((data / name).stat().st_size == size for name, size in sizes.items()):
             members = Remains.read(data).latest().members
             if members and members.generation == site.cluster.generation:
