@@ -331,6 +331,38 @@ def test_older_needs_that_get_no_votes_delay_another_by_one_slot_at_most(older):
     assert [act.target for act in rig.live.values()] == ["h39"]
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_room_is_used_within_15_s_by_the_oldest_need_that_a_slow_reasoner_backs(seed):
+    """Older ones get no answer, though some had votes that have lapsed. Calls begin when a slot opens."""
+    rng = random.Random(seed)
+    rig = stopped_with(hosts := rng.sample(HOSTS, 10))
+    for host in rng.sample(hosts, rng.choice([0, 5, 10])):
+        rig.vote("drain_host", host)
+    for _ in range(7):
+        rig.fail(*hosts)
+        rig.wait(10)
+    left_s = {host: rng.randint(1, 8) for host in rng.sample(hosts[2:], 3)}
+    rig.record(records.Stop(False))
+    for _ in range(15):
+        asked = [need.target for need in sorted(rig.gate.arbiter.cases.open) if need.target in left_s]
+        rig.wait(1)
+        rig.gate = Gate(rig.gate.checkpoint()) if rng.random() < 0.3 else rig.gate
+        for host in asked:
+            left_s[host] -= 1
+            if left_s[host] <= 0:
+                rig.vote("drain_host", host)
+    assert [act.target for act in rig.live.values()] == [min(left_s, key=hosts.index)]
+
+
+def test_slow_votes_open_only_so_many_slots_before_their_turns(monkeypatch):
+    monkeypatch.setattr("galewatch.gate.arbiter.cases.CALLED_MAX", 3)
+    rig = stopped_with(HOSTS[:10])
+    rig.record(records.Stop(False))
+    for _ in range(12):
+        rig.wait(1)
+    assert {need.target for need in rig.gate.arbiter.cases.open} == set(HOSTS[:4])
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_among_needs_that_get_no_votes_room_goes_to_the_oldest_that_does(seed):
     """Its votes may have lapsed, and the youngest have theirs first."""

@@ -10,6 +10,7 @@ from tests.gate.deploys.test_samples_by_host import HOSTS, RULE, BehindAGateway,
 from tests.gate.deploys.test_version_cohorts import swap
 from tests.gate.orders.test_shadows import TRIALS
 from tests.gate.pods import ROLLBACK, Web, pods
+from tests.gate.rig import policy_with
 
 INTERVAL = b"scrape_interval_s: 2\n"
 
@@ -30,6 +31,23 @@ def test_a_shadows_recording_rule_delays_no_real_rollback(listed, errors_by):
         swap(web, pods("v1", HOSTS), pods("v2", HOSTS), are_versioned=are_versioned)
     web.scrape(bad=HOSTS, times=10, variant=errors_by)
     assert web.proposed == ("v2", "v1")
+
+
+@pytest.mark.parametrize("share", [0.1, 0.9])
+@pytest.mark.parametrize("were_failing", [1, 2, 3])
+def test_a_shadow_with_another_share_changes_no_wait_of_the_real_rollback(share, were_failing):
+    shadow = (
+        "rollback_trial: {target: service, reverts_deploy_within_s: 900,"
+        f" when: [{{condition: service_errors, is: firing, on_more_than: {share}}}]}}"
+    )
+    web = Web(policy=policy_with(actions=[shadow]) + INTERVAL)
+    web.scrape(good=HOSTS[were_failing:], bad=HOSTS[:were_failing], times=10, variant=RULE)
+    web.deploy("v2")
+    web.scrape(bad=HOSTS, times=10, variant=RULE)
+    assert (web.proposed == ("v2", "v1")) == (were_failing == 1)
+    actions, notice = web.gate.world.policy.actions, web.gate.arbiter.cases.level(*ROLLBACK).notices[-1]
+    for kind, its in (ROLLBACK[0], 0.5), ("rollback_trial", share):
+        assert (notice.counts_from_for(actions[kind]) > web.time) == (were_failing / 3 > its)
 
 
 @pytest.mark.parametrize("are_versioned", [False, True])

@@ -133,9 +133,9 @@ class Deploys:
                 if trace.pod <= 0 and trace.fired_ts < notice.ts:
                     fired.setdefault(name, []).append((trace.fired_ts, slot))
         return [
-            Echo("", min(its)[0], notice.ts + self.lingers_s(name), has_returned=True, condition=name)
+            Echo("", min(its)[0], notice.ts + self.lingers_s(name), True, name, share)
             for name, its in fired.items()
-            if len({slot for _, slot in its}) > min(self.shares[name]) * len(slots)
+            if (share := len({slot for _, slot in its}) / len(slots)) > min(self.shares[name])
         ]
 
     def any_fires(self, instances: list[int]) -> bool:

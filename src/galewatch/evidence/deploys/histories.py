@@ -193,7 +193,11 @@ def _notice_renamed(
 
 
 def _waits_renamed(waiting: Waiting, names: dict[str, list[str]]) -> Waiting:
-    waits = ((new, ts) for old, ts in waiting.counts_from for new in names.get(old, [old]))
+    waits = (
+        one._replace(condition=new)
+        for one in waiting.counts_from
+        for new in names.get(one.condition, [one.condition])
+    )
     return replace(waiting, counts_from=longest(waits))
 
 

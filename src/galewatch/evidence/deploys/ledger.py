@@ -127,6 +127,8 @@ class Echo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     until: float
     has_returned: bool = False
     condition: str = ANY_CONDITION
+    share: float = 1.0
+    """For the entries of `hosts`: the part of them that was failing."""
 
 
 Leftover = TypeVar("Leftover", Lingering, Echo)

@@ -99,14 +99,21 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Every instance was there and well. So instances that come and go afterwards cannot change it."""
 
 
-Waits = tuple[tuple[str, float], ...]
-"""Conditions, each with the `ts` before which its samples may still be made of another version's errors."""
+class Wait(NamedTuple):
+    condition: str
+    until: float
+    """The `ts` before which its samples may still be made of another version's errors."""
+    share: float = 1.0
+    """Of the service's instances, the most that had those errors."""
+
+
+Waits = tuple[Wait, ...]
 ANY_CONDITION = ""
 """For a wait from 0.6.0, which did not keep its condition."""
 
 
-def longest(waits: Iterable[tuple[str, float]]) -> Waits:
-    return tuple(dict(sorted(one for one in waits if one[1] > -math.inf)).items())
+def longest(waits: Iterable[Wait]) -> Waits:
+    return tuple({(one.condition, one.share): one for one in sorted(waits) if one.until > -math.inf}.values())
 
 
 class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -144,9 +151,14 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     counts_from: Waits = ()
 
     def counts_from_for(self, action: Action) -> float:
-        """A rule's old errors hold back only the kinds that rest on the condition that it showed."""
-        names = {ANY_CONDITION, *(premise.condition for premise in action.when)}
-        return max((ts for name, ts in self.counts_from if name in names), default=-math.inf)
+        """A rule's old errors hold back only the kinds with a premise that they could make true."""
+        ends = (
+            wait.until
+            for wait in self.counts_from
+            for premise in action.when
+            if wait.condition in (ANY_CONDITION, premise.condition) and wait.share > premise.on_more_than
+        )
+        return max(ends, default=-math.inf)
 
     @property
     def last_ts(self) -> float:

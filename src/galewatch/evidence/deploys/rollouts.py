@@ -28,7 +28,16 @@ from galewatch.evidence.deploys.ledger import (
     Stay,
     last_few,
 )
-from galewatch.evidence.deploys.releases import History, Notice, Waits, bounded, longest, resets, version_at
+from galewatch.evidence.deploys.releases import (
+    History,
+    Notice,
+    Wait,
+    Waits,
+    bounded,
+    longest,
+    resets,
+    version_at,
+)
 from galewatch.evidence.deploys.stays import first_sample
 from galewatch.evidence.deploys.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.deploys.traces import LATE_S, Trace
@@ -407,7 +416,7 @@ class Rollouts:
         for name, was, until, condition in lingering:
             if (version := versions.get(name, was)) != was:
                 counts_from = longest(
-                    [(condition, until), *ledger.rollouts.get(version, NO_ROLLOUT).counts_from]
+                    [Wait(condition, until), *ledger.rollouts.get(version, NO_ROLLOUT).counts_from]
                 )
                 ledger = _with_rollout(ledger, version, counts_from=counts_from)
         # Without a listed version, a name that returns counts for any deploy since its errors began.

@@ -18,6 +18,7 @@ from galewatch.evidence.deploys.releases import (
     History,
     Notice,
     Verdict,
+    Wait,
     Waits,
     bounded,
     longest,
@@ -206,6 +207,8 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
 
 def _counts_from(rollout: Rollout, ledger: Ledger, start: float) -> Waits:
     echoes = [
-        (one.condition, one.until) for one in ledger.echoes if one.has_returned and one.fired_ts < start
+        Wait(one.condition, one.until, one.share)
+        for one in ledger.echoes
+        if one.has_returned and one.fired_ts < start
     ]
     return longest([*rollout.counts_from, *echoes])

@@ -14,13 +14,14 @@
 LookAlike, Blocked, Dismissed and Escalated are *rests*: each follows a decision, which is not made again
 while it lasts. Another deploy ends all but Blocked.
 
-A need that gets no votes holds its room in a budget for nothing. So when one is escalated, the next ones open
-their slots *ahead* of their turns, side by side, and still commit in turn.
+A need that gets no votes holds its room in a budget for nothing. So when its votes are slow to come, the
+next ones are *called*: they open their slots side by side, and still commit in turn. By the time that it is
+escalated, the replicas have had time for those too, and nobody waits for the ones that they do not back.
 """
 
 from collections import defaultdict
 from collections.abc import Mapping
-from itertools import islice
+from itertools import filterfalse, islice
 from typing import final
 
 import msgspec
@@ -33,6 +34,9 @@ from galewatch.gate.state.sequence import Slot
 from galewatch.gate.support import Tally
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.world import Need
+
+CALLED_MAX = 64
+"""Of one queue at a time. Not all, or one slow answer in a storm would cost thousands of calls."""
 
 
 class _State(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, tag=True):
@@ -63,6 +67,8 @@ class Blocked(_State, frozen=True):
     """It may have a slot before its turn, because an older need has wasted its own."""
     was_backed: bool = False
     """Its votes have been enough while it waited. They may have lapsed since."""
+    is_called: bool = False
+    """It may have a slot before its turn, because an older need's votes are slow. It keeps its place."""
 
 
 @final
@@ -132,6 +138,14 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return rest if type(rest) is Blocked and (rest.ticket or rest.queue) else None
 
     @property
+    def called_in(self) -> dict[str, Slot]:
+        """If its slot is open because it was called: that slot, for each queue in which it keeps a place."""
+        state = self.state
+        if type(state) is Open and type(state.after) is Blocked and state.after.is_called:
+            return dict.fromkeys(state.wants, state.slot)
+        return {}
+
+    @property
     def heeds_votes(self) -> bool:
         """An idle one lacks grounds. One that is blocked and was backed waits only for its blocker."""
         state = self.state
@@ -175,6 +189,10 @@ class Cases:
         self._tickets: dict[Need, int] = {}
         """Of those that are `waiting`."""
         self._awaiting = defaultdict[str, dict[Need, int]](dict)
+        self._called = defaultdict[str, dict[Need, Slot]](dict)
+        """By queue: the open slots of those that were called."""
+        self.slow_queues: set[str] = set()
+        """Those whose next needs are to be called in this step."""
         for need, case in cases.items():
             self._follow(need, NO_CASE, case)
 
@@ -246,6 +264,10 @@ class Cases:
             self.blocked += (rule is not None) - (earlier is not None)
             self._blockers[need] = rule
         self._follow_awaits(need, old.state, new.state)
+        for queue in old.called_in:
+            del self._called[queue][need]
+        for queue, slot in new.called_in.items():
+            self._called[queue][need] = slot
         if waiting := new.waiting:
             self._tickets[need] = waiting.ticket
         else:
@@ -269,19 +291,40 @@ class Cases:
     def awaiting(self, worker: str, prefix: int) -> list[Need]:
         return [need for need, least in self._awaiting[worker].items() if least <= prefix]
 
-    def call_ahead(self, queue: str, most: int) -> None:
-        """Lets the first so many in a queue that have no slot open one."""
-        closed = (need for need in self._commons.queues.needs_in(queue) if need not in self.open)
-        for need in list(islice(closed, most)):
+    def call_ahead(self, queue: str, opened_by: float) -> None:
+        """A need has wasted its turn, so the next ones go ahead. Those whose slots had opened by that time
+        have had long enough for new votes, and lapsed ones no longer keep their places."""
+        overdue = {need for need, slot in self._called[queue].items() if slot.opened <= opened_by}
+        for need in *sorted(overdue), *self._next_in(queue, CALLED_MAX):
             if waiting := self[need].waiting:
-                self.put(need, self[need].with_rest(replace(waiting, is_ahead=True)))
+                was_backed = waiting.was_backed and need not in overdue
+                self.put(
+                    need,
+                    self[need].with_rest(
+                        replace(waiting, is_ahead=True, was_backed=was_backed, is_called=False)
+                    ),
+                )
                 self.due.add(need)
+
+    def _call_next(self, queue: str) -> None:
+        for need in self._next_in(queue, max(0, CALLED_MAX - len(self._called[queue]))):
+            if waiting := self[need].waiting:
+                self.put(need, self[need].with_rest(replace(waiting, is_called=True)))
+                self.due.add(need)
+
+    def _next_in(self, queue: str, most: int) -> list[Need]:
+        """The first that have no slot."""
+        return list(islice(filterfalse(self.open.__contains__, self._commons.queues.needs_in(queue)), most))
 
     def wake(self, queues: list[str]) -> None:
         self._commons.queues.wake(queues)
 
     def take_due(self) -> list[Need]:
         """In an order that every gate shares: those that have waited first, the oldest of them first."""
+        if self.slow_queues:
+            for queue in sorted(self.slow_queues):
+                self._call_next(queue)
+            self.slow_queues.clear()
         if self._commons.queues.has_woken:
             self.due.update(self._commons.take_called(self.open))
         if not self.due:

@@ -56,8 +56,8 @@ ESCALATE_AFTER_RESUMING_S = 10.0
 REVIEW_FIRST_S, REVIEW_LAST_S = 10.0, 3600.0
 DISMISSAL_PAGES_AFTER_S = 75.0
 """Its first review comes after a minute, and has had its 15 s."""
-CALLED_AHEAD = 64
-"""By each need that wastes its turn. Not all, or one slow answer in a storm would cost thousands of calls."""
+SLOWEST_CALL_S = 8.0
+"""A decision is promised in time only if the reasoner takes no longer."""
 PREFIX_PREFERRED_S = 0.2
 PREFIX_PATIENCE_S = 0.25
 """An open slot makes every worker report at once, so for this long only a recent prefix is taken."""
@@ -179,7 +179,7 @@ class Slots:
             return LAST
         if (waiting := case.waiting) is None:
             return None if case.slot else LAST  # Whoever waits now came after a slot that is open.
-        if waiting.is_ahead and not self._is_backed(case, grounds):
+        if (waiting.is_ahead or waiting.is_called) and not self._is_backed(case, grounds):
             return None  # It cannot commit yet.
         return waiting.ticket
 
@@ -312,18 +312,21 @@ class Slots:
             return Case(case.level, state, soonest(time, state.review_at))
         slot = slot or self._sequence.open_slot(self._outline.owner(need))
         awaits = dict.fromkeys(map(_WORKER, awaited), _changed_at(case, grounds)) if awaited else {}
-        wants = {}
+        wants, wake_at = {}, self._escalates_at(slot.opened)
         if type(rest) is Blocked and case.waiting:
             wants = self._commons.wants(need, self._targets.is_shadow(need))
             rest = replace(rest, was_backed=True) if is_enough else rest
-        return Case(
-            case.level, Open(slot, rest, awaits, wants), soonest(time, self._escalates_at(slot.opened))
-        )
+            # If it wastes its turn, those behind it must have their votes by then.
+            if time >= (calls_at := wake_at - SLOWEST_CALL_S - 1):
+                self._cases.slow_queues.update(wants)
+            elif wants:
+                wake_at = calls_at
+        return Case(case.level, Open(slot, rest, awaits, wants), soonest(time, wake_at))
 
     def _escalate(self, case: Case, state: Open, grounds: Grounds) -> Escalated:
         self._close(grounds.need, case, "escalated", "the replicas did not agree in time", grounds)
         for queue in state.wants:
-            self._cases.call_ahead(queue, CALLED_AHEAD)
+            self._cases.call_ahead(queue, self._clock.time - SLOWEST_CALL_S)
         count = state.after.count if isinstance(state.after, Escalated) else 0
         return Escalated(
             count + 1, self._clock.time + min(REVIEW_FIRST_S * 4 ** min(count, 8), REVIEW_LAST_S)

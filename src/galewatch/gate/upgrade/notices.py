@@ -14,6 +14,7 @@ from galewatch.evidence.deploys.releases import (
     Notice,
     Proof,
     Verdict,
+    Wait,
     bounded,
     longest,
 )
@@ -138,7 +139,7 @@ def _timeline(stints: list[list[_OldNotice]]) -> list[Notice]:
                     if old.unready_since + UNREADY_S <= end < math.inf
                     else math.inf,
                     cut_short_since=old.cut_short_since,
-                    counts_from=longest([(ANY_CONDITION, old.counts_from)]),
+                    counts_from=longest([Wait(ANY_CONDITION, old.counts_from)]),
                 )
             )
             before = stint
@@ -156,7 +157,7 @@ def _ledger(stints: list[list[_OldNotice]], in_inventory: str, time: float) -> L
             unready_until=end if old.unready_since < math.inf else math.inf,
             cut_short=old.cut_short,
             cut_short_since=old.cut_short_since,
-            counts_from=longest([(ANY_CONDITION, old.counts_from)]),
+            counts_from=longest([Wait(ANY_CONDITION, old.counts_from)]),
         )
     notices = [one for stint in stints for one in stint][1:]
     firsts = [stint[0] for stint in stints[1:]]
