@@ -14,6 +14,11 @@ condition, even one that no rule reports.
 
 **Cost.** Stored notices and ledgers have another layout than earlier builds of 0.7.0. The same traces are read as before, and the time was not measured.
 
-**Not covered.** Among entries of `hosts`, a shadow with a lower `on_more_than` on the *same* condition still makes the real kind wait.
+## A shadow with a lower share
 
-**Still open.** The shadow with a lower share. `test_472_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.
+One of three entries of `hosts` was failing before a deploy. That was enough for a shadow kind with `on_more_than: 0.1`, and the wait that it set off also held the real kind, which needs two.
+
+**Fix.** A wait also records the share of the instances that had the old errors, and holds back only a premise that so many could make true. The share is of the evidence and not of a kind, so it stays right through an edit of the policy.
+A wait from 0.8.0 has no share, and holds for every kind, as it did.
+
+**Test.** `test_a_shadow_with_another_share_changes_no_wait_of_the_real_rollback`. Two of its six cases failed before. **Cost.** One more number in each stored wait.

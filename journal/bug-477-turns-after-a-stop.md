@@ -23,7 +23,21 @@ On real processes the eighth host is drained after 12.8 s, and the outage brings
 **Cost.** With 40 and 10,000 needs stopped, a `resume` takes 4 ms and 1.1 s of CPU before, and 5 ms and 0.9 s after. If then no slot gets a vote, their escalation takes 2 ms and 0.29 s before, and 4 ms and 0.66 s after,
 and opens all 9,000 other slots (one run each, load average 41). A case has two more fields, with defaults.
 
-**Not covered.** Needs that had votes and then get none hold the room for a second slot. More than 64 silent ones take a slot more for each 64-fold. After a wasted slot, needs that never had votes race.
-Needs that are dismissed still take their turns one by one, each for as long as its calls take.
+## The second slot
 
-**Still open.** The second slot, for needs that had votes. `test_477_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.
+A need whose votes had lapsed kept its place, and if it got no more it held the room for a second slot: 26 s in all. Even without one, the next need's call began only after the first 13 s, so a call of 8 s ended at 21 s.
+
+| option | verdict |
+|---|---|
+| Lapsed votes keep no place | Not built: after each wasted slot the quickest call would win, and not the oldest need |
+| They keep it for 2 s more | Not built: the same, with any reasoner that takes longer |
+| Ask about the next needs while the first still has its slot | Chosen |
+
+When a need that holds room has had its slot for 4 s, the next 64 are *called*: they open their slots, and keep their places. By its escalation the replicas have had 9 s for them.
+Those that still lack votes lose their places, and the oldest of the rest commits at once.
+
+**Test.** The seeded `test_room_is_used_within_15_s_by_the_oldest_need_that_a_slow_reasoner_backs`, with calls of 1 to 8 s. Before, 18 of its 20 seeds failed.
+
+**Cost.** Up to 64 needs of a queue are reasoned about at a time, before their turns, whenever one call takes over 4 s. If the budget then fills, those calls were in vain.
+
+**Not covered.** Behind more than 64 older needs that get no answer, a need still waits for a further slot. Needs that are dismissed within 4 s take their turns one by one.
