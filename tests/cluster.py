@@ -15,6 +15,7 @@ import psutil
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.lab.bench.local import LocalCluster
+from galewatch.watchdog.pulse import BEAT_EVERY_S, Pulse
 from tests.programs import eventually
 
 QUICK = ReasonerSettings(median_s=0.05, p99_s=0.2, error=0)
@@ -158,16 +159,42 @@ class Cluster(LocalCluster):
 
     @contextmanager
     def paused(self, role, *names):
+        """They stay so for the whole block, however long a busy host makes it."""
         processes = [psutil.Process(self.process(name, role)) for name in names]
         for process in processes:
             process.suspend()
         try:
             _wait_until_still(processes, psutil.STATUS_STOPPED)
-            yield
+            with _beating_for(processes):
+                yield
         finally:
             for process in processes:
                 with suppress(psutil.NoSuchProcess):
                     process.resume()
+
+
+def pulse_of(process):
+    for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if "memfd:pulse" in os.readlink(descriptor):
+                with descriptor.open("r+b") as memory:
+                    return Pulse(memory.fileno())
+    return None
+
+
+@contextmanager
+def _beating_for(processes):
+    def keep_beating():
+        while not is_over.wait(BEAT_EVERY_S):
+            for pulse in pulses:
+                pulse.beat()
+
+    pulses, is_over = list(filter(None, map(pulse_of, processes))), threading.Event()
+    threading.Thread(target=keep_beating, daemon=True).start()
+    try:
+        yield
+    finally:
+        is_over.set()
 
 
 def _wait_until_still(processes, *statuses):

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ def answering(**fields):
     async def answer(*_):
         return SimpleNamespace(troubles=[], unpaged=[], **fields)
 
-    return SimpleNamespace(status=answer, ask=answer, call=answer)
+    return SimpleNamespace(status=answer, ask=answer, call=answer, is_silent=False)
 
 
 @pytest.mark.parametrize(
@@ -37,6 +38,19 @@ def test_a_silent_discovery_is_named_unless_something_else_explains_it(
 
     monkeypatch.setattr(health, "OUTAGE_S", 0)
     assert [trouble.key for trouble in asyncio.run(scenario())] == keys
+
+
+@pytest.mark.parametrize("hung", ["worker", "supervisor"])
+def test_a_first_worker_or_a_supervisor_that_does_not_answer_is_named(tmp_path, monkeypatch, hung):
+    async def scenario():
+        watch = health.Health(site_in(tmp_path), answering(leader="n1"), answering())
+        silent = SimpleNamespace(call=mock.AsyncMock(side_effect=Unavailable("no answer")))
+        links = {"worker": answering(), "supervisor": answering(), hung: silent}
+        watch._replicas, watch._supervisor._link = links.values()
+        return await watch.troubles(discovers=False)
+
+    monkeypatch.setattr(health, "OUTAGE_S", 0)
+    assert [trouble.key for trouble in asyncio.run(scenario())] == [f"{hung}_silent"]
 
 
 @pytest.mark.parametrize("has_quorum", [False, True])

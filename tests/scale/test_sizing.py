@@ -73,7 +73,7 @@ def test_a_bad_option_is_refused(text):
 def test_a_crew_starts_and_ends_processes_as_it_is_resized(monkeypatch):
     running, starts = set(), []
 
-    async def run(_, site, started):
+    async def run(_, site, *watching):
         assert site.number not in running
         running.add(site.number)
         starts.append(site.number)

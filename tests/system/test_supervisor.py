@@ -17,7 +17,6 @@ from galewatch.cluster.bundle import write_bundle
 from galewatch.cluster.config import Site, load_cluster
 from galewatch.cluster.folder import prepare_certificates, write_cluster
 from galewatch.node import children
-from galewatch.node.supervisor import Supervisor
 from tests.cluster import QUICK, Cluster, running_cluster, small_inventory, webhook
 from tests.programs import eventually
 from tests.system.repairs import drain, galewatch, is_stopped, kill_all, move, new_ports, succeeds, troubled
@@ -36,34 +35,6 @@ def test_restarts_slow_down_but_never_end_and_a_sound_run_clears_the_count():
     backoff.started(3000)
     assert (backoff.ends(3001), backoff.ends(3000 + children.SOUND_RUN_S)) == (2000, 0)
     assert backoff.ended(4000) == 0.5
-
-
-def test_a_first_gateway_is_restarted_once_it_hangs(tmp_path, monkeypatch):
-    async def scenario():
-        supervisor, beats = Supervisor(site), asyncio.Queue()
-        gateway = supervisor._crews["gateway"].children[0]
-        hear = gateway.hear
-        gateway.hear = lambda _: asyncio.gather(hear(None), beats.put(gateway._process))
-        supervisor._take_part = gateway.keep_running
-        async with asyncio.timeout(120), asyncio.TaskGroup() as tasks:
-            running = tasks.create_task(supervisor.run())
-            first = await beats.get()
-            while not gateway._silent_s:
-                await asyncio.sleep(0.01)
-            while gateway._silent_s:
-                assert await beats.get() is first
-            first.send_signal(signal.SIGSTOP)
-            with monkeypatch.context() as hurried:
-                hurried.setattr(children, "HUNG_AFTER_S", 0.3)
-                assert await first.wait() == -signal.SIGKILL
-            while await beats.get() is first:
-                pass
-            running.cancel()
-
-    asyncio.run(Cluster(tmp_path / "cluster").init(small_inventory(), None, QUICK))
-    site = Site.load(tmp_path / "cluster", "n1", tmp_path / "data")
-    site.data.mkdir()
-    asyncio.run(scenario())
 
 
 def test_a_process_that_keeps_failing_is_a_trouble_and_the_rest_of_its_machine_runs_on(cluster):

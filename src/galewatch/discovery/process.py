@@ -20,6 +20,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.records import Follow
 from galewatch.log.client import LogClient
 from galewatch.trouble import Trouble
+from galewatch.watchdog import pulse
 from galewatch.wire.fanout import Fanout
 from galewatch.wire.rpc import Server
 
@@ -61,7 +62,8 @@ class DiscoveryServer:
         server.on(api.ACCEPT, self._accept)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(server.serve(Port.DISCOVERY))
-            tasks.create_task(self._keep_settings())
+            pulse.vital(tasks.create_task(self._keep_settings()))
+            pulse.vital()
             while True:
                 await self._follow(await self._stand_by(), tasks)
 

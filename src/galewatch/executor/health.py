@@ -20,6 +20,10 @@ OUTAGE_S = 60.0
 _NO_QUORUM = Trouble("no_quorum", "It reaches no majority of the log. If none does, nothing is decided.")
 _LOG_SILENT = Trouble("log_silent", "Its log process does not answer.")
 _GATE_SILENT = Trouble("gate_silent", "Its gate process does not answer.")
+_WORKER_SILENT = Trouble("worker_silent", "Its replicas process does not answer.")
+_SUPERVISOR_SILENT = Trouble(
+    "supervisor_silent", "Its supervisor does not answer, so nothing there is restarted."
+)
 _DISCOVERY_SILENT = Trouble("discovery_silent", "Its discovery process does not answer.")
 
 
@@ -34,8 +38,11 @@ class Health:
     async def troubles(self, discovers: bool) -> list[Trouble]:
         machine = await self._supervisor.status()
         found = machine.troubles + machine.unpaged
-        with contextlib.suppress(Unavailable):
+        silent = {_SUPERVISOR_SILENT} if self._supervisor.is_silent else set()
+        try:
             found += (await self._replicas.call(replica_api.STATUS, 0, api.WAIT_S)).troubles
+        except Unavailable:
+            silent.add(_WORKER_SILENT)
         # Without a log of its own, it would be told another machine's troubles.
         outages = {_LOG_SILENT} if self._site.machine.holds_log else set()
         if outages:
@@ -57,5 +64,7 @@ class Health:
         except Unavailable:
             outages = outages or {_DISCOVERY_SILENT}  # It needs the log and the gate to start.
         now = time.monotonic()
-        self._outages = {outage: self._outages.get(outage, now) for outage in sorted(outages, key=str)}
+        self._outages = {
+            outage: self._outages.get(outage, now) for outage in sorted(outages | silent, key=str)
+        }
         return found + [outage for outage, since in self._outages.items() if now - since >= OUTAGE_S]

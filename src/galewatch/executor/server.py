@@ -29,6 +29,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.records import Claim, Result, Steps
 from galewatch.log.client import LogClient
 from galewatch.trouble import Trouble
+from galewatch.watchdog import pulse
 from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
@@ -69,21 +70,24 @@ class ExecutorServer:
         server.on(executor_api.KEEP_CREDENTIALS, self._settings.keep_credentials)
         server.on(executor_api.PROBE, partial(probe_all, self._site.folder))
         async with self._tasks:
-            for job in (
-                server.serve(Port.EXECUTOR),
+            self._tasks.create_task(server.serve(Port.EXECUTOR))
+            for vital_job in (
                 self._view.follow(lambda: self._core.actions, self._see),
                 self._keep_stepping(),
                 self._keep_posting(),
                 self._watch_for_stops(),
                 self._report_losses(),
-                self._tending.run(self._core.turn),
-                self._settings.keep_applied(),
                 self._paging.follow_gate(self._core.turn),
                 self._paging.follow_machine(self._troubles),
+                self._paging.keep_sending(self._tasks),
+            ):
+                pulse.vital(self._tasks.create_task(vital_job))
+            for job in (  # These may wait long for a disk, or for another system.
+                self._tending.run(self._core.turn),
+                self._settings.keep_applied(),
                 self._paging.watch_peers(),
                 self._paging.keep_saving(),
                 self._paging.keep_resolving(),
-                self._paging.keep_sending(self._tasks),
             ):
                 self._tasks.create_task(job)
             if self._site.cluster.generation and self._site.machine.holds_log:

@@ -43,8 +43,8 @@ from galewatch.gateway.http.garbage import Garbage
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
 from galewatch.gateway.http.transfers import Room, Transfers
 from galewatch.gateway.intake.intake import Intake
+from galewatch.watchdog import pulse
 from galewatch.wire.http import RequestHandler
-from galewatch.wire.machine import ALIVE_EVERY_S
 
 ROUTES = [
     configuration.routes,
@@ -68,6 +68,8 @@ ROUTES = [
     why_target.routes,
 ]
 EXPRESS = "POST /v1/events", "PATCH /v1/inventory", "POST /api/v1/write", "POST /v1/metrics", "POST /v1/logs"
+LATER_GATEWAYS_LIMITS = pulse.Limits(blocked_s=15, cpu_s=15)
+"""One that hangs keeps its share of new connections. The first gets longer, since it founds the cluster."""
 
 
 async def serve(site: Site) -> None:
@@ -115,11 +117,12 @@ async def serve(site: Site) -> None:
         tasks.create_task(_follow_fleets_size(backend, intake))
         if site.number:
             await backend.until_ready()  # Until then, the others serve its share of the connections better.
-            tasks.create_task(siblings.keep_reporting(lambda: meters.counts(intake.events_stored)))
+            reporting = siblings.keep_reporting(lambda: meters.counts(intake.events_stored))
+            pulse.vital(tasks.create_task(reporting))
             await siblings.is_informed.wait()
+            pulse.limit_to(LATER_GATEWAYS_LIMITS)
         else:
             tasks.create_task(siblings.serve(lambda: meters.scrape(backend, intake.events_stored)))
-            tasks.create_task(_keep_saying_alive(backend))
             tasks.create_task(backend.found())
             tasks.create_task(promql.Queries(backend, intake).run())
             tasks.create_task(machines.keep_roster(backend))
@@ -143,13 +146,6 @@ def _express_routes(app: web.Application) -> dict[str, Route]:
         name: Route(functools.partial(handle, name, handlers[name]), "seq" in openapi.OPERATIONS[name].query)
         for name in EXPRESS
     }
-
-
-async def _keep_saying_alive(backend: Backend) -> NoReturn:
-    while True:
-        with contextlib.suppress(Unavailable):
-            await backend.supervisor.say_alive()
-        await next_beat(ALIVE_EVERY_S)
 
 
 async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:

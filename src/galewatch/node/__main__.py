@@ -1,5 +1,6 @@
 """The entry point of every child process: `python -m galewatch.node ROLE DIR NAME DATA [NUMBER]`."""
 
+import ctypes
 import gc
 import importlib
 import logging
@@ -17,13 +18,16 @@ from galewatch.node.children import MODULES, label
 from galewatch.node.logs import start_logging
 from galewatch.node.memory import keep_giving_back
 from galewatch.node.scheduling import hint
+from galewatch.watchdog import pulse
 
 ON_SMALL_PAGES = "machine", "log", "discovery"
 """The log must never wait for the kernel to assemble a huge page, and the other two do little."""
+WITH_HEAVY_STEPS = "gate", "dealer", "shard", "arbiter", "replicas", "discovery"
+_PR_SET_PDEATHSIG = 1
 
 
 def _end_with_parent() -> None:
-    """The parent holds the other end of standard input, and never writes."""
+    """The parent holds the other end of standard input, and never writes. It may have ended already."""
     os.read(0, 1)
     os._exit(0)
 
@@ -31,6 +35,7 @@ def _end_with_parent() -> None:
 def main(role: str, folder: str, name: str, data: str, number: str = "0") -> None:
     if role != "machine":
         hint(role)
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # This ends even a process that hangs.
     threading.Thread(target=_end_with_parent, daemon=True).start()
     threading.Thread(target=keep_giving_back, args=[role == "gateway"], daemon=True).start()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent stops its children in order.
@@ -45,8 +50,13 @@ def main(role: str, folder: str, name: str, data: str, number: str = "0") -> Non
     # The hot paths make no cycles, and a full collection would walk the whole inventory.
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)
+
+    async def run() -> None:
+        pulse.start(pulse.HEAVY if role in WITH_HEAVY_STEPS else pulse.USUAL)
+        await serve(Site.load(Path(folder), name, Path(data), int(number)))
+
     try:
-        uvloop.run(serve(Site.load(Path(folder), name, Path(data), int(number))))
+        uvloop.run(run())
     except Exception:
         logging.getLogger("galewatch").exception("stopping")
         logging.shutdown()

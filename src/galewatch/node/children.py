@@ -1,18 +1,20 @@
-"""Runs one of a machine's processes, and starts it again whenever it ends, for ever."""
+"""Runs one of a machine's processes, and starts it again whenever it ends or hangs, for ever."""
 
 import asyncio
 import contextlib
 import dataclasses
 import logging
+import math
 import os
 import sys
 import time
-from asyncio.subprocess import PIPE, Process
+from asyncio.subprocess import Process
 from collections.abc import Callable
 from typing import NoReturn
 
 from galewatch.cluster.config import INSTANCE, Site
 from galewatch.trouble import Trouble
+from galewatch.watchdog.watch import TROUBLE_FOR_S, Hang, Watch
 
 log = logging.getLogger(__name__)
 
@@ -33,8 +35,6 @@ FAILING_ENDS = 3
 """A process is failing once it has ended this often, with no sound run between."""
 SOUND_RUN_S = 20.0
 STOP_PATIENCE_S = 5.0
-HUNG_AFTER_S = 60.0
-"""Reading a large inventory on a busy host can stop a process for a good part of this."""
 
 _ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
@@ -85,11 +85,31 @@ class Child:
         self._role, self._site = role, site
         self._backoff = Backoff()
         self._last_end = ""
-        self._process: Process | None = None
-        self._silent_s = 0.0
+        self._watch = Watch()
+        self._hang: Hang | None = None
+        self._hang_shown_until = 0.0
 
     @property
-    def trouble(self) -> Trouble | None:
+    def troubles(self) -> list[Trouble]:
+        return list(filter(None, [self._failing, self._hung]))
+
+    @property
+    def is_down(self) -> bool:
+        """It keeps ending, or it hangs and has yet to die, which a dead disk can put off for ever."""
+        return self._failing is not None or self._hang_shown_until == math.inf
+
+    @property
+    def _hung(self) -> Trouble | None:
+        if self._hang is None or time.monotonic() >= self._hang_shown_until:
+            return None
+        process = label(self._role, self._site.number)
+        return Trouble(
+            f"{'worker' if self._role == 'replicas' else self._role}_silent",
+            f"{self._site.machine.name}'s {process} process {self._hang.cause}, so it is restarted.",
+        )
+
+    @property
+    def _failing(self) -> Trouble | None:
         if (ends := self._backoff.ends(time.monotonic())) < FAILING_ENDS:
             return None
         process = label(self._role, self._site.number)
@@ -102,24 +122,14 @@ class Child:
     async def keep_running(self) -> NoReturn:
         while True:
             self._backoff.started(time.monotonic())
-            self._last_end = await run(self._role, self._site, self._started)
+            try:
+                self._last_end = await run(self._role, self._site, self._watch, self._note_hang)
+            finally:
+                self._hang_shown_until = min(self._hang_shown_until, time.monotonic() + TROUBLE_FOR_S)
             await asyncio.sleep(self._backoff.ended(time.monotonic()))
 
-    def _started(self, process: Process) -> None:
-        self._process, self._silent_s = process, 0.0
-
-    async def hear(self, _: None) -> None:
-        self._silent_s = 0.0
-
-    async def kill_when_silent(self) -> NoReturn:
-        """It counts its own sleeps, so a pause of the whole machine kills nothing."""
-        while True:
-            await asyncio.sleep(step_s := HUNG_AFTER_S / 30)
-            self._silent_s += step_s
-            if self._silent_s > HUNG_AFTER_S and self._process and self._process.returncode is None:
-                log.warning("%s's %s process hangs, so it is restarted", self._site.machine.name, self._role)
-                with contextlib.suppress(ProcessLookupError):
-                    self._process.kill()
+    def _note_hang(self, hang: Hang) -> None:
+        self._hang, self._hang_shown_until = hang, math.inf
 
 
 class Crew:
@@ -149,23 +159,33 @@ class Crew:
                 await self._resized.wait()
 
 
-async def run(role: str, site: Site, started: Callable[[Process], None] = lambda _: None) -> str:
-    """Runs a process once, and says how it ended. Cancelling this ends it."""
+async def run(role: str, site: Site, watch: Watch, on_hang: Callable[[Hang], None] | None = None) -> str:
+    """Runs a process once, and says how it ended. Cancelling this ends it. With `on_hang`, so does a hang."""
+
+    async def kill_when_hung(process: Process) -> None:
+        if on_hang:
+            on_hang(hang := await watch.until_hung())
+            log.warning(
+                "%s's %s process hangs: it %s", site.machine.name, label(role, site.number), hang.cause
+            )
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+
     arguments = role, site.folder, site.machine.name, site.data, str(site.number)
     environment = _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {}) | {INSTANCE: site.instance}
     try:
-        process = await asyncio.create_subprocess_exec(
-            sys.executable, "-P", "-m", "galewatch.node", *arguments, stdin=PIPE, env=environment
-        )
+        process = await watch.spawn([sys.executable, "-P", "-m", "galewatch.node", *arguments], environment)
     except OSError as error:
         end = f"before it could start ({error})"
     else:
-        started(process)
+        watching = asyncio.create_task(kill_when_hung(process))
         try:
             status = await process.wait()
         except asyncio.CancelledError:
             await _stop(process)
             raise
+        finally:
+            watching.cancel()
         end = f"by signal {-status}" if status < 0 else f"with status {status}"
     level = logging.INFO if end == SUCCESS else logging.WARNING
     log.log(level, "%s's %s process ended %s", site.machine.name, label(role, site.number), end)

@@ -31,6 +31,7 @@ from galewatch.node.stop_switch import StopSwitch
 from galewatch.recovery import install
 from galewatch.recovery.lock import locked
 from galewatch.trouble import Trouble
+from galewatch.watchdog.watch import Watch
 from galewatch.wire import machine
 from galewatch.wire.rpc import Server
 
@@ -62,7 +63,7 @@ async def serve_all(sites: list[Site]) -> None:
     async def run() -> None:
         async with asyncio.TaskGroup() as group:
             for site in sites:
-                group.create_task(children.run("machine", site))
+                group.create_task(children.run("machine", site, Watch()))
 
     await _until_signal(run())
 
@@ -91,11 +92,9 @@ class Supervisor:
         self._server.on(machine.STATUS, self._status)
         self._server.on(machine.DISCOVER, self._discover)
         self._server.on(machine.RUN, self._resize)
-        self._server.on(machine.ALIVE, (gateway := self._crews["gateway"].children[0]).hear)
         self._server.on(sightings.LAST, self._lookout.tell)
         old_settings.serve(self._site, self._server)
-        watches = self._peers.watch(), gateway.kill_when_silent()
-        await _first(self._server.serve(Port.SUPERVISOR), *watches, self._take_part())
+        await _first(self._server.serve(Port.SUPERVISOR), self._peers.watch(), self._take_part())
 
     @property
     def _is_superseded(self) -> bool:
@@ -168,11 +167,12 @@ class Supervisor:
 
     async def _status(self, _: None) -> machine.MachineStatus:
         running = [child for crew in self._crews.values() for child in crew.children]
-        troubles = [part.trouble for part in (*running, self._executor, self._discovery)]
-        troubles += [self._peers.trouble, self._switch.trouble, self._expiry_warning(datetime.now(UTC))]
-        pages = self._switch.clear.is_set() and self._executor.trouble is None
+        of_children = [one for child in (*running, self._executor, self._discovery) for one in child.troubles]
+        own = self._peers.trouble, self._switch.trouble, self._expiry_warning(datetime.now(UTC))
+        troubles = [*of_children, *filter(None, own)]
+        pages = self._switch.clear.is_set() and not self._executor.is_down
         return machine.MachineStatus(
-            list(filter(None, troubles)), pages, self._peers.unpaged, self._peers.roster, self._peers.sighting
+            troubles, pages, self._peers.unpaged, self._peers.roster, self._peers.sighting
         )
 
 

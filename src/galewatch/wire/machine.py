@@ -1,7 +1,5 @@
 """What a machine's supervisor answers on its port."""
 
-import contextlib
-
 import msgspec
 
 from galewatch.cluster.config import Machine, Port, Site
@@ -12,7 +10,6 @@ from galewatch.wire.link import Link
 from galewatch.wire.methods import Method
 
 PATIENCE_S = 0.5
-ALIVE_EVERY_S = 2.0
 
 
 class LaterGeneration(msgspec.Struct, frozen=True):
@@ -41,8 +38,6 @@ DISCOVER: Method[bool, None] = Method("machine.discover", bool, None)
 """Whether the machine should run a discovery process. The supervisor itself does not read the log."""
 RUN: Method[tuple[str, int], None] = Method("machine.run", tuple[str, int], None)
 """A role, and how many processes of it the machine should run. The first of them says so."""
-ALIVE: Method[None, None] = Method("machine.alive", None, None)
-"""From the first gateway, which is restarted if it stops saying so. It watches the other gateways itself."""
 
 
 class MachineClient:
@@ -51,11 +46,15 @@ class MachineClient:
     def __init__(self, site: Site) -> None:
         self._link = Link(site, site.machine, Port.SUPERVISOR)
         self._last = MachineStatus()
+        self.is_silent = False
+        """Whether the last request for its status got no answer."""
 
     async def status(self) -> MachineStatus:
         """The last answer stands while the supervisor does not give another."""
-        with contextlib.suppress(Unavailable):
-            self._last = await self._link.call(STATUS, None, PATIENCE_S)
+        try:
+            self._last, self.is_silent = await self._link.call(STATUS, None, PATIENCE_S), False
+        except Unavailable:
+            self.is_silent = True
         return self._last
 
     async def discover(self, wanted: bool) -> None:
@@ -63,9 +62,6 @@ class MachineClient:
 
     async def run(self, role: str, count: int) -> None:
         await self._link.call(RUN, (role, count), PATIENCE_S)
-
-    async def say_alive(self) -> None:
-        await self._link.call(ALIVE, None, PATIENCE_S)
 
     def close(self) -> None:
         self._link.close()

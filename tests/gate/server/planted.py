@@ -22,18 +22,19 @@ def plant_in_gate(name):
     from galewatch.errors import Unavailable
     from galewatch.gate import api, checkpoint
     from galewatch.gate.arbiter.slots import Slots
-    from galewatch.gate.crew import crew, watchdog
+    from galewatch.gate.crew import child
     from galewatch.gate.dealer.dealer import Dealer
     from galewatch.gate.history import cadence, rows, snapshot
     from galewatch.gate.server import handover, layout
     from galewatch.gate.shard.shard import Shard
     from galewatch.log.client import LogClient
     from galewatch.log.storage.disk import Folder
+    from galewatch.watchdog import pulse
 
-    cadence.SEAL_EVERY_S, rows.CHUNK_ROWS, watchdog.CPU_S_MAX = 1.0, 4, 1.0
+    cadence.SEAL_EVERY_S, rows.CHUNK_ROWS, pulse.HEAVY = 1.0, 4, pulse.HEAVY._replace(cpu_s=1.0)
     cadence.PERIODS_APART, snapshot.INLINE_BYTES_MAX, snapshot.FILE_BYTES_MAX = 1, 4000, 100_000
     api.FILE_PIECE_BYTES = 2000
-    crew.STILL_S_MAX = 5.0
+    child.LIMITS = pulse.Limits(blocked_s=5.0, cpu_s=1.0)
     upgraded = (HERE / f"upgraded-{name}").exists()
     if upgraded:
         from galewatch.lab.simulation import later_release

@@ -1,12 +1,17 @@
 """A gate in several processes: each kind is killed, paused and made to fail."""
 
+import math
+import re
+
 import psutil
 import pytest
 
-from tests.cluster import samples
+from galewatch.watchdog.pulse import Limits
+from tests.cluster import pulse_of, samples
 from tests.gate.server.conftest import ALL, await_seal, gate_of, order
 from tests.gate.server.test_faulty_gates import is_stopped, resume
 from tests.programs import eventually
+from tests.system.repairs import troubled
 
 
 @pytest.fixture(scope="module")
@@ -50,14 +55,28 @@ def test_when_one_part_is_killed_all_start_over(cluster, part, name, host):
 
 
 def test_a_paused_shard_is_named_and_then_replaced(cluster):
+    """The shard's time runs out only when the test says so, however many seals pass before that."""
+
+    def metrics():
+        return cluster.ask("GET", "/metrics", on="n5")[1]
+
     def laggards():
         parts = gate_of(cluster, "n5").get("parts", ())
         return [part["name"] for part in parts if part["behind_s"] and not part["is_running"]]
 
-    (paused := parts_of(cluster, "n5")["shard #3"]).suspend()
+    cluster.wait_ready()
+    pulse = pulse_of(paused := parts_of(cluster, "n5")["shard #3"])
+    pulse.limits = Limits(math.inf, math.inf)
+    paused.suspend()
     assert eventually(laggards, "a part to be named") == ["shard #3"]
-    assert b'gate_part_running{part="shard #3"} 0' in cluster.ask("GET", "/metrics", on="n5")[1]
+    seals = set()
+    eventually(lambda: seals.add(gate_of(cluster, "n5").get("saved_position")) or len(seals) > 6, "seals")
+    # A scrape leaves out a gate that takes over a second to answer.
+    shown = eventually(lambda: re.findall(rb'gate_part_running{part="shard #3"} (\d)', metrics()), "a scrape")
+    assert shown == [b"0"] and not has_ended(paused)
+    pulse.limits = Limits(blocked_s=5, cpu_s=1)
     eventually(lambda: has_ended(paused), "the shard to be ended")
+    troubled(cluster, "n5", "its shard #3 has not run for 5 s")
     acts_with(cluster, "n5", "h30")
 
 

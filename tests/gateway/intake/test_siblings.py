@@ -39,22 +39,6 @@ def test_a_series_that_came_to_two_gateways_is_one_example():
     assert joined(views, 7, False).examples == []
 
 
-def test_a_silent_gateway_is_restarted_once(tmp_path):
-    async def run(_, count):
-        counts.append(count)
-
-    async def scenario():
-        first = Siblings(make_site(tmp_path), SimpleNamespace(run=run), Unmatched())
-        await first._on_report(report(2, 0, 0))
-        for _ in range(3 * siblings.MISSED_REPORTS_MAX):
-            await first._on_report(report(1, 0, 0))
-            await first.keep(3)
-
-    counts = []
-    asyncio.run(scenario())
-    assert counts == [3, 2, 3]
-
-
 def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypatch):
     async def scenario():
         second, replies = Siblings(make_site(tmp_path), None, Unmatched()), asyncio.Queue()

@@ -13,7 +13,6 @@ Role = Literal["dealer", "shard", "arbiter"]
 
 PLUMBING = "GALEWATCH_PLUMBING"
 """The variable that holds a child's `Plumbing`, as JSON."""
-BEAT_EVERY_S = 0.25
 
 
 class Plumbing(msgspec.Struct, frozen=True):

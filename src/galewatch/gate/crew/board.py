@@ -1,13 +1,12 @@
-"""A little shared memory, in which each of a gate's processes shows how far it is and that it is running."""
+"""A little shared memory, in which each of a gate's processes shows how far it is."""
 
 import mmap
 import os
-import time
 
 from galewatch import memfd
 
-_FIELDS, _FIELD_BYTES = 3, 8
-_POSITION, _LOG_TIME, _BEAT = range(_FIELDS)
+_FIELDS, _FIELD_BYTES = 2, 8
+_POSITION, _LOG_TIME = range(_FIELDS)
 
 
 class Board:
@@ -29,9 +28,3 @@ class Board:
 
     def place(self, line: int) -> tuple[int, float]:
         return int(self._numbers[line * _FIELDS + _POSITION]), self._numbers[line * _FIELDS + _LOG_TIME]
-
-    def beat(self, line: int) -> None:
-        self._numbers[line * _FIELDS + _BEAT] = time.monotonic()
-
-    def still_for_s(self, line: int) -> float:
-        return time.monotonic() - self._numbers[line * _FIELDS + _BEAT]

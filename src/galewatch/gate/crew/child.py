@@ -8,11 +8,8 @@ import asyncio
 import logging
 import os
 import sys
-import threading
-import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterable
 from functools import partial
-from typing import NoReturn
 
 import msgspec
 
@@ -25,7 +22,6 @@ from galewatch.gate.crew import api
 from galewatch.gate.crew.api import Errand, Plumbing, Reply, Run
 from galewatch.gate.crew.board import Board
 from galewatch.gate.crew.streams import Stream
-from galewatch.gate.crew.watchdog import keep_watchdog_fed
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.post import Post
 from galewatch.gate.desks import DealersDesk, Handlers, ShardsDesk
@@ -35,8 +31,12 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.parts import ArbiterPart, ShardPart
 from galewatch.gate.state.clock import Clock
 from galewatch.log.passes import SWITCH_INTERVAL_S
+from galewatch.watchdog import pulse
 
 log = logging.getLogger(__name__)
+
+LIMITS = pulse.HEAVY._replace(blocked_s=15)
+"""Once it has loaded its seal, a part's loop never waits for a disk."""
 
 _encode = msgspec.msgpack.encode
 
@@ -49,20 +49,13 @@ async def serve(site: Site) -> None:
 class _Child:
     def __init__(self, site: Site, plumbing: Plumbing) -> None:
         self._plumbing, self._board, self._parent = plumbing, Board(plumbing.board), Stream(plumbing.parent)
-        threading.Thread(target=self._keep_beating, daemon=True).start()
         self._start = msgspec.msgpack.decode(self._parent.receive(), type=api.Start)
         self._files, self._tasks = Files(site.data), asyncio.TaskGroup()
         self._shards = [Stream(one) for one in plumbing.shards]
 
-    def _keep_beating(self) -> NoReturn:
-        while True:
-            self._board.beat(self._plumbing.line)
-            time.sleep(api.BEAT_EVERY_S)
-
     async def run(self) -> None:
         try:
             async with self._tasks:
-                self._tasks.create_task(keep_watchdog_fed())
                 await self._work()
         except* EOFError:
             pass  # Another process has ended, and the history will say so.
@@ -71,6 +64,7 @@ class _Child:
             log.error("this part of the gate has failed", exc_info=error)
             logging.shutdown()
             self._parent.send(_encode(api.Raised(f"{type(error).__name__}: {error}")))
+        pulse.vital()  # If the history knows of no failure, this endless wait shows it one.
         await asyncio.Event().wait()
 
     async def _work(self) -> None:
@@ -132,6 +126,7 @@ class _Child:
 
     async def _follow(self, stream: Stream, clock: Callable[[], Clock]) -> AsyncIterator[bytes]:
         """An errand takes its first step before the next message comes."""
+        pulse.limit_to(LIMITS)
         async for message in stream.messages():
             yield message
             self._board.reach(self._plumbing.line, clock().position, clock().time)

@@ -11,13 +11,12 @@ import itertools
 import os
 import socket
 import sys
-from asyncio.subprocess import PIPE, Process
+from asyncio.subprocess import Process
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Generic, NamedTuple
 
 import msgspec
-import psutil
 
 from galewatch.cluster.config import Site
 from galewatch.errors import InvalidInput, Malformed, Unavailable
@@ -26,12 +25,8 @@ from galewatch.gate.crew.api import PLUMBING, READY, Errand, Plumbing, Raised, R
 from galewatch.gate.crew.board import Board
 from galewatch.gate.crew.streams import AsyncStream
 from galewatch.gate.output import Outcome
+from galewatch.watchdog.watch import Hang, Watch
 from galewatch.wire.methods import Method, Rep, Req
-
-LOOK_EVERY_S = 0.5
-STILL_S_MAX = 15.0
-"""A child that has not run for this long is ended."""
-STILL_AFTER_S = 1.5
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_outcome = msgspec.msgpack.Decoder(Outcome).decode
@@ -41,8 +36,7 @@ _decode_reply = msgspec.msgpack.Decoder(Reply | Raised).decode
 class Fall(NamedTuple):
     cause: str
     has_raised: bool = False
-    is_frozen: bool = False
-    """It is no longer being run, as when it was paused."""
+    hang: Hang | None = None
 
 
 @dataclass
@@ -50,7 +44,7 @@ class _Child:
     name: str
     process: Process
     stream: AsyncStream
-    is_running: bool = True
+    watch: Watch
     awaited: dict[int, asyncio.Future[Reply]] = field(default_factory=dict)
 
 
@@ -119,18 +113,14 @@ class Crew:
         """The child ends when its standard input closes, and so with this process."""
         site, name = self._site, f"{role} #{number}" if number else role
         arguments = role, site.folder, site.machine.name, site.data, str(number)
-        self._board.beat(plumbing.line)
+        environment, watch = os.environ | {PLUMBING: msgspec.json.encode(plumbing).decode()}, Watch()
         try:
-            process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "galewatch.node", *arguments),
-                stdin=PIPE,
-                env=os.environ | {PLUMBING: msgspec.json.encode(plumbing).decode()},
-                pass_fds=plumbing.descriptors,
-            )
+            command = sys.executable, "-P", "-m", "galewatch.node", *arguments
+            process = await watch.spawn(command, environment, plumbing.descriptors)
         except OSError as error:
             raise Unavailable(f"its {name} could not start: {error}") from error
-        self._children.append(child := _Child(name, process, stream))
-        for watching in self._listen_to(child), self._look_at(plumbing.line, child):
+        self._children.append(child := _Child(name, process, stream, watch))
+        for watching in self._listen_to(child), _until_hung(child):
             self._closing.callback((task := asyncio.create_task(watching)).cancel)
             task.add_done_callback(self._note_fall)
 
@@ -174,7 +164,7 @@ class Crew:
 
     def parts(self) -> list[PartStatus]:
         return [
-            PartStatus(child.name, *self._board.place(line), child.is_running)
+            PartStatus(child.name, *self._board.place(line), child.watch.is_running)
             for line, child in enumerate(self._children)
         ]
 
@@ -184,7 +174,8 @@ class Crew:
 
     def _note_fall(self, watcher: asyncio.Task[Fall]) -> None:
         if not (watcher.cancelled() or self._fall.done()):
-            self._fall.set_result(watcher.result())
+            error = watcher.exception()
+            self._fall.set_result(Fall(f"it cannot hear a part: {error!r}") if error else watcher.result())
 
     async def _listen_to(self, child: _Child) -> Fall:
         with contextlib.suppress(EOFError):
@@ -195,19 +186,10 @@ class Crew:
         end = f"by signal {-status}" if status < 0 else f"with status {status}"
         return Fall(f"its {child.name} ended {end}")
 
-    async def _look_at(self, line: int, child: _Child) -> Fall:
-        """It counts looks and not seconds, since the whole machine may have been paused. A child does not
-        beat while it imports or is in one long call, but it then uses CPU time."""
-        looks, cpu_s = 0, 0.0
-        while looks * LOOK_EVERY_S < STILL_S_MAX:
-            await asyncio.sleep(LOOK_EVERY_S)
-            is_still, before_s = self._board.still_for_s(line) > STILL_AFTER_S, cpu_s
-            if is_still:
-                with contextlib.suppress(psutil.Error):
-                    cpu_s = sum(psutil.Process(child.process.pid).cpu_times()[:2])
-            child.is_running = not is_still or cpu_s > before_s
-            looks = 0 if child.is_running else looks + 1
-        return Fall(f"its {child.name} has not run for {STILL_S_MAX:.0f} s", is_frozen=True)
+
+async def _until_hung(child: _Child) -> Fall:
+    hang = await child.watch.until_hung()
+    return Fall(f"its {child.name} {hang.cause}", hang=hang)
 
 
 class Answers(Generic[Rep]):

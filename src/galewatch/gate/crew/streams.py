@@ -3,14 +3,18 @@
 import asyncio
 import contextlib
 import socket
+import struct
 import threading
 from collections import deque
 from collections.abc import AsyncIterator
+
+from galewatch.watchdog import pulse
 
 _LENGTH_BYTES = 8
 _AT_ONCE, _WHOLE = int(socket.MSG_DONTWAIT), int(socket.MSG_WAITALL)
 _BUFFER_BYTES = 4 << 20
 """So that a round's rows fit at once. The kernel may grant less."""
+_BETWEEN_BEATS = struct.pack("ll", *divmod(int(pulse.BEAT_EVERY_S * 1e6), 10**6))
 
 
 class Stream:
@@ -24,6 +28,7 @@ class Stream:
     def __init__(self, descriptor: int) -> None:
         self._socket, self._sending = socket.socket(fileno=descriptor), threading.Condition(threading.Lock())
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, _BETWEEN_BEATS)
         self._backlog = deque[bytes | memoryview]()
         self._sender = threading.Thread(target=self._send_backlog, daemon=True)
 
@@ -66,6 +71,11 @@ class Stream:
         while len(content) < count:
             try:
                 more = self._socket.recv(count - len(content), _WHOLE if content else flags)
+            except BlockingIOError:
+                if flags == _AT_ONCE and not content:
+                    raise
+                pulse.beat_while_waiting()  # An arbiter that waits for a slow shard does not hang.
+                continue
             except ConnectionError as error:
                 raise EOFError from error
             if not more:

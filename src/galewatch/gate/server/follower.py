@@ -29,6 +29,7 @@ from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attestation, MarkWithRows
 from galewatch.log.settings import Settings
+from galewatch.watchdog import pulse
 
 BREATH_S = 0.001
 """Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must
@@ -127,6 +128,7 @@ class Follower(ABC):
 
     async def _mark(self) -> NoReturn:
         confirmer = self.fold.confirmer
+        pulse.vital()
         async with asyncio.TaskGroup() as sending:
             while True:
                 if await self.bell.wait(partial(confirmer.may_mark_beside, self._on_their_way), api.WAIT_S):

@@ -58,7 +58,7 @@ class Foreman(Follower):
 
     async def _await_a_fall(self) -> NoReturn:
         fall = await self._crew.fall()
-        if fall.is_frozen or not self._under_way:
+        if (fall.hang and not fall.hang.has_spun) or not self._under_way:
             raise PartDown(fall.cause)
         indexes = range(self._under_way[0].one.indexes.start, self._under_way[-1].one.indexes.stop)
         raise Failed(indexes, fall.cause, self.fold.view.has_waiting, has_died=not fall.has_raised)

@@ -20,8 +20,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api, checkpoint, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.crew.api import Start
-from galewatch.gate.crew.crew import Crew
-from galewatch.gate.crew.watchdog import keep_watchdog_fed
+from galewatch.gate.crew.crew import Crew, Fall
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import cadence, index
 from galewatch.gate.history.files import Files
@@ -44,6 +43,8 @@ from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal
 from galewatch.log.passes import SWITCH_INTERVAL_S
 from galewatch.trouble import Trouble
+from galewatch.watchdog import pulse
+from galewatch.watchdog.watch import TROUBLE_FOR_S
 from galewatch.wire.rpc import Method, Server
 
 log = logging.getLogger(__name__)
@@ -91,7 +92,7 @@ class GateProcess:
         self._layout = Layout(site)
         self._crew: Crew | None = None
         self._follower: Follower | None = None
-        self._falls: deque[tuple[float, str]] = deque(maxlen=FALLS_TO_PAGE)
+        self._falls: deque[tuple[float, Fall]] = deque(maxlen=FALLS_TO_PAGE)
         self._queries: Queries | None = None
         self._setback: tuple[float, str] | None = None
         """Since when something has kept this gate from answering, and what did so last."""
@@ -106,7 +107,7 @@ class GateProcess:
         server.on(api.FILE, self._file)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(server.serve(Port.GATE))
-            for job in repair.keep_repairing, repair.keep_scrubbing, repair.keep_archiving, keep_watchdog_fed:
+            for job in repair.keep_repairing, repair.keep_scrubbing, repair.keep_archiving:
                 tasks.create_task(job())
             while True:
                 await self._fold_once()
@@ -135,7 +136,7 @@ class GateProcess:
     async def _end_crew(self) -> None:
         crew, self._crew = self._crew, None
         if crew and (fall := await crew.stop()):
-            self._falls.append((asyncio.get_running_loop().time(), fall.cause))
+            self._falls.append((asyncio.get_running_loop().time(), fall))
 
     # Starting
 
@@ -238,7 +239,7 @@ class GateProcess:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._answer_once_current(follower, started.attested.index))
                 tasks.create_task(follower.run())
-                tasks.create_task(self._watch(started))
+                pulse.vital(tasks.create_task(self._watch(follower)))
                 tasks.create_task(self._review_layout(follower))
         finally:
             self._follower = self._queries = None
@@ -269,8 +270,12 @@ class GateProcess:
             if self._queries and await self._layout.review(*fleet, view.clock.steady):
                 raise Restart(f"the fleet calls for {self._layout.shards} shards")
 
-    async def _watch(self, started: Course) -> NoReturn:
-        """Looks past a backlog, and past entries that cannot be read because their archive is down."""
+    async def _watch(self, follower: Follower) -> NoReturn:
+        """Looks past a backlog, and past entries that cannot be read because their archive is down.
+
+        A part that is not running is left to its watch, so that it is paged for if it hangs.
+        """
+        started = follower.fold
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
             latest = await self._attested()
@@ -278,7 +283,8 @@ class GateProcess:
                 raise Restart(f"epoch {latest.epoch} has begun")
             if latest.sealed > started.view.clock.index and latest.seals[-1].snapshot not in self._distrusted:
                 is_far = await is_far_behind(lambda: started.view.clock.index, latest.sealed, self._loading_s)
-                if is_far and self._repair.holds(latest.seals[-1].snapshot):
+                all_run = all(part.is_running for part in follower.parts())
+                if is_far and all_run and self._repair.holds(latest.seals[-1].snapshot):
                     raise Restart(f"it is far behind the seal at position {latest.seals[-1].position}")
 
     async def _after_failure(self, failed: Failed, epoch: int) -> None:
@@ -348,8 +354,11 @@ class GateProcess:
         if self._setback and now - self._setback[0] > TROUBLE_AFTER_S:
             troubles.append(Trouble("gate_down", f"The gate of {self._name} is down: {self._setback[1]}"))
         if sum(now - then < FALLS_WITHIN_S for then, _ in self._falls) >= FALLS_TO_PAGE:
-            summary = f"The gate of {self._name} keeps starting over. The last time, {self._falls[-1][1]}"
+            _, last = self._falls[-1]
+            summary = f"The gate of {self._name} keeps starting over. The last time, {last.cause}"
             troubles.append(Trouble("gate_part_failing", summary))
+        if hangs := [fall.cause for then, fall in self._falls if fall.hang and now - then < TROUBLE_FOR_S]:
+            troubles.append(Trouble("gate_silent", f"The gate of {self._name} starts over: {hangs[-1]}"))
         for part in self._follower.parts() if self._follower else ():
             if part.behind_s > TROUBLE_AFTER_S:
                 summary = f"The gate of {self._name} is behind, because its {part.name} cannot keep up"

@@ -6,7 +6,6 @@ and ask it for the sums, so that `status` and `/metrics` say the same whichever 
 
 import asyncio
 import contextlib
-import logging
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -21,11 +20,9 @@ from galewatch.gateway.backend.ups import Up, Ups
 from galewatch.wire.machine import MachineClient
 from galewatch.wire.rpc import Link, Method, Server
 
-log = logging.getLogger(__name__)
-
 REPORT_EVERY_S = 0.5
 MISSED_REPORTS_MAX = 30
-"""A gateway that hangs keeps its share of new connections, so it is restarted after so many."""
+"""After so many a gateway is forgotten, since its supervisor has by then ended it if it hangs."""
 SILENT_AFTER_S = 5.0
 _UPS_AT_ONCE = 2000
 _PATIENCE_S = 0.5
@@ -123,15 +120,14 @@ class Siblings:
         """Has the supervisor run so many. Call it once for each report that is due."""
         if count > 1:
             self._are_several.set()
-        self._missed_reports = Counter({n: its + 1 for n, its in self._missed_reports.items() if n < count})
-        if silent := [number for number, its in self._missed_reports.items() if its > MISSED_REPORTS_MAX]:
-            log.warning("gateway #%d has gone silent, so it and any later ones are restarted", min(silent))
-            count = min(silent)
+        missed = self._missed_reports.items()
+        self._missed_reports = Counter(
+            {n: its + 1 for n, its in missed if n < count and its < MISSED_REPORTS_MAX}
+        )
         if count != self._count:
             self._count = 0  # A call that fails may still have had its effect.
             await self._supervisor.run("gateway", count)
             self._count = count
-            self._missed_reports = Counter({n: its for n, its in self._missed_reports.items() if n < count})
 
     # The others
 

@@ -30,6 +30,7 @@ from galewatch.gateway.intake.statements import Statements, service_without_vers
 from galewatch.ingest.collector import no_version
 from galewatch.log.entries import Batch, Kind, Refused, Stored
 from galewatch.log.ledger.basis import Basis, Outdated
+from galewatch.watchdog import pulse
 
 BODY_BYTES_MAX = 16 << 20
 HELD_BYTES_MAX = 96 << 20
@@ -207,7 +208,7 @@ class Intake:
             tasks.create_task(self._statements.run())
             tasks.create_task(self.crowding.watch_for_stalls(self._ask_own_log))
             for lane in self._lanes.values():
-                tasks.create_task(self._keep_sending(lane, tasks))
+                pulse.vital(tasks.create_task(self._keep_sending(lane, tasks)))
 
     async def _ask_own_log(self) -> None:
         if self._backend.site.machine.holds_log:

@@ -146,10 +146,10 @@ class LocalCluster:
     def resume(self, name: str) -> None:
         self._signal(name, signal.SIGCONT)
 
-    async def ready(self, within_s: float = READY_WITHIN_S) -> None:
-        """Wait until every running machine says that it is ready."""
+    async def ready(self, within_s: float = READY_WITHIN_S, names: Sequence[str] = ()) -> None:
+        """Wait until each of these machines, or else every running one, says that it is ready."""
         deadline = asyncio.get_running_loop().time() + within_s
-        while waiting := await not_ready(self.client, self.running):
+        while waiting := await not_ready(self.client, names or self.running):
             exited = [name for name in waiting if self._running[name].poll() is not None]
             if exited or asyncio.get_running_loop().time() > deadline:
                 name = (exited or waiting)[0]

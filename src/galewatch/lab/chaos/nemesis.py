@@ -15,6 +15,7 @@ from random import Random
 
 from galewatch.lab.chaos.changes import CHANGES
 from galewatch.lab.chaos.faults import INJECTORS, LOSES_DATA, MANY_MACHINES, Blow
+from galewatch.lab.chaos.hangs import HANGS
 from galewatch.lab.chaos.names import NAMES
 from galewatch.lab.chaos.repairs import REPAIRS
 from galewatch.lab.chaos.stage import Stage
@@ -27,8 +28,8 @@ STAGGER_S = 2.0
 CALM_S = 1.0
 ROUND_S = 10.0
 """A round is not started this close to an overload or to the end."""
-KINDS = INJECTORS | NAMES | CHANGES | REPAIRS
-_ALONE = {*MANY_MACHINES, *CHANGES, *REPAIRS}
+KINDS = INJECTORS | NAMES | HANGS | CHANGES | REPAIRS
+_ALONE = {*MANY_MACHINES, *HANGS, *CHANGES, *REPAIRS}
 
 
 class Nemesis:
@@ -102,5 +103,5 @@ def _rounds(kinds: Sequence[str], random: Random) -> Iterator[list[str]]:
         deck = [small[index : index + 2] for index in range(0, len(small), 2)]
         # Faults on many machines take long, so they come up in every other deck.
         deck += [[kind] for kind in kinds if kind in MANY_MACHINES and turn % 2 == 0]
-        deck += [[kind] for kind in kinds if kind in CHANGES or kind in REPAIRS]
+        deck += [[kind] for kind in kinds if kind in HANGS | CHANGES | REPAIRS]
         yield from random.sample(deck, len(deck))

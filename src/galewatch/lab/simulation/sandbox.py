@@ -51,7 +51,7 @@ class _PerProcess(UserDict[str, Any]):
         return current().globals
 
 
-async def _oversee(role: str, site: Site, _started: object = None) -> None:
+async def _oversee(role: str, site: Site, *_watching: object) -> None:
     """The host starts processes. A supervisor adds more of a role, and may end one for good."""
     supervisor, program, role = current(), current().host.programs.get(role), label(role, site.number)
     if site.number and program:
@@ -101,7 +101,6 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "aiohttp.TCPConnector": _Connector,
         "random.SystemRandom": random.Random,
         "os.fsync": lambda _: None,
-        "signal.setitimer": lambda *_: None,
         "os.nice": lambda _: 0,
         "asyncio.start_unix_server": _no_local_socket,
         "galewatch.node.children.run": _oversee,

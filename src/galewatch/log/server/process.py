@@ -40,6 +40,7 @@ from galewatch.log.server.thread import DiskThread
 from galewatch.log.settings import Settings
 from galewatch.log.storage.disk import DiskFull, Folder
 from galewatch.log.storage.store import Job
+from galewatch.watchdog import pulse
 from galewatch.wire.rpc import Link, NotSent, Server
 
 logger = logging.getLogger(__name__)
@@ -224,6 +225,7 @@ class _Process:
             link.notify(api.PEER, message)
 
     async def _beat(self) -> NoReturn:
+        pulse.vital()
         while True:
             rest_s = self._member.tick()
             self._stir()

@@ -22,6 +22,7 @@ from galewatch.native.arenas import keep_freed_blocks
 from galewatch.replica import api
 from galewatch.replica.server.feeding.shares import Share, Shares
 from galewatch.replica.server.source import Source
+from galewatch.watchdog import pulse
 from galewatch.wire.parcels import PIECE, Parcels
 from galewatch.wire.rpc import Server
 
@@ -64,7 +65,8 @@ class Feeder:
             await self._bell.wait(lambda: self._is_wanted, 60)
             try:
                 if self._is_wanted and self.session:
-                    await self._feed(Source(self._gates, self._log, replace(self.session, reader="feeder")))
+                    source = Source(self._gates, self._log, replace(self.session, reader="feeder"))
+                    await asyncio.create_task(self._feed(source))  # It is vital only once it has loaded.
             except Unavailable as error:
                 log.info("the feeder starts over: %s", error)
             self._shares, self._by_token = None, {}
@@ -81,6 +83,7 @@ class Feeder:
         self._wanted_until = time.monotonic() + IDLE_S
         self._bell.ring()
         due_at = 0.0
+        pulse.vital()
         async for one in source.passes():
             if not shares.is_midway:  # The gap counts from an update's start, so a busy feeder never rests.
                 due_at = max(due_at, time.monotonic() - PASS_GAP_S / 2) + PASS_GAP_S

@@ -51,6 +51,7 @@ from galewatch.replica.server.streams import Starved, Stream, Subscriber, WholeS
 from galewatch.replica.voting.options import options_of
 from galewatch.replica.voting.stances import REPORT_BUSY_S, REPORT_IDLE_S, Stances
 from galewatch.trouble import Trouble
+from galewatch.watchdog import pulse
 from galewatch.wire.rpc import Link, Server
 
 log = logging.getLogger(__name__)
@@ -143,8 +144,8 @@ class Worker:
         try:
             has_groups = (await self._join()).groups > 0
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._keep_reporting())
-                tasks.create_task(self._keep_asking(has_groups))
+                pulse.vital(tasks.create_task(self._keep_reporting()))
+                pulse.vital(tasks.create_task(self._keep_asking(has_groups)))
                 if has_groups:
                     tasks.create_task(self._follow(tasks))
         finally:
@@ -254,6 +255,7 @@ class Worker:
         tasks.create_task(self._keep_comparing())
         tasks.create_task(self._keep_fetching())
         past, asks_at = None, 0.0
+        pulse.vital()
         while True:
             if stances.index >= self._session.index and stream.session != self._session.session:
                 async with stream.reading_ahead():
