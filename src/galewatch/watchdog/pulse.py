@@ -110,13 +110,14 @@ def start(limits: Limits) -> None:
 
 
 def limit_to(limits: Limits) -> None:
+    """From this moment on."""
     if _own:
         _own.limits = limits
         _own.beat()
 
 
-def beat_while_waiting() -> None:
-    """For code that blocks the loop to wait for another process, which has a watch of its own."""
+def beat() -> None:
+    """Without waiting for a turn of the loop."""
     if _own:
         _own.beat()
 

@@ -74,7 +74,7 @@ class Stream:
             except BlockingIOError:
                 if flags == _AT_ONCE and not content:
                     raise
-                pulse.beat_while_waiting()  # An arbiter that waits for a slow shard does not hang.
+                pulse.beat()  # An arbiter that waits for a slow shard does not hang.
                 continue
             except ConnectionError as error:
                 raise EOFError from error

@@ -234,6 +234,7 @@ class GateProcess:
     async def _follow(self, follower: Follower) -> None:
         started = follower.fold
         self._follower, self._repair.history = follower, started.history
+        pulse.beat()  # Its start is over, so an entry that it spins on earns its successor no more time.
         follower.on_read = partial(self._foresee_layout, started.view)
         try:
             async with asyncio.TaskGroup() as tasks:
