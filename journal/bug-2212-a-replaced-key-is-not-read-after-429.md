@@ -1,6 +1,6 @@
 # 2212. A model's replaced key is not read while the old one gets 429
 
-Found by a model-run tester, on real processes. **Open.**
+Found by a model-run tester, on real processes.
 
 A key's quota is spent, which providers answer with 429. The operator writes a good key to `secrets/NAME`. Every later call still has the old key, so no replica votes, and the faulty host is not drained. `reasoner_failing` does stand. By reading, setting the reasoner again with the new key would mend it.
 
@@ -8,4 +8,8 @@ A key's quota is spent, which providers answer with 429. The operator writes a g
 
 **Runs.** In 2 runs of 2 (one on 0.8.0), none of 88 calls in a minute had the new key. With 401 in place of 429, the next calls had it, and the host was drained.
 
-**Test.** `tests/known_bugs/test_partial_lists_and_quotas.py`, which is expected to fail.
+**Fix.** The key is read again after a 429 too. A new key does not cut a `Retry-After` short: the manual promises no call until then, and a provider may limit the whole account.
+
+**Test.** `tests/models/test_quotas.py`.
+
+**Cost.** Not timed: one read of a small file after each 429.

@@ -2,10 +2,12 @@
 
 **Found by** a model-run tester. It was in no release.
 
-**Cause.** A resolve went only to the receiver's present setting.
+A second tester showed that an Alertmanager whose `where` was narrowed kept firing for four hours.
 
-**Fix.** A page remembers the earlier settings under which it stood, in the gate's state, and its resolve goes to those too. Resolving at the change would have been simpler, but two keys of one service share an incident, which would then close while its cause stands. An old key gets five tries, since it may have been revoked.
+**Cause.** A resolve went only to the receiver's present setting, and an edit dropped all that an executor remembered.
 
-**Test.** `tests/executor/test_receivers.py`, `tests/executor/test_paging.py` and `tests/gate/test_receivers.py`.
+**First fix.** A page remembered its earlier routing keys. That left Alertmanager, the pager, an unset or retyped receiver and a restarted executor's troubles, and five 503s made it give up.
 
-**Cost.** Up to 16 settings on a page. For a machine's own troubles they are kept in memory, so a restart of its executor forgets them. A receiver that is unset, or given another type, is still sent nothing more.
+**Fix.** The gate keeps [whatever may be open](what-receivers-have.md) until its resolve is logged. An old address is tried for a day, or until it has rejected the fifth try or a later one outright, since its key may have been revoked. The cost is in that entry.
+
+**Test.** `tests/executor/test_what_receivers_have.py`, `test_receivers.py` and `test_paging.py`, and `tests/gate/test_receivers.py`.

@@ -18,7 +18,7 @@ My first plan let a new team's target only add its receiver to the standing page
 
 Alertmanager is told each minute that a page stands, and every machine sends the resolve. Both are wrong for PagerDuty, which knows only the key:
 a repeat opens an incident again that a person has resolved, and a late resolve from one machine closes the incident that another has just opened.
-So the gate counts a resolve as owed, one zone sends it, every retry waits for a fresh listing, and a machine sends one event at a time for a key. A resolve that hangs in the network while another zone takes over can still arrive late. PagerDuty's events have no order that would stop that.
+So the gate counts a resolve as owed, one zone sends it, every retry waits for a fresh listing, and a machine sends one event at a time for a key. A resolve that hangs in the network while another zone takes over can still arrive late. PagerDuty's events have no order that would stop that, so its sender now [puts it right](what-receivers-have.md).
 
 ## Notices
 

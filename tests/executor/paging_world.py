@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from galewatch.actuators import credentials
+from galewatch.actuators import credentials, lookups
 from galewatch.actuators.base import Outcome
 from galewatch.actuators.http import Answer, Caller, NoAnswer
 from galewatch.actuators.receivers import alertmanager, sender
@@ -157,5 +157,5 @@ def world(tmp_path, monkeypatch):
     monkeypatch.setattr(asyncio, "to_thread", to_thread)
     monkeypatch.setattr(unresolved.os, "fsync", lambda _: None)  # No disk loses power here.
     monkeypatch.setattr(Caller, "call", world.call)
-    monkeypatch.setattr(asyncio.BaseEventLoop, "getaddrinfo", lambda *_, **__: asyncio.sleep(0, []))
+    monkeypatch.setattr(lookups, "addresses_of", lambda _: asyncio.sleep(0, []))
     return world

@@ -5,12 +5,10 @@ import json
 from types import SimpleNamespace
 
 import pytest
-from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.http import Answer, Caller
-from galewatch.actuators.receivers import alertmanager, sender
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers import sender
 from galewatch.executor import channel, paging
 from galewatch.gate import records, work
 from galewatch.gateway.backend import settings
@@ -19,7 +17,6 @@ from tests.executor.test_paging import settings_of
 from tests.executor.test_settings import site_in
 from tests.gate.test_receivers import rig_with
 from tests.known_bugs.staging import run_in_virtual_time, with_control
-from tests.known_bugs.test_disagreements import bug
 
 ADDRESS = "http://receiver.invalid/"
 
@@ -110,19 +107,3 @@ def test_2096_a_machine_still_pages_while_its_local_stop_is_not_logged(tmp_path,
         return await supervisor._status(None)
 
     assert asyncio.run(status()).pages
-
-
-@bug("2095: each send to an Alertmanager makes a lookup of its own")
-def test_2095_a_name_that_is_slow_to_look_up_takes_one_of_the_shared_threads(scene, monkeypatch):
-    async def look_up(*_, **__):
-        began.append(asyncio.get_running_loop().time())
-        return await asyncio.sleep(30, [])
-
-    async def page_twice():
-        receiver = alertmanager.Alertmanager(lambda: [URL(ADDRESS)])
-        await asyncio.gather(*(receiver.page(Page(key, "", 0)) for key in "ab"))
-
-    began = []
-    monkeypatch.setattr(asyncio.BaseEventLoop, "getaddrinfo", look_up)
-    run_in_virtual_time(page_twice())
-    assert sum(time < 30 for time in began) <= 1

@@ -20,6 +20,7 @@ from aiohttp.http import StreamWriter
 from yarl import URL
 
 from galewatch.actuators.base import Outcome, Permit, Reply, Withheld
+from galewatch.actuators.lookups import Resolver
 
 CONNECT_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 10.0
@@ -228,7 +229,9 @@ class Caller:
             await self._session.close()
 
     def _new_session(self) -> aiohttp.ClientSession:
-        connector = aiohttp.TCPConnector(force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls)
+        connector = aiohttp.TCPConnector(
+            force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls, resolver=Resolver()
+        )
         connecting = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S)
         if not self._status_suffices:
             return aiohttp.ClientSession(connector=connector, timeout=connecting)

@@ -4,13 +4,14 @@ import asyncio
 import re
 import socket
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Iterable
 from datetime import UTC, datetime, timedelta
 
 from yarl import URL
 
-from galewatch.actuators.http import Caller
+from galewatch.actuators import lookups
+from galewatch.actuators.http import CONNECT_TIMEOUT_S, Caller
 from galewatch.actuators.receivers.messages import TEXT_MAX, Page, shorten
 from galewatch.actuators.receivers.sender import NotTaken, Sender, new_caller, post
 
@@ -20,6 +21,8 @@ TROUBLE_LIFETIME = timedelta(minutes=15)
 """Only the machine that raised a trouble can resolve it, and it may never come back."""
 RESOLVES_AT_ONCE = 500
 PEERS_MAX = 16
+LOOKUP_PATIENCE_S = 0.5
+"""After this, a message goes to the addresses that the name had last."""
 
 Call = Coroutine[None, None, str | None]
 """It gives the reason why the alerts were not taken, or None."""
@@ -32,6 +35,10 @@ class Alertmanager(Sender):
         super().__init__(urls)
         self._peer_callers = defaultdict[tuple[URL, str | None], Caller](new_caller)
         """Each peer has connections of its own, so that one which hangs cannot use up the others'."""
+        self._callers_in_use = Counter[tuple[URL, str | None]]()
+        self._addresses: dict[str, list[str]] = {}
+        self._lookups: dict[str, tuple[float, asyncio.Task[None]]] = {}
+        """Each name's latest, and when it began."""
         self._calls: set[asyncio.Task[str | None]] = set()
         self._owed: dict[URL, dict[tuple[str, int], tuple[Page, float]]] = {}
         """For each URL, the resolves that not all its peers are known to have, and when each was sent."""
@@ -85,12 +92,10 @@ class Alertmanager(Sender):
 
     async def close(self) -> None:
         await asyncio.gather(*self._calls)
-        for caller in self._peer_callers.values():
-            await caller.close()
 
     async def _send(self, page: Page, *, resolved: bool) -> None:
         urls = self._urls()
-        may_be_missed = resolved and (len(urls) > 1 or len(await _addresses_of(urls[0])) > 1)
+        may_be_missed = resolved and (len(urls) > 1 or len(await self._addresses_of(urls[0])) > 1)
         for url in urls:
             owed = self._owed.setdefault(url, {})
             owed.pop((page.key, page.number), None)
@@ -105,14 +110,38 @@ class Alertmanager(Sender):
 
     async def _calls_to(self, url: URL, alerts: list[dict[str, object]]) -> list[Call]:
         """Peers do not pass alerts on, so a name with several addresses is sent them at each."""
-        return [self._call(url, address, alerts) for address in await _addresses_of(url)]
+        return [self._call(url, address, alerts) for address in await self._addresses_of(url)]
 
     async def _call(self, url: URL, address: str | None, alerts: list[dict[str, object]]) -> str | None:
+        self._callers_in_use[peer := (url.origin(), address)] += 1
         try:
-            await post(self._peer_callers[url.origin(), address], url, alerts, address=address)
+            await post(self._peer_callers[peer], url, alerts, address=address)
         except NotTaken as error:
             return str(error)
+        finally:
+            self._callers_in_use[peer] -= 1
+            if not self._callers_in_use[peer]:  # Pods move, so this address may never be used again.
+                del self._callers_in_use[peer]
+                await self._peer_callers.pop(peer).close()
         return None
+
+    async def _addresses_of(self, url: URL) -> list[str | None]:
+        """`[None]` leaves the choice to the call, which also says what is wrong with a name that has none."""
+        host = url.raw_host or ""
+        if host not in self._lookups or self._lookups[host][1].done():
+            self._lookups[host] = time.monotonic(), asyncio.create_task(self._look_up(host))
+        began, lookup = self._lookups[host]
+        patience_s = LOOKUP_PATIENCE_S if host in self._addresses else CONNECT_TIMEOUT_S
+        await asyncio.wait([lookup], timeout=began + patience_s - time.monotonic())
+        return [*self._addresses.get(host, ())] or [None]
+
+    async def _look_up(self, host: str) -> None:
+        try:
+            self._addresses[host] = sorted(await lookups.addresses_of(host))[:PEERS_MAX]
+        except (OSError, ValueError) as error:
+            # If the name is gone, and not just its server silent, its addresses may now be another's.
+            if not (isinstance(error, socket.gaierror) and error.errno == socket.EAI_AGAIN):
+                self._addresses.pop(host, None)
 
     async def _any_of(self, calls: Iterable[Call]) -> str | None:
         """Makes all the calls, and returns as soon as one has succeeded. The others go on."""
@@ -124,16 +153,6 @@ class Alertmanager(Sender):
             if (why_not := await ended) is None:
                 break
         return why_not
-
-
-async def _addresses_of(url: URL) -> list[str | None]:
-    """`[None]` leaves the choice to the call, which also says what is wrong with a name that has none."""
-    try:
-        found = await asyncio.get_running_loop().getaddrinfo(url.raw_host, url.port, type=socket.SOCK_STREAM)
-    except (OSError, ValueError):
-        return [None]
-    addresses = sorted({str(place[0]) for *_, place in found})
-    return [*addresses[:PEERS_MAX]] if len(addresses) > 1 else [None]
 
 
 def _with_plain_names(texts: dict[str, str]) -> dict[str, str]:

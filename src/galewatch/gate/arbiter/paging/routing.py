@@ -1,13 +1,14 @@
 """Works out a message's labels, and so which receivers get it."""
 
 from collections.abc import Iterable
+from functools import lru_cache
 
 from galewatch.actuators.receivers.setting import Receiver, parse
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.records import role_of
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.state.pages import Labels
+from galewatch.gate.state.pages import STANDING_MAX, Labels
 from galewatch.policy.schema import Target
 from galewatch.policy.world import split_key
 
@@ -15,10 +16,11 @@ _PHRASES = (
     *("back in service", "blocked by", "held up", "no better", "no label", "no version"),
     *("notices dropped", "set aside", "silent under", "unsettled under"),
 )
-"""The keys that begin with several fixed words."""
+"""The keys that begin with several fixed words. A test checks every key in the source against these."""
 _CULPRITS: dict[str, Target] = {"dependency": "service", "host": "host"}
 
 
+@lru_cache(2 * STANDING_MAX)  # Each patch of the inventory asks about every standing page.
 def _parts_of(key: str) -> tuple[str, str, str]:
     """Its fixed words, the next word, and the rest."""
     begins = (one for one in _PHRASES if f"{key} ".startswith(f"{one} "))
