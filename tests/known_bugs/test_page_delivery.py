@@ -12,7 +12,6 @@ from galewatch.actuators.receivers import sender
 from galewatch.executor import channel, paging
 from galewatch.gate import records, work
 from galewatch.gateway.backend import settings
-from galewatch.node.supervisor import Supervisor
 from tests.executor.test_paging import settings_of
 from tests.executor.test_settings import site_in
 from tests.gate.test_receivers import rig_with
@@ -97,13 +96,3 @@ def test_2096_a_stopped_drill_leaves_the_originals_incident_open(scene, is_copy)
 
     scene.run(story())
     assert scene.taken[-1]["event_action"] == "trigger"
-
-
-@with_control("halt", b"", b"stop", "2096: a halt ends the executor, which also sends the pages")
-def test_2096_a_machine_still_pages_while_its_local_stop_is_not_logged(tmp_path, halt):
-    async def status():
-        supervisor = Supervisor(site_in(tmp_path))
-        supervisor._switch._hold(halt)
-        return await supervisor._status(None)
-
-    assert asyncio.run(status()).pages

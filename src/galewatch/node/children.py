@@ -25,6 +25,7 @@ MODULES = {
     **dict.fromkeys(["dealer", "shard", "arbiter"], "galewatch.gate.crew.child"),  # The gate starts these.
     "replicas": "galewatch.replica.server.worker",
     "executor": "galewatch.executor.server",
+    "paging": "galewatch.executor.halted",
     "gateway": "galewatch.gateway.server",
     "discovery": "galewatch.discovery.process",
 }

@@ -73,7 +73,7 @@ class Supervisor:
         self._site = site
         roles = ["log", "gate"] * site.machine.holds_log + ["replicas", "gateway"]
         self._crews = {role: Crew(role, site) for role in roles}
-        self._executor = Child("executor", site)
+        self._executor, self._paging = Child("executor", site), Child("paging", site)
         self._discovery = Child("discovery", site)
         self._discovery_on, self._discovery_off = asyncio.Event(), asyncio.Event()
         self._server, self._peers, self._switch = Server(site), Peers(site), StopSwitch(site)
@@ -150,6 +150,8 @@ class Supervisor:
         while True:
             await self._switch.clear.wait()
             await _first(self._executor.keep_running(), self._switch.halted.wait())
+            if self._switch.halted.is_set():  # Most stops are logged before the executor has ended.
+                await _first(self._paging.keep_running(), self._switch.clear.wait())
 
     async def _resize(self, wanted: tuple[str, int]) -> None:
         role, count = wanted
@@ -167,10 +169,11 @@ class Supervisor:
 
     async def _status(self, _: None) -> machine.MachineStatus:
         running = [child for crew in self._crews.values() for child in crew.children]
-        of_children = [one for child in (*running, self._executor, self._discovery) for one in child.troubles]
+        pager = self._executor if self._switch.clear.is_set() else self._paging
+        of_children = [one for child in (*running, pager, self._discovery) for one in child.troubles]
         own = self._peers.trouble, self._switch.trouble, self._expiry_warning(datetime.now(UTC))
         troubles = [*of_children, *filter(None, own)]
-        pages = self._switch.clear.is_set() and not self._executor.is_down
+        pages = not pager.is_down
         return machine.MachineStatus(
             troubles, pages, self._peers.unpaged, self._peers.roster, self._peers.sighting
         )

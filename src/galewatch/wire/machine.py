@@ -26,7 +26,7 @@ class LaterGeneration(msgspec.Struct, frozen=True):
 class MachineStatus(msgspec.Struct, frozen=True):
     troubles: list[Trouble] = []
     pages: bool = True
-    """Whether its executor runs, and so pages for its troubles."""
+    """Whether it runs a process that pages for its troubles."""
     unpaged: list[Trouble] = []
     """The troubles of peers that cannot page for themselves."""
     roster: Roster | None = None

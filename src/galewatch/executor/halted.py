@@ -1,0 +1,56 @@
+"""What runs in place of the executor while a local stop halts this machine: the paging, and nothing else.
+
+A halt means that the log is down, which is when a person most needs pages. This process opens no actuator and
+claims no action, so the halt rests on no check.
+"""
+
+import asyncio
+
+from galewatch.actuators import api
+from galewatch.cluster.config import Port, Site
+from galewatch.executor.health import Health
+from galewatch.executor.paging import Paging
+from galewatch.executor.settings import Settings
+from galewatch.executor.view import View
+from galewatch.gate.client import GateClient
+from galewatch.gate.work import Work
+from galewatch.log.client import LogClient
+from galewatch.trouble import Trouble
+from galewatch.watchdog import pulse
+from galewatch.wire.rpc import Server
+
+
+async def serve(site: Site) -> None:
+    gates = GateClient(site, log := LogClient(site))
+    settings, health = Settings(site, log), Health(site, log, gates)
+    paging, server = Paging(site, log, gates, settings), Server(site)
+
+    def see(told: Work) -> None:
+        settings.see(told)
+        paging.paged_index = told.paged_index
+
+    async def troubles() -> list[Trouble]:
+        return await health.troubles(settings.discovers) + paging.troubles
+
+    async def tell_troubles(_: None) -> api.Troubles:
+        return paging.trouble_pages.told
+
+    server.on(api.TROUBLES, tell_troubles)
+    server.on(api.CREDENTIALS, settings.give_credentials)
+    server.on(api.KEEP_CREDENTIALS, settings.keep_credentials)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(server.serve(Port.EXECUTOR))
+        for vital_job in (
+            View(site.machine.name, log, gates).follow(list, see),
+            paging.follow_gate(lambda _: site.machine.zone),
+            paging.follow_machine(troubles),
+            paging.keep_sending(tasks),
+        ):
+            pulse.vital(tasks.create_task(vital_job))
+        for job in (
+            settings.keep_applied(),
+            paging.watch_peers(),
+            paging.keep_saving(),
+            paging.keep_resolving(),
+        ):
+            tasks.create_task(job)
