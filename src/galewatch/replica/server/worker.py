@@ -97,6 +97,8 @@ class Worker:
             Feeder(self._gates, self._log, self._reach) if self._crew and site.machine.holds_log else None
         )
         self._failed_feeder: Link | None = None
+        self._had_fleet = False
+        """When the machine last had the right number of workers."""
         self._is_following = False
         self._stances = Stances(site.machine.zone)
         self._calls: dict[Seat, asyncio.Task[None]] = {}
@@ -163,6 +165,7 @@ class Worker:
         if self._crew and not crew and (wanted := self._crew.wanted(assignment)) != assignment.crew:
             return await self._join(wanted)
         await self._take(assignment)
+        self._had_fleet = assignment.series > 0
         self._session, settings = session, assignment.reasoner
         if self._feeder:
             self._feeder.session = session
@@ -214,11 +217,12 @@ class Worker:
                     continue
                 raise Unavailable(f"{self._name}'s session has ended")
             await self._take(assignment)
-            if not self._crew or (wanted := self._crew.wanted(assignment)) == assignment.crew:
-                fitted_at = time.monotonic()
+            if not self._crew or self._crew.wanted(assignment) == assignment.crew:
+                fitted_at, self._had_fleet = time.monotonic(), assignment.series > 0
                 continue
-            # Every zone sees the fleet grow at the same moment, so they take turns if there is time.
-            may_wait = has_groups and wanted <= 3 * assignment.crew
+            # Every zone sees the fleet grow at the same moment, so they take turns, however far it has grown.
+            # Only the first inventory finds nothing that relies on their votes.
+            may_wait = has_groups and self._had_fleet
             if time.monotonic() - fitted_at >= may_wait * RESIZE_TURN_S * self._site.machine.zone:
                 raise Unavailable("the machine is to run another number of workers")
 

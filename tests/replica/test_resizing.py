@@ -14,7 +14,7 @@ from galewatch.replica.server import crew
 from galewatch.replica.server import worker as serving
 
 
-def seconds_until_it_leaves_its_session(zone, series):
+def seconds_until_it_leaves_its_session(zone, series, had_fleet=True):
     async def sleep(seconds):
         slept.append(seconds)
 
@@ -25,19 +25,17 @@ def seconds_until_it_leaves_its_session(zone, series):
         mock.patch.object(serving, "time", SimpleNamespace(monotonic=lambda: sum(slept))),
         mock.patch.object(serving, "asyncio", SimpleNamespace(sleep=sleep)),
     ):
-        worker = mock.AsyncMock(_site=site, _crew=crew.Crew(site))
+        worker = mock.AsyncMock(_site=site, _crew=crew.Crew(site), _had_fleet=had_fleet)
         worker._gates.ask.return_value = Assignment(1200, [], crew=1, series=series, share=1.0, position=1)
         with pytest.raises(Unavailable, match="another number of workers"):
             asyncio.run(serving.Worker._keep_asking(worker, has_groups=True))
     return sum(slept)
 
 
-@pytest.mark.parametrize(
-    "series",
-    [
-        480_000,
-        pytest.param(610_000, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2204")),
-    ],
-)
-def test_2204_zones_take_turns_to_change_their_workers(series):
+@pytest.mark.parametrize("series", [480_000, 610_000, 4_000_000])
+def test_zones_take_turns_to_change_their_workers(series):
     assert len({seconds_until_it_leaves_its_session(zone, series) for zone in range(ZONES)}) == ZONES
+
+
+def test_no_zone_waits_to_take_up_the_first_inventory():
+    assert len({seconds_until_it_leaves_its_session(zone, 4_000_000, False) for zone in range(ZONES)}) == 1
