@@ -10,7 +10,6 @@ from galewatch.gate.state.clock import LAG_S_MAX
 from galewatch.gateway.intake import statements
 from galewatch.gateway.intake.intake import Intake
 from tests.gateway.intake.test_shares import FLOOD, StuckGates, store
-from tests.gateway.intake.test_statements import overrun_of
 from tests.scale.test_pace import overloads, storm
 
 
@@ -31,13 +30,6 @@ def test_1061_twice_what_the_gates_can_fold_keeps_them_busy_and_close_to_the_log
 def test_436_a_storm_leaves_votes_fresh_on_a_host_that_folds_a_quarter_of_it():
     _, lags, _ = storm(gateways=5, shards=1, rate=6e5, capacity=1.5e5)
     assert max(lags) < LAG_S_MAX
-
-
-@bug("188: small requests of facts pay only their estimate")
-def test_188_a_flood_of_small_requests_pays_for_what_slow_gates_took_over_it(monkeypatch):
-    if not overrun_of([{"fact": 1.0}], 60, monkeypatch):
-        pytest.fail("not even one large request pays")
-    assert overrun_of([{"fact": 0.125}] * 8, 60, monkeypatch) > 0
 
 
 @bug("188: a body is one entry, and nothing is decided while that is folded")

@@ -68,6 +68,8 @@ ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
 """Each can take a few hundred megabytes while it is parsed."""
 WAITING = web.AppKey("waiting", Room)
 """For the bodies of patches and policies, until they are answered."""
+PATCH_WEIGHT = 1000
+"""The smallest patch costs a gate as much as so many samples, and each of its bytes about one more."""
 
 routes = web.RouteTableDef()
 
@@ -174,6 +176,7 @@ async def patch_inventory(request: web.Request) -> web.Response:
     key = key_of(request) if IDEMPOTENCY_KEY in request.headers else ""
     (crowding := request.app[INTAKE].crowding).admit(producer, began := time.monotonic())
     text = await read_body(request, PATCH_BYTES_MAX)
+    request.app[INTAKE].admission.take((author, request.remote), PATCH_WEIGHT + len(text), time.monotonic())
     with request.app[WAITING].hold(len(text) + WAITING_BYTES_EACH):
         if len(text) <= SMALL_PATCH_BYTES:
             packed, fault, patience_s = records.pack_patch(parse_patch(text)), None, 2.0

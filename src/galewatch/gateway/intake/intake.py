@@ -21,6 +21,7 @@ from galewatch.bell import Bell
 from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frames.frame import Rows, pack_frame
 from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.intake.admission import Admission
 from galewatch.gateway.intake.crowding import Crowding
 from galewatch.gateway.intake.haste import Haste
 from galewatch.gateway.intake.novelty import Novelty
@@ -69,6 +70,7 @@ class _Failure(msgspec.Struct, frozen=True):
 
 
 class _Waiting(msgspec.Struct, frozen=True):
+    sender: int
     rows: Rows
     batch: Batch
     weight: int
@@ -108,6 +110,7 @@ class Intake:
         self.pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
         self._statements, self._novelty = Statements(backend), Novelty()
         self.crowding, self.haste = Crowding(), Haste(time.monotonic)
+        self.admission = Admission()
         self.events_stored = 0
 
     def admit(self, sender: int, size: int = 0) -> None:
@@ -168,7 +171,9 @@ class Intake:
             self._refuse(sender, "too many samples name new pods that the inventory does not list")
         is_modest, answer = is_light and not is_bulky, asyncio.get_running_loop().create_future()
         with self.haste.request(sender) as is_hurried:
-            waiting = _Waiting(rows, batch, weight, size, bulk, is_modest, is_hurried, basis, now, answer)
+            waiting = _Waiting(
+                sender, rows, batch, weight, size, bulk, is_modest, is_hurried, basis, now, answer
+            )
             with self._lane_for(waiting, is_bulky) as lane:
                 (lane.modest if is_light else lane.others).append(waiting)
                 self._bell.ring()
@@ -205,6 +210,7 @@ class Intake:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.pace.run())
+            tasks.create_task(self.admission.run(self._backend))
             tasks.create_task(self._statements.run())
             tasks.create_task(self.crowding.watch_for_stalls(self._ask_own_log))
             for lane in self._lanes.values():
@@ -232,12 +238,22 @@ class Intake:
                 await asyncio.sleep(early_s)
             await pace.departure()
             queues = [lane.modest, lane.others] if pace.has_room else [lane.modest]
-            if frame := _take_frame(queues):
+            if frame := list(filter(self._is_admitted, _take_frame(queues))):
                 events = sum(waiting.weight for waiting in frame)
                 not_before = time.monotonic() + FRAME_GAP_S * (events < SMALL_FRAME_EVENTS)
                 lane.flights += 1
                 pace.window.sending(events)
                 tasks.create_task(self._send(frame, events, lane))
+
+    def _is_admitted(self, waiting: _Waiting) -> bool:
+        """If not, it gets its answer. This is asked last, since the gates may fall behind while it queues."""
+        try:
+            self.admission.take(waiting.sender, waiting.weight, time.monotonic())
+        except Unavailable as error:
+            if not waiting.answer.done():
+                waiting.answer.set_result(_Failure(Unavailable, str(error)))
+            return False
+        return True
 
     async def _send(self, frame: list[_Waiting], events: int, lane: _Lane) -> None:
         answers: Sequence[Stored | Refused | _Failure]

@@ -103,6 +103,13 @@ class Window:
             self._fitting.popleft()
 
 
+async def is_folded(backend: Backend, index: int) -> bool:
+    """Waits up to a second for most gates and feeders to pass this entry, unless they are down."""
+    asked_at = time.monotonic()
+    await asyncio.gather(*(backend.gates.await_majority(index, port) for port in (Port.GATE, Port.REPLICAS)))
+    return time.monotonic() - asked_at < 0.9 * api.WAIT_S
+
+
 class Pace:
     def __init__(self, backend: Backend, bell: Bell) -> None:
         """It rings `bell` when a frame has ended, or there may be room for another."""
@@ -144,18 +151,11 @@ class Pace:
                     await asyncio.sleep(WATCH_EVERY_S)
 
     async def _reopen(self, watch: Watch) -> None:
-        await asyncio.gather(
-            *(self._await_majority(watch.log_index, port) for port in (Port.GATE, Port.REPLICAS))
-        )
+        for _ in range(ASKINGS_MAX):
+            if await is_folded(self._backend, watch.log_index):
+                break
         self.window.folded(watch, time.monotonic())
         self._bell.ring()
-
-    async def _await_majority(self, index: int, port: Port) -> None:
-        for _ in range(ASKINGS_MAX):
-            asked_at = time.monotonic()
-            await self._backend.gates.await_majority(index, port)
-            if time.monotonic() - asked_at < 0.9 * api.WAIT_S:
-                return
 
     async def _watch_lag(self) -> NoReturn:
         reached = 0
