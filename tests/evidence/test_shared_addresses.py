@@ -74,3 +74,38 @@ def test_an_alert_ends_if_one_server_of_a_pair_steadily_reaches_its_exporter(sig
 def test_another_clusters_server_does_not_vouch_for_an_exporter(signal):
     ups = [seen_by("a", 1, cluster="east"), seen_by("b", 0, cluster="west")]
     assert not after_an_alert(signal, A | {"cluster": "west"}, [ups] * 12).has_ended(signal)
+
+
+BARE = {"job": "node", "instance": "localhost:9100"}
+
+
+@pytest.mark.parametrize("labels", [{}, {"cluster": "east"}])
+@pytest.mark.parametrize(("spread_s", "delay_s"), [(15, 0), (15, 5), (0, 0)])
+def test_agents_whose_ups_have_equal_labels_soon_cost_no_visits(labels, spread_s, delay_s, monkeypatch):
+    site, visits, hear_up, rng = Site(), [], FactBook.hear_up, random.Random(0)
+    site.write(*(("burn_in", local(f"h{n}") | labels, 1) for n in range(3)))
+    monkeypatch.setattr(FactBook, "hear_up", lambda *given: visits.append(hear_up(*given)))
+    offsets = [rng.uniform(0, spread_s) for _ in range(1000)]
+    for _ in range(2):
+        visits.clear()
+        site.expire(15)
+        for offset in sorted(offsets, key=lambda one: one + rng.uniform(0, delay_s)):
+            site.write(("up", BARE | labels, 1), ts=site.time - 15 + offset)
+    assert not visits
+
+
+@each_sort
+def test_one_exporters_retries_and_backlog_are_not_taken_for_many_agents(signal):
+    site = after_an_alert(signal, local("h0"), [[("up", BARE, 0)] * 20] * 12)
+    for ago_s in range(300, 0, -1):
+        site.write(("up", BARE, 0), ts=site.time - ago_s)
+    site.scrape(("up", BARE, 0), times=12)
+    assert not site.has_ended(signal)
+
+
+@each_sort
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("own", [0, 1])
+def test_only_its_own_clusters_up_holds_an_alert(signal, order, own):
+    ups = [("up", BARE | {"cluster": "east"}, own), ("up", BARE | {"cluster": "west"}, 1 - own)][::order]
+    assert after_an_alert(signal, local("h0") | {"cluster": "east"}, [ups] * 12).has_ended(signal) == own

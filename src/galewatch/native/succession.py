@@ -13,13 +13,18 @@ _succession = kernel("read_succession", c_void_p, brief=True)
 _away_until = kernel("read_away_until", c_void_p, c_double, c_double, c_void_p, brief=True)
 
 ADDRESS, OWNER, LABELS, REPLICA = IS_UP - 1, 0x1FFFF << 32, 0x7F << 49, 0x7F << 56
+SITE = LABELS | REPLICA
 """The parts of a target's number. See `evidence/frames/targets.py`."""
 NAMESAKES_MAX = 8
 """An address with more `up` series than this is a different machine to each scraper, as `localhost` is."""
-_PLACES = 29
+BURST_MAX, NEWEST_WEIGHT, DRAINED_PER_S, RECENT_S = 128, 12, 30, 10.0
+"""Scrapers whose `up` series have equal labels show only by their pace. A *burst* is a leaky bucket of their
+samples, which a pair that scrapes one exporter every second never fills. A recent sample that is not the
+newest weighs only 1, since it may be a retry."""
+_PLACES = 27
 """`Scrapes.namesakes` has so many bits for other owners' `up` series, each at a hash of its labels. As many
-more mark those that were heard beside the owner's."""
-_HEARD, _OWNER_HEARD, _OWNERS_ONLY = (1 << _PLACES) - 1, 1 << 2 * _PLACES, -1
+more mark those that were heard beside the owner's. The top bits are the weight of the present burst."""
+_HEARD, _OWNER_HEARD, _BURST, _OWNERS_ONLY = (1 << _PLACES) - 1, 1 << 2 * _PLACES, 2 << 2 * _PLACES, -1
 
 
 class Succession(enum.IntEnum):
@@ -39,6 +44,12 @@ class Up(NamedTuple):
     def keys(self) -> tuple[int, int]:
         """It may bear on the series whose `key_of` is among these."""
         return self.target & ADDRESS, self.target & (ADDRESS | OWNER)
+
+
+def within(mask: int, number: int) -> int:
+    """Its remainder in these bits, which is never 0."""
+    lowest = mask & -mask
+    return number * lowest % mask + lowest
 
 
 def key_of(target: int, namesakes: int) -> int:
@@ -61,8 +72,8 @@ class Scrapes(NamedTuple):
         """After a sample of any target's `up`. The series itself was last `heard` then.
 
         An exporter may report on other hosts than its own, or be relabelled. So every `up` at the series'
-        address counts, except those heard beside one that has the series' owner. If there are too many for
-        the address to mean one exporter, only the owner's counts.
+        address counts, except those heard beside one that has the series' owner or site. If there are too
+        many for the address to mean one exporter, only the owner's counts.
         """
         if key_of(self.target, self.namesakes) not in up.keys:
             return self
@@ -73,19 +84,29 @@ class Scrapes(NamedTuple):
 
     def _with_namesake(self, up: Up) -> tuple["Scrapes", bool]:
         """And whether that `up` counts."""
-        names, has_ended = self.namesakes, math.isnan(up.value)
-        if up.target & OWNER == self.target & OWNER:
+        burst, names = divmod(self.namesakes, _BURST)
+        known, has_ended, counts = self, math.isnan(up.value), True
+        is_owners = up.target & OWNER == self.target & OWNER
+        if is_owners or within(SITE, up.target & OWNER) == self.target & SITE:
             known = self if names & _OWNER_HEARD or has_ended else Scrapes(self.target)
             if not has_ended and up.ts >= known.last:
                 names |= _OWNER_HEARD | (names & _HEARD) << _PLACES
-            return known._replace(namesakes=names), True
-        bit = 1 << (up.target & (OWNER | LABELS)) % _PLACES
-        counts = not names & bit << _PLACES
-        names = names & ~bit if has_ended else names | bit
-        if (names & _HEARD).bit_count() <= NAMESAKES_MAX:
-            return self._replace(namesakes=names), counts
-        known = self if names & _OWNER_HEARD else Scrapes(self.target)
-        return known._replace(namesakes=_OWNERS_ONLY), False
+        else:
+            bit = 1 << (up.target & (OWNER | LABELS)) % _PLACES
+            counts = not names & bit << _PLACES
+            names = names & ~bit if has_ended else names | bit
+        burst = 0 if is_owners else self._burst_with(up.ts, burst) if counts else burst + 1
+        if (names & _HEARD).bit_count() <= NAMESAKES_MAX and burst < BURST_MAX:
+            return known._replace(namesakes=names + burst * _BURST), counts
+        is_mixed = not names & _OWNER_HEARD or (counts and burst >= BURST_MAX)
+        return (Scrapes(self.target) if is_mixed else self)._replace(namesakes=_OWNERS_ONLY), False
+
+    def _burst_with(self, ts: float, burst: int) -> int:
+        """An older sample, as from a scraper that is catching up, says nothing of the pace."""
+        gap_s = ts - max(self.last, self.removed, self.witness_to)
+        if gap_s > 0:
+            return max(0, burst - int(min(gap_s, RECENT_S) * DRAINED_PER_S)) + NEWEST_WEIGHT
+        return burst + (gap_s > -RECENT_S)
 
     def _with_witness(self, up: Up, settles_s: float, silence_s: float) -> "Scrapes":
         """One server of an HA pair that has reached the exporter throughout `settles_s` would have fired its

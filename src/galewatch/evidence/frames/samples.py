@@ -22,6 +22,7 @@ from galewatch.evidence.frames.provenance import LABELLED
 from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.deal import ROW_BYTES, Optionals, columns_from, scattered
+from galewatch.native.fold import IS_UP
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import pack_encoded, unpack_encoded
 from galewatch.native.succession import ADDRESS, OWNER, Up
@@ -162,7 +163,8 @@ class Samples:
         return replace(self, variants=variants) if variants.any() else self
 
     def target_at(self, row: int) -> int:
-        return 0 if self.targets is None else self.targets.item(row) & (ADDRESS | OWNER)
+        target = 0 if self.targets is None else self.targets.item(row)
+        return target & (ADDRESS | OWNER) if target & IS_UP else target
 
     def up_at(self, row: int, time: float) -> Up:
         target = 0 if self.targets is None else self.targets.item(row)

@@ -4,8 +4,9 @@ A row has one if it is a sample of a host or a tenant, a fact, or an `up`. See `
 
     bits 0-30   a hash of its job and address
     bit 31      it is an `up`
-    bits 32-48  a hash of its *owner*: the host that it names, or else its pod, tenant or service. Agents that
-                all scrape `localhost:9100` differ here
+    bits 32-48  a hash of its *owner*: the host that it names, or else its pod, tenant, service or site.
+                Agents that all scrape `localhost:9100` differ here
+    bits 49-62  of any row but an `up`: a hash of its *site*, such as its cluster, or 0 if it names none
     bits 49-55  of an `up`: a hash of all its labels but the replica's
     bits 56-62  of an `up`: its replica label, which tells the servers of an HA pair apart
 """
@@ -15,12 +16,25 @@ from collections.abc import Mapping
 import xxhash
 
 from galewatch.native.fold import IS_UP
-from galewatch.native.succession import LABELS, OWNER, REPLICA
+from galewatch.native.succession import LABELS, OWNER, REPLICA, SITE, within
 from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, spelt
 from galewatch.policy.schema import Labels
 
 SCRAPED_SUBJECTS = "host", "tenant"
 """A service has many pods, so there a second target says nothing of the first."""
+SITE_LABELS = (
+    "cluster",
+    "k8s.cluster.name",
+    "k8s_cluster_name",
+    "prometheus",
+    "region",
+    "datacenter",
+    "dc",
+    "site",
+    "env",
+    "environment",
+)
+"""The usual external labels, which a scraper puts on all that it sends, `up` and alerts included."""
 
 
 def job_and_address(labels: Mapping[str, str]) -> tuple[str, str] | None:
@@ -41,22 +55,19 @@ class TargetNumbers:
         if not (names := job_and_address(labels)):
             return 0
         originals = labels.get(EXPORTED + "job", ""), labels.get(EXPORTED + "instance", "")
-        owner = next(filter(None, map(labels.get, self._owners)), "")
-        number = (_hash(*names, *originals) % IS_UP or 1) | _within(OWNER, _hash(owner))
+        site = [f"{key}={labels[key]}" for key in SITE_LABELS if labels.get(key)]
+        name = next(filter(None, map(labels.get, self._owners)), "")
+        site_as_owner = within(OWNER, _hash(*site))
+        owner = within(OWNER, _hash(name)) if name else site_as_owner
+        number = (_hash(*names, *originals) % IS_UP or 1) | owner
         if not is_up:
-            return number
+            return number | within(SITE, site_as_owner) if site else number
         rest = sorted(f"{key}={value}" for key, value in labels.items() if key not in self._replicas)
         replica = next(filter(None, map(labels.get, self._replicas)), "")
         # Unlike a hash, a remainder always tells apart two names that differ in one letter or digit.
-        server = _within(REPLICA, int.from_bytes(replica.encode(errors="replace")))
-        return number | IS_UP | _within(LABELS, _hash(*rest)) | server
+        server = within(REPLICA, int.from_bytes(replica.encode(errors="replace")))
+        return number | IS_UP | within(LABELS, _hash(*rest)) | server
 
 
 def _hash(*texts: str) -> int:
     return xxhash.xxh32_intdigest("\0".join(texts).encode(errors="replace"))
-
-
-def _within(mask: int, number: int) -> int:
-    """Its remainder in these bits, which is never 0."""
-    lowest = mask & -mask
-    return number * lowest % mask + lowest
