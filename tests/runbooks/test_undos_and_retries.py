@@ -111,6 +111,28 @@ def test_a_host_stays_drained_until_it_comes_back_from_its_reboot(order):
     assert rig.last_act().kind == "undrain"
 
 
+@pytest.mark.parametrize("order", [("drain", "reboot"), ("reboot", "drain")])
+@pytest.mark.parametrize("leave_after_s", [1, 300])
+@pytest.mark.parametrize("came_back", [False, True])
+def test_instances_that_leave_do_not_show_that_their_host_came_back(order, leave_after_s, came_back):
+    text = FAULTY.replace("busy: {of: host}", "busy: {of: instance}")
+    reboot = f"reboot: {{{WHEN.replace('bad', 'busy')}, settles_s: 60}}"
+    rig = Rig(f"{text}  drain: {{{WHEN}}}\n  {UNDRAIN}\n  {reboot}\n".encode())
+    rig.patch(hosts=[{"id": "new", "rack": "r0"}])
+    service = min(rig.gate.world.targets["service"])
+    rig.move(service, "new", "h1")
+    for step in order:
+        rig.fail("new") if step == "drain" else rig.send("busy", 50, 50, 50, service=service, host="new")
+        rig.do(step, "new")
+    rig.wait(61)
+    if came_back:
+        rig.send("busy", 50, service=service, host="new")
+    rig.wait(leave_after_s)
+    rig.move(service, "h1", "h2")
+    rig.heal("new")  # A sensor outside the host reads healthy, as one of heat does once it is off.
+    assert rig.vote("undrain", "new") == ["act" if came_back else "other_cause"]
+
+
 def test_a_ladder_goes_on_once_a_person_has_finished_a_drain_with_no_undo():
     rig = rig_with(f"drain: {{{WHEN}, verb: drain_host}}", f"reboot: {{{WHEN}, after: drain, settles_s: 10}}")
     rig.result(act := running(rig, "drain"), "failed")

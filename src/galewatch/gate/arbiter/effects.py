@@ -122,14 +122,20 @@ class Effects:
     def _is_hidden_by(self, drain: Force | None, need: Need, force: Force) -> bool:
         """A drain moves or stops a host's instances, so none can show a recovery until the host is back.
 
-        But instances are silent too if their host never came back from a reboot. So the drain explains the
-        silence of those that are still listed only if it came after that action, as did a sample of theirs.
+        But instances also fall silent, and leave, if their host never came back from a reboot. So one of
+        them must have reported after that action, and the drain must have come later. If they have all left,
+        a report from after the action had settled is enough.
         """
         policy, level = self._kinds.policy, self._cases[need].level.of(force.item)
-        came_back = drain is not None and drain.finished >= force.finished < level.last_heard
+        is_emptied = level.last_heard == NEVER
+        heard_for_s = (level.leavers_heard if is_emptied else level.last_heard) - force.finished
+        if drain is not None and drain.finished >= force.finished:
+            came_back = heard_for_s > 0
+        else:
+            came_back = is_emptied and heard_for_s > policy.actions[need.kind].settling_s
         return (
             level.is_silent
-            and (came_back or level.last_heard == NEVER)
+            and came_back
             and level.shows is not FIRING
             and all(
                 policy.signals[policy.conditions[member].signal].of == "instance"

@@ -7,8 +7,10 @@ person's veto, but it is forgotten once its target has been away for a month.
 If its kind has items, a veto covers one, until that one recovers.
 
 Invariant: a veto stays ended only while the log shows the recovery that ended it. So an ended one is
-remembered, and stands again if those samples are retracted.
+remembered, and stands again if those samples are retracted, or if a failing instance that was away returns.
 """
+
+import math
 
 from msgspec.structs import replace
 
@@ -65,6 +67,10 @@ class Vetoes:
 
     def hear(self, need: Need, level: Level) -> None:
         """Ends each of the need's vetoes for which this level shows what it was waiting for."""
+        for ended in self._controls.ended_vetoes.get(self._name(need), ()) if level.absent_from else ():
+            left_at = level.absent_from.get(ended.veto.item, math.inf)
+            if left_at < ended.positions[1] and ended.since <= level.owed_since:
+                self.restore(ended)
         for one in self._of(need):
             within_s = self._outline.policy.actions[need.kind].reverts_deploy_within_s
             if one.hold.until == "recovery":
@@ -78,7 +84,8 @@ class Vetoes:
     def _has_recovered(self, need: Need, veto: Placed, level: Level) -> bool:
         item, position = veto.hold.item, self._clock.position
         is_edit = position in self._controls.policies_at[-1:]
-        if item and not is_edit and level.of(item).went_at == position:
+        own = level.of(item)
+        if item and not is_edit and own.went_at == position and own.owed_since < veto.since:
             return True
         is_later = level.went_at > veto.position and level.owed_since < veto.since <= level.went_ts
         return is_later and self._ends_with_target(need, veto)

@@ -41,7 +41,7 @@ class WholeHand(Hands):
 
     def __init__(self, end: ShardEnd) -> None:
         self._end, self._resolver = end, Resolver(Samples.read([]))
-        self._last_look = LastLook([], {})
+        self._last_look = LastLook()
 
     def take(self, samples: Samples) -> Samples:
         self._resolver = Resolver(samples)

@@ -19,7 +19,7 @@ from galewatch.evidence.deploys import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.gate.levels import QUIET, Level, Persistence
-from galewatch.gate.shard.debtors import Debtors
+from galewatch.gate.shard.debtors import Debtors, with_debtors
 from galewatch.gate.shard.item_levels import NOTHING, Recalled
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
 from galewatch.gate.shard.watches import Watch, is_recovery, lacks_a_run
@@ -100,8 +100,10 @@ class Needs:
 
     def has_awaited_run(self, need: Need) -> bool:
         """Whether a healthy run has come that its watch has yet to look for."""
-        since = watch.absent_since if (watch := self.watches.get(need)) else NEVER
-        return since < NEVER and is_recovery(Premises(need, self._shard.seen, self._shard.time), since)
+        watch = self.watches.get(need)
+        if watch is None or (watch.absent_since == NEVER and not watch.debtors):
+            return False
+        return watch.has_awaited_run(Premises(need, self._shard.seen, self._shard.time))
 
     def confirm_recovery(self, need: Need, position: int) -> None:
         watch = self.watches[need]
@@ -141,12 +143,17 @@ class Needs:
         is_settled = watch.told.has_gone and watch.absent_since == NEVER and not watch.debtors
         return not is_settled and self._usual_level(need) is QUIET
 
-    def await_recovery(self, need: Need, since: float, debtors: Debtors | None = None) -> None:
+    def await_recovery(self, need: Need, since: float) -> None:
         """For a symptom that was present at this time, of which the evidence may have no memory."""
         self.due.add(need)
         watch = self._watch(need)
-        watch.debtors = debtors or watch.debtors
         watch.absent_since = max(since, watch.absent_since) if watch.absent_since < NEVER else since
+
+    def await_debtors(self, need: Need, returned: Debtors) -> None:
+        self.due.add(need)
+        watch = self._watch(need)
+        watch.debtors = with_debtors(watch.debtors, returned.each, max(returned.since, watch.owed_since))
+        watch.absent_from = returned.absences() | watch.absent_from
 
     def retell(self, need: Need) -> None:
         """With no watch, only the policy implies what the arbiter was told. So a new policy needs this."""

@@ -10,7 +10,9 @@ the rest of the fleet is the view that the dealer last shared (`evidence/fleet.p
 from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch.cluster.config import ZONES
 from galewatch.evidence.causes import Culprit
@@ -29,7 +31,8 @@ from galewatch.gate.lasting import Table
 from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level, joined_targets, needs_touched
 from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
-from galewatch.gate.shard.debtors import Debtors, debtors_of
+from galewatch.gate.shard import ailments
+from galewatch.gate.shard.debtors import Debtor, Debtors, instances_debtors, own_debtors, with_debtors
 from galewatch.gate.shard.health import health_by_rule
 from galewatch.gate.shard.line import Lines, Place
 from galewatch.gate.shard.needs import Needs
@@ -71,12 +74,17 @@ class _Reader(NamedTuple):
     awaited: str | None
 
 
-class LastLook(NamedTuple):
+class LastLook(msgspec.Struct):
     """What the evidence shows of the subjects that a patch is about to take away."""
 
-    recovered: list[Need]
+    recovered: list[Need] = []
     """Those whose healthy run has come since they were last read."""
-    debtors: dict[Need, Debtors]
+    unpaid: dict[Need, set[Debtor]] = {}
+    """Of the debtors that are back from an earlier absence."""
+    debtors: dict[Need, list[Debtor]] = {}
+    """Among the targets' own series."""
+    instances_debtors: list[tuple[Need, int, list[Debtor]]] = []
+    last_heard: dict[Need, float] = {}
 
 
 def readable(entries: Sequence[Entry]) -> Samples | None:
@@ -304,9 +312,16 @@ class Shard:
         """With the votes. `examine_all` and `retell` work them out again, but could not find the items."""
         self.asked.update(self.watches)
         kept = {
-            need: Watch(QUIET, Poll(), recalled=one.recalled, debtors=one.debtors)
+            need: Watch(
+                QUIET,
+                Poll(),
+                recalled=one.recalled,
+                debtors=one.debtors,
+                absent_from=one.absent_from,
+                leavers_heard=one.leavers_heard,
+            )
             for need, one in self.watches.items()
-            if one.recalled.traces or one.debtors
+            if one.recalled.traces or one.debtors or one.leavers_heard > QUIET.leavers_heard
         }
         self._needs = Needs(self, kept)
 
@@ -408,24 +423,32 @@ class Shard:
         for need in [need for need in {*self.watches, *self.dismissals} if need.kind in gone]:
             self._needs.drop(need)
         self._needs.due = {need for need in self._needs.due if need.kind in old and need.kind not in gone}
-        self._keep_away({need: since for need, since in self._away.items() if need.kind not in gone})
+        self._away = {need: since for need, since in self._away.items() if need.kind not in gone}
+        self._debtors = {need: its for need, its in self._debtors.items() if need.kind not in gone}
         self._lines = Lines(one for one in self._lines.places.values() if one.need.kind not in gone)
-
-    def _keep_away(self, away: dict[Need, float]) -> None:
-        self._away, self._debtors = away, {need: its for need, its in self._debtors.items() if need in away}
 
     def before_patch(self, patch: Patch) -> LastLook:
         """For `follow`. It changes nothing, since the patch may yet be refused."""
-        world, look = self.seen.world, LastLook([], {})
+        world, look = self.seen.world, LastLook()
         if not self.watches:
             return look
         services = *(one.id for one in patch.services), *(one.service for one in patch.updates)
         needs = set[Need]().union(*map(self._needs_reading_instances, (*services, *patch.remove.services)))
         look.recovered.extend(filter(self._needs.has_awaited_run, needs))
-        for of, names in patch.removed().items():
-            for need in (need for name in names for need in world.needs_on(of, name) if need in self.watches):
-                if its := debtors_of(need, self.seen, self.watches[need].debtors, float(self._clock.time)):
-                    look.debtors[need] = its
+        leaving = [
+            need
+            for of, names in patch.removed().items()
+            for name in names
+            for need in world.needs_on(of, name)
+        ]
+        for need in filter(self.watches.__contains__, needs.union(leaving)):
+            if debtors := self.watches[need].debtors:
+                look.unpaid[need] = set(debtors.unpaid(need, self.seen))
+            if need.kind in world.taking_out:
+                look.last_heard[need] = ailments.last_heard(Premises(need, self.seen, self.time))
+        look.instances_debtors.extend(instances_debtors(patch, self.watches, self.seen))
+        for need in filter(self.watches.__contains__, leaving):
+            look.debtors[need] = own_debtors(need, self.seen)
         return look
 
     def _needs_reading_instances(self, service: str) -> set[Need]:
@@ -441,6 +464,7 @@ class Shard:
         world, position = self.seen.world, self._clock.position
         for need in look.recovered:
             self._needs.confirm_recovery(need, position)
+        self._note_debtors(touched, look)
         self._is_patching = True
         self.seen.follow(touched, position, self._clock.time)
         for health in self._health.values():
@@ -450,8 +474,6 @@ class Shard:
             of = world.policy.actions[need.kind].target
             if not (is_known := world.knows(need)) and self._needs.is_unrecovered(need):
                 self._away[need] = float(self._clock.time)
-                if need in look.debtors:
-                    self._debtors[need] = look.debtors[need]
             # Instances that come and go bear on their host only if its actions read them.
             if of == "service" or (of, need.target) in touched.given or self._reads_across or not is_known:
                 self._needs.patched(need, position)
@@ -459,6 +481,7 @@ class Shard:
             self._note_who_joined(touched)
         if self._away or self._common.unsplit:
             self._await_the_returned(touched)
+        self._note_returned_debtors(touched)
         if touched.rollouts:
             self._examine_rollouts(touched.rollouts)
         if world.topology.version_by_label or world.topology.unconfirmed:
@@ -469,6 +492,40 @@ class Shard:
         # An undo may wait for its target's instances, of which some have come or gone.
         for kind, target in self._undos_of_instances:
             self.examine(Need(kind, name) for of, name in touched.targets if of == target)
+
+    def _note_debtors(self, touched: Touched, look: LastLook) -> None:
+        """Those that are away are kept apart from the watches, since most never return."""
+        world, left = self.seen.world, set(touched.left["instance"])
+        new = {need: [*its] for need, its in look.debtors.items()}
+        for need, slot, its in look.instances_debtors:
+            if slot in left:
+                new.setdefault(need, []).extend(its)
+        for need, unpaid in look.unpaid.items():
+            if debtors := self.watches[need].debtors:
+                staying = {one for one in unpaid if one.is_back(need, world)}
+                leaving = [one for one in debtors.each if one in unpaid and one not in staying]
+                new.setdefault(need, []).extend(leaving)
+                if leaving or need in look.recovered:
+                    self.watches[need].debtors = debtors.only(staying.__contains__)
+        for need, its in new.items():
+            items = tuple(item for item, one in self.watches[need].told.items.items() if not one.has_gone)
+            dated = (replace(one, left_at=self._clock.position, items=one.items or items) for one in its)
+            if its and (away := with_debtors(self._debtors.get(need), dated, float(self._clock.time))):
+                self._debtors[need] = away
+        for need, heard in look.last_heard.items():
+            if heard < NEVER:
+                self.watches[need].leavers_heard = max(heard, self.watches[need].leavers_heard)
+
+    def _note_returned_debtors(self, touched: Touched) -> None:
+        """A veto that was cast while an instance was away waits for it too, as when a drain is undone."""
+        world = self.seen.world
+        for need in needs_touched(world, touched, self._debtors):
+            away = self._debtors.pop(need)
+            if back := tuple(one for one in away.each if one.is_back(need, world)):
+                since = float(self._clock.time) if any(one.instance for one in back) else away.since
+                self._needs.await_debtors(need, Debtors(since, back))
+            if rest := away.only(set(away.each).difference(back).__contains__):
+                self._debtors[need] = rest
 
     def _note_who_joined(self, touched: Touched) -> None:
         """An instance that leaves is judged on those that joined after its action was decided."""
@@ -486,7 +543,7 @@ class Shard:
         world, unsplit = self.seen.world, self._common.unsplit
         for need in world.needs_on_all(list(joined_targets(world, touched))):
             if (since := self._away.pop(need, None)) is not None:
-                self._needs.await_recovery(need, since, self._debtors.pop(need, None))
+                self._needs.await_recovery(need, since)
             elif unsplit and Need(need.kind, need.target.partition("/")[2]) in unsplit and self.owns(need):
                 self._needs.await_recovery(need, self._clock.time)
 
@@ -542,7 +599,8 @@ class Shard:
                 before // AWAY_EVERY_S != time // AWAY_EVERY_S
             ):  # A little after the arbiter ends their vetoes.
                 oldest = time - AWAY_S_MAX - 2 * AWAY_EVERY_S
-                self._keep_away({need: since for need, since in self._away.items() if since > oldest})
+                self._away = {need: since for need, since in self._away.items() if since > oldest}
+                self._debtors = {need: its for need, its in self._debtors.items() if its.since > oldest}
         return news
 
     def _recoveries(self) -> News:

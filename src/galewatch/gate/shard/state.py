@@ -41,7 +41,7 @@ class ShardState(msgspec.Struct):
     """The needs whose targets left the inventory with no recovery, and when."""
     common: Common | None = None
     debtors: dict[Need, Debtors] = {}
-    """Of some of those that are `away`."""
+    """Those that are out of the inventory."""
 
     def by_partition(self, policy: Policy) -> defaultdict[int, "ShardState"]:
         """All but `observed`."""

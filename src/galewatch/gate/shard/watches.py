@@ -30,6 +30,7 @@ from galewatch.gate.shard.debtors import Debtors
 from galewatch.gate.shard.drain_causes import other_causes
 from galewatch.gate.shard.polls import Poll
 from galewatch.gate.timers import NEVER
+from galewatch.policy.items import Item
 from galewatch.policy.world import Need
 
 
@@ -129,11 +130,15 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     turn_at: float = NEVER
     """For a rollback: when it is next read for the sake of repeated notices."""
     debtors: Debtors | None = None
-    """From its target's last absence. The watch is kept while it has any."""
+    """Those that are back from an absence. The watch is kept while it has any."""
+    absent_from: dict[Item, int] = {}
+    """As in `Level`, until the arbiter has been told."""
+    leavers_heard: float = -math.inf
+    """As in `Level`."""
 
     @property
     def owed_since(self) -> float:
-        return self.debtors.left_at if self.debtors else QUIET.owed_since
+        return self.debtors.since if self.debtors else QUIET.owed_since
 
     def went(self, found: Premises, position: int, ts: float = NEVER) -> None:
         """The evidence shows at this position that the symptom has gone."""
@@ -141,18 +146,23 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         if self.debtors and self.debtors.have_paid(found.need, found.seen):
             self.debtors = None
 
+    def has_awaited_run(self, found: Premises) -> bool:
+        if self.absent_since < NEVER:
+            return is_recovery(found, self.absent_since)
+        return bool(self.debtors and self.debtors.have_paid(found.need, found.seen) and is_recovery(found))
+
     def look_for_a_run(self, found: Premises, position: int) -> None:
         """The fold does not announce a healthy run that changes no state."""
-        if self.absent_since < NEVER:
-            if is_recovery(found, self.absent_since):
-                self.absent_since = NEVER
-                self.went(found, position)
-        elif self.debtors and self.debtors.have_paid(found.need, found.seen) and is_recovery(found):
+        if self.has_awaited_run(found):
+            self.absent_since = NEVER
             self.went(found, position)
 
     def read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
         """The level, less the votes. `recalled` is its own, or for an undo that of its action's watch."""
         level = self._read(found, position, recalled)
+        if self.absent_from:
+            level = replace(level, absent_from=self.absent_from) if self.debtors else level
+            self.absent_from = {}
         return level if found.is_selected or not level.notices else _with_no_failing_deploy(level)
 
     def _read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
@@ -171,7 +181,9 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             parts = Items(found, recalled.traces)
             if not found.action.undoes:
                 recalled = self.recalled = recalled.after(parts, found.time)
-            items = item_levels.item_levels(found, parts, recalled, self.told.items, position)
+            debtors = self.debtors if parts.are_instances else None
+            owed = debtors.by_instance(found.need, found.seen) if debtors else {}
+            items = item_levels.item_levels(found, parts, recalled, self.told.items, position, owed)
         symptoms = item_levels.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
@@ -205,6 +217,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             owed_since=self.owed_since,
             is_blind=is_unknown and not is_unsettled,
             last_heard=ailments.last_heard(found) if is_unknown and not is_unsettled else QUIET.last_heard,
+            leavers_heard=self.leavers_heard if is_unknown else QUIET.leavers_heard,
             unsettled_since=min(self.told.unsettled_since, found.time) if is_unsettled else NEVER,
             other_causes=other_causes(found) if symptoms else (),
             look_alike=because,

@@ -6,11 +6,12 @@ Questions take `surely`. With it they ask what holds in spite of all doubts, and
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 
 from galewatch.lab.check.api import Retract, Service
+from galewatch.lab.check.evidence.absences import Absences, Debt
 from galewatch.lab.check.evidence.conditions import Fold, Members, State, Unseen
 from galewatch.lab.check.evidence.deploys import STATES, Deploys, backing
 from galewatch.lab.check.evidence.facts import Fact, Statement
@@ -20,7 +21,7 @@ from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.silences import Silences
 from galewatch.lab.check.evidence.stretch import Reset
 from galewatch.lab.check.evidence.versions import Release, Versions
-from galewatch.lab.check.fleet import Epoch, Fleet, InstanceName, Subject, Touched
+from galewatch.lab.check.fleet import Epoch, Fleet, InstanceName, Subject, Touched, instances_of
 from galewatch.lab.check.policy import Condition, Item, Kind, Narrowed, Params, Policy, Premise, share_of
 from galewatch.lab.check.reading.log import Log
 from galewatch.lab.check.reading.scan import Notice, variant_of
@@ -66,6 +67,7 @@ class Evidence:
         """Of those that have left, and keep facts."""
         self.deploys = Deploys(log, lambda: self.epoch, lambda number: self.history(number)[0])
         self._waiting: dict[Subject, list[Notice]] = defaultdict(list)
+        self.absences = Absences()
         self._come: set[tuple[object, ...]] = set()
         """The joint symptoms that surely stand."""
 
@@ -173,18 +175,34 @@ class Evidence:
             self.deploys.relabelled_at[subject.id] = position
         return touched
 
-    def follow(self, touched: Touched, position: int) -> list[Notice]:
-        """What has left is forgotten. Returns the notices that were waiting for what has joined."""
+    def follow(self, touched: Touched, before: Mapping[str, Service], position: int) -> list[Notice]:
+        """What has left is forgotten. Returns the notices that were waiting for what has joined.
+
+        `before` has the services that the patch names, as they were.
+        """
         policy, time = self.epoch.policy, self._log.time_at(position)
         left = self._series.named(touched.left, policy)
         joined = self._series.named(touched.joined, policy)
         self._listed[left] = self._always_listed[left] = False
         self._listed[joined] = True
+        for number in filter(self._histories.__contains__, left):
+            series, signal = self.history(number), self._series.name_of(number)[0]
+            declared = (name for name, each in policy.conditions.items() if each.signal == signal)
+            conditions = [
+                each
+                for name in declared
+                for each in policy.conditions[name].alternatives()
+                if each in series[0]
+            ]
+            self.absences.leave(number, self._version(number, before), series, conditions, position, time)
         for old in touched.replaced.values():
             self._follow_service(old, Moment(time, position))
         for number in left:
             self._histories.pop(number, None)
             self.silences.forget(number)
+        for number in joined if self.absences.left_time else ():
+            version = self._version(number, self.epoch.fleet.services)
+            self.absences.join(number, version, self.history(number), position)
         for service in (self.epoch.fleet.services[str(name)] for name in touched.joined["service"]):
             self.deploys.rosters[service.id] = Roster(service, Moment(time, position))
             self._follow_rollout(service, Moment(time, position))
@@ -199,6 +217,12 @@ class Evidence:
                 if time - self._left_at.pop(subject, time) > RETURNS_WITHIN_S:
                     del self._facts[subject]
         return [notice for notice in waiting if time - self._log.time_at(notice.position) <= JOINS_WITHIN_S]
+
+    def _version(self, number: int, services: Mapping[str, Service]) -> str | None:
+        """That the inventory lists for an instance's series."""
+        if not isinstance(name := self._series.name_of(number)[1], InstanceName):
+            return None
+        return instances_of(services[name.service])[name].version or services[name.service].version
 
     def _keep_look_alikes(self, leaver: Subject, time: float) -> None:
         """It keeps the facts of each signal that may be holding an action back, and loses the rest."""
@@ -525,10 +549,27 @@ class Evidence:
         ended = len(list(self._false_on_all(kind, subject, surely)))
         return ended >= self._ends_needed(kind, subject, surely)
 
-    def has_recovered(self, kind: Kind, subject: Subject) -> bool:
-        """Whether samples show that it is gone. A deploy's reset shows nothing."""
+    def debts(self, kind: Kind, subject: Subject) -> list[Debt]:
+        """Of the series that showed its symptom, and left."""
+        if not (debts := self.absences.debts.get(subject)) or kind.undoes or kind.reverts_deploy_within_s:
+            return []
+        declared = self.epoch.policy.conditions_of(*(each for each in kind.when if each.state == "firing"))
+        signals = {condition.signal for condition in declared}
+        return [each for each in debts if each.condition.signal in signals]
+
+    def is_own(self, debt: Debt, kind: Kind) -> bool:
+        """Whether it is surely for this kind's item, under a condition that no edit has changed."""
+        name, labels = self._series.name_of(debt.number)[1], self._log.labels[debt.variant]
+        is_of_item = not isinstance(kind, Narrowed) or (
+            kind.own_labels.items() <= labels.items() and kind.own_instance in (None, name[1:])
+        )
+        declared = self.epoch.policy.conditions_of(*kind.symptom)
+        return is_of_item and any(each == debt.condition and not each.overrides for each in declared)
+
+    def has_recovered(self, kind: Kind, subject: Subject, since: float = -math.inf) -> bool:
+        """Whether samples from that date on show that it is gone. A deploy's reset shows nothing."""
         return sum(
-            all(fold.has_run_since_a_reset() for fold in folds)
+            all(fold.has_run_since_a_reset() and fold.has_run_since(since, surely=False) for fold in folds)
             for folds in self._false_on_all(kind, subject, surely=True)
         ) >= self._ends_needed(kind, subject, surely=True)
 

@@ -379,6 +379,9 @@ class Replay:
         racks = {one: fleet.hosts[one.id].rack for one in named if one.type == "host" and fleet.knows(one)}
         has_overrides = any(condition.overrides for condition in world.policy.conditions.values())
         labels = {one: fleet.labels_of(one) for one in named if has_overrides and fleet.knows(one)}
+        before = {
+            one.id: fleet.services[one.id] for one in named if one.type == "service" and fleet.knows(one)
+        }
         touched = fleet.apply(patch)
         self._recount(named)
         self._turned_at.update(dict.fromkeys(named, self._time))
@@ -397,12 +400,16 @@ class Replay:
                         OwedPage(Check.RETURN_PAGES, self._time, [{"returned", taken.action.kind}])
                     )
         own = {id_: old for id_, old in touched.replaced.items() if self._share.has(id_)}
-        for notice in world.evidence.follow(touched._replace(replaced=own), self._position):
+        for notice in world.evidence.follow(touched._replace(replaced=own), before, self._position):
             self._notice(notice)
         for subject in filter(fleet.knows, labels):
             self._review_soon(world.evidence.relabel(subject, labels[subject], self._position))
         # A change of a silent host's instances can put it back in service, or take it out.
         hosts = {Subject("host", host) for host in touched.hosts}
+        for subject in sorted(filter(fleet.knows, {*named, *hosts} & world.ledger.of.keys())):
+            world.follow_returns(subject)
+            if world.ledger.of[subject].vetoed:
+                self._review_soon([subject])
         for host in sorted(hosts):
             self._after_sign_of_life(host)
         self._review_soon({*filter(self.needs.follows, [*named, *hosts])} | (near & self.needs.admissible))
@@ -585,7 +592,7 @@ class Replay:
         if not self._share.has(subject.id):
             return
         self._recount([subject])
-        freed = self._world.expire(subject)
+        freed = self._world.expire(subject, self._time)
         self._trials.follow(subject, self._position)
         self.needs.review(subject, self._position, self._controls, cause, since)
         if freed:

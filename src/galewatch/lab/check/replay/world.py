@@ -22,6 +22,8 @@ class World:
         self.evidence, self._position = Evidence(log), position
         self.ledger = Ledger(self.evidence.epoch, lambda host: self.evidence.is_silent(host, position()))
         self.brakes = Brakes(self.evidence, noticed_by)
+        self._stood_until: dict[tuple[Remedy, Subject], int] = {}
+        """The position up to which each veto surely stood, if its symptom has seemed to go."""
 
     @property
     def epoch(self) -> Epoch:
@@ -182,6 +184,7 @@ class World:
         standing.vetoed.add(remedy)
         (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         standing.vetoed_at[remedy] = self._position()
+        self._stood_until.pop((remedy, subject), None)
         standing.recovered.pop(remedy, None)
 
     def sign(self, remedy: Remedy, subject: Subject, author: str) -> None:
@@ -232,7 +235,51 @@ class World:
             Remedy(name) for name, kind in self.policy.actions.items() if kind.reverts_deploy_within_s
         }
 
-    def expire(self, subject: Subject) -> bool:
+    def follow_returns(self, subject: Subject) -> None:
+        """An unwell instance that is back was not replaced, so no recovery in its absence counts."""
+        standing = self.ledger.of[subject]
+        for remedy in (
+            each for each in {*standing.vetoed, *standing.recovered} if each.kind in self.policy.actions
+        ):
+            kind, recovery = self.policy.kind_of(remedy), standing.recovered.get(remedy)
+            for debt in self.evidence.debts(kind, subject):
+                if debt.back_at != self._position() or (recovery and recovery.position < debt.left_at):
+                    continue
+                if standing.recovered.pop(remedy, None):
+                    standing.vetoed.add(remedy)
+                    standing.maybe_lifted.add(remedy)
+                stood = self._stood_until.get((remedy, subject), 0) >= debt.left_at
+                if stood and debt.is_sure and self.evidence.is_own(debt, kind):
+                    standing.maybe_lifted.discard(remedy)
+
+    def _awaits_a_debtor(self, remedy: Remedy, subject: Subject, time: float, surely: bool) -> bool:
+        """Whether a series is back that left unwell, and has had no healthy run. Later vetoes do not wait."""
+        kind, vetoed_at = self.policy.kind_of(remedy), self.ledger.of[subject].vetoed_at.get(remedy, 0)
+        back = [debt for debt in self.evidence.debts(kind, subject) if debt.history]
+        if surely:
+            back = [debt for debt in back if vetoed_at < debt.back_at and self.evidence.is_own(debt, kind)]
+        unpaid = [debt for debt in back if debt.is_unpaid(time, surely)]
+        return bool(unpaid) and any(vetoed_at < debt.back_at for debt in back)
+
+    def _see_symptom_go(self, remedy: Remedy, subject: Subject, time: float, is_observed: bool) -> None:
+        """Under a veto. An unwell series' departure is no recovery, so the others need a run after it."""
+        standing, kind = self.ledger.of[subject], self.policy.kind_of(remedy)
+        if self._awaits_a_debtor(remedy, subject, time, surely=True):
+            return
+        if remedy not in standing.maybe_lifted:
+            self._stood_until[remedy, subject] = self._position()
+        may_wait = self._awaits_a_debtor(remedy, subject, time, surely=False)
+        since = self.evidence.absences.left_time[subject] if self.evidence.debts(kind, subject) else -math.inf
+        if is_observed and not may_wait and self.evidence.has_recovered(kind, subject, since):
+            standing.vetoed.remove(remedy)
+            signals = {condition.signal for condition in self.policy.conditions_of(*kind.when)}
+            standing.recovered[remedy] = Recovery(
+                signals, standing.vetoed_at.get(remedy, 0), self._position()
+            )
+        else:
+            standing.maybe_lifted.add(remedy)
+
+    def expire(self, subject: Subject, time: float) -> bool:
         """Ends what lasts only as long as a symptom. Returns whether that freed any budget."""
         standing, freed = self.ledger.of[subject], False
         for remedy in self.remedies(subject):
@@ -245,14 +292,8 @@ class World:
                 self.ledger.maybe_over.add(holders[subject.id])
             if (holds or vetoed) and self.evidence.is_gone(kind, subject, surely=True):
                 is_observed = self.evidence.is_observed(kind, subject, self._position())
-                if vetoed and is_observed and self.evidence.has_recovered(kind, subject):
-                    standing.vetoed.remove(remedy)
-                    signals = {condition.signal for condition in self.policy.conditions_of(*kind.when)}
-                    standing.recovered[remedy] = Recovery(
-                        signals, standing.vetoed_at.get(remedy, 0), self._position()
-                    )
-                elif vetoed:
-                    standing.maybe_lifted.add(remedy)
+                if vetoed:
+                    self._see_symptom_go(remedy, subject, time, is_observed)
                 if holds and is_observed:
                     self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
@@ -283,6 +324,8 @@ class World:
         """Whether a symptom seems to have gone, and healthy samples have yet to show that."""
         ledger, standing = self.ledger, self.ledger.of[subject]
         holders = (ledger.holding[taken.remedy].get(subject.id) for taken in standing.counted)
+        if standing.vetoed and any(debt.history for debt in self.evidence.absences.debts.get(subject, ())):
+            return True
         return bool(standing.vetoed & standing.maybe_lifted) or not ledger.maybe_over.isdisjoint(holders)
 
     def pointless(self, remedy: Remedy, subject: Subject, by_operator: bool = False) -> str | None:
@@ -358,11 +401,29 @@ class World:
                     yield Conflict("other_cause", None, f"{each.action.id} is still needed", binding)
         for name in policy.kinds_on("host") if policy.takes_out(undone.kind) else ():
             for each in ledger.holders_of(name, subject.id):
-                is_moot = each.failed or self.evidence.has_no_series(policy.actions[name], subject)
-                if policy.takes_out(name) and not (policy.shuts_off(name) or is_moot):
-                    why = f"{each.action.id} keeps it out"
+                if not policy.takes_out(name) or policy.shuts_off(name) or each.failed:
+                    continue
+                why = f"{each.action.id} keeps it out"
+                if not self.evidence.has_no_series(policy.actions[name], subject):
                     binding = each not in ledger.maybe_over and not self._drain_may_hide(each, undone)
                     yield Conflict("other_cause", OtherCause(), why, binding)
+                else:
+                    yield from self._unless_it_came_back(each, undone, why)
+
+    def _unless_it_came_back(self, taken: Taken, undone: Remedy, why: str) -> Iterator[Conflict]:
+        """Of a host whose instances have all left. They also do so if it never returns from a reboot."""
+        kind, host = self.policy.kind_of(taken.remedy), taken.subject
+        signals = (each.signal for each in self.policy.conditions_of(*kind.symptom))
+        heard = max(self.evidence.absences.last_heard[host, signal] for signal in signals)
+        was_drained_later = any(
+            each.ended >= taken.ended for each in self.ledger.holders_of(undone.kind, host.id)
+        )
+        if heard <= taken.ended + (0 if was_drained_later else kind.settling_s):
+            debts = (each for each in self.evidence.debts(kind, host) if each.left_at > taken.position)
+            binding = heard <= taken.ended and any(
+                each.is_sure and self.evidence.is_own(each, kind) for each in debts
+            )
+            yield Conflict("other_cause", OtherCause(), why, binding)
 
     def _drain_may_hide(self, taken: Taken, undone: Remedy) -> bool:
         """Whether only instances could show its symptom, and the drain may have silenced them."""
