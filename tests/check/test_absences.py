@@ -10,7 +10,7 @@ from galewatch.lab.check import api
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE, Kind
 from tests.check.rehearsed import rehearse
-from tests.check.scene import INVENTORY, edited
+from tests.check.scene import INVENTORY
 from tests.check.test_stories import Story
 
 ON_ERRORS = [replace(REFERENCE.actions["rollback_deploy"].when[0], on_more_than=0.4)]
@@ -24,7 +24,7 @@ def place(story, *hosts):
 
 def vetoed(**labels):
     """The drain of h0, where `pair` fails and `web` is well."""
-    story = Story(edited("actions", "drain_host", when=ON_ERRORS))
+    story = Story(replace(REFERENCE, actions={"drain_host": Kind("host", ON_ERRORS)}, rules={}))
     place(story, "h0")
     story.order(records.SetMode("drain_host", "approve", 600))
     story.errors(0.0)
@@ -59,8 +59,9 @@ def after_a_return(healthy):
         story.errors(0.0)
         errors_of_pair(story, 0.0, path="a" if healthy == "the series that fired" else "b")
         story.wait(15)
-    errors_of_pair(story, 0.1, path="a")
-    story.hardware(5, 90)
+    for _ in range(90):
+        errors_of_pair(story, 0.1, count=1, path="a")
+        story.wait(0.9)
     return story
 
 

@@ -1,14 +1,11 @@
 """Stories in which the gate holds back, although the log allows an action or the checker requires one."""
 
 import pytest
-from msgspec.structs import replace
 
 from galewatch.gate import records
 from galewatch.lab.check import api
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE
 from galewatch.replica.reasoner import Conclusion
-from tests.check.scene import INVENTORY, edited
 from tests.check.test_stories import Story
 from tests.gate.deploys.test_spikes_in_verdicts import outcomes
 from tests.known_bugs.test_disagreements import bug
@@ -24,21 +21,6 @@ def violations_with_no_action(story):
 @bug("1140: an instance's samples after the next notice count only once they are two minutes old")
 def test_1140_a_later_healthy_sample_ends_an_instances_doubt():
     assert outcomes(0.12, values_of_the_last_pod=[0.12]) == ["act"]
-
-
-@bug("1141: the checker takes a patch for a recovery")
-def test_1141_a_veto_outlasts_the_removal_of_the_failing_instance():
-    on_errors = replace(REFERENCE.actions["rollback_deploy"].when[0], on_more_than=0.4)
-    story, pair = Story(edited("actions", "drain_host", when=[on_errors])), INVENTORY.services[1]
-    story.change(api.Patch(services=[replace(pair, hosts=["h0", *pair.hosts])]))
-    story.order(records.SetMode("drain_host", "approve", 600))
-    story.errors(0.0)
-    story.samples("error_rate", 0.1, 3, {"service": "pair", "host": "h0"})
-    story.order(records.Approve(story.until("drain_host", "pending").id, False))
-    story.order(records.SetMode("drain_host", "live"))
-    story.change(api.Patch(services=[pair]))
-    story.errors(0.1, hosts=["h0"])
-    assert violations_with_no_action(story) == []
 
 
 class QuickNoes:

@@ -44,7 +44,7 @@ from galewatch.lab.check.reading.scan import (
     scan,
 )
 from galewatch.lab.check.reading.sieve import Sieve
-from galewatch.lab.check.record import ActionRead, DecisionsRead, Record, SetAside
+from galewatch.lab.check.record import ActionRead, DecisionsRead, OperatorRequest, Record, SetAside
 
 LOG_TIME_ERROR_S = 0.5
 ROUNDING_S = 1e-6
@@ -108,7 +108,7 @@ class Log:
         self._page_starts = [0]
         self._round_ends: list[int] = []
         sieve = Sieve(self.series, self.edits.policies)
-        sieve.keep_all(self._of_failed_actions(record))
+        sieve.keep_all(self._of_failed_or_vetoed_actions(record))
         notes: list[tuple[int, Note]] = []
         ticks: list[Tick] = []
         set_aside = record.all(SetAside)
@@ -153,11 +153,13 @@ class Log:
         self._line_hashes = np.frombuffer(lines, np.uint32)
         self._event_hashes = np.frombuffer(events, np.uint32)
 
-    def _of_failed_actions(self, record: Record) -> list[int]:
+    def _of_failed_or_vetoed_actions(self, record: Record) -> list[int]:
         """The series of their targets. Even healthy samples tell when such an action may be taken again."""
-        failed = {read.id for read in record.all(ActionRead) if read.view and read.view.state == "failed"}
+        views = (read.view for read in record.all(ActionRead))
+        ended = {view.id for view in views if view and view.state in ("failed", "cancelled")}
         actions = (decision.action for read in record.all(DecisionsRead) for decision in read.decisions)
-        return self.series.of_id({action.target for action in actions if action and action.id in failed})
+        targets = {action.target for action in actions if action and action.id in ended}
+        return self.series.of_id(targets | {request.target for request in record.all(OperatorRequest)})
 
     def _follow_edits(self, page: Columns) -> tuple[Samples, NDArray[np.bool_]]:
         """Returns its samples, and which series an edit or a deploy bears on."""
