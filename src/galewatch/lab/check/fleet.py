@@ -377,9 +377,12 @@ class Series:
         return numbers
 
     def of_id(self, ids: set[str]) -> list[int]:
-        """The series of the hosts, tenants and services with these ids, but not of their instances."""
-        places = self._places
-        return self.named({of: [id_ for id_ in ids if id_ in places[of]] for of in places})
+        """The series of the hosts, tenants and services with these ids, and of their instances."""
+
+        def is_named(name: Name) -> bool:
+            return name in ids if isinstance(name, str) else not ids.isdisjoint(name[:2])
+
+        return self.named({of: list(filter(is_named, names)) for of, names in self._places.items()})
 
     def within(self, epoch: Epoch) -> NDArray[np.bool_]:
         listed = np.zeros(self.count, np.bool_)
