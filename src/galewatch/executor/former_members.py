@@ -1,47 +1,151 @@
-"""Stops the members that a recovery left behind, if they come back as a cluster of their own.
+"""Keeps a recovered cluster, and the members that it left behind, from acting on one fleet.
 
-They learn of a recovery by meeting it at an address that they know (`node/peers.py`). If it has none, both
-clusters would act on one fleet. So the recovered one keeps calling their addresses, and puts a stop in their
-log. It cannot tell whether it is only a drill, and they the real cluster. Hence:
+They learn of a recovery by meeting it at an address that they know (`node/peers.py`). If it has none, they
+may run as a cluster of their own. So the recovered one keeps calling their addresses. If it has an actuator
+that is set just as theirs was, one of the two must yield:
 
-- It calls only while it acts through an actuator that is set just as theirs was: a live kind uses that, or a
-  person has sent an action through it. A kind that merely could be approved does not count.
-- It sends an ordinary stop, under one key, so a person can resume them for good.
+- If more than a bare majority of them are up, and their log ran on while `recover` did, nothing was lost.
+  They are the *original*, and this cluster is a drill. It only reads from them, resolves none of their
+  pages, and makes no call through their actuators. If it would act through one, it stops itself.
+- Otherwise it puts a stop in their log, once it would act through one. That is an ordinary stop, under one
+  key, so a person can resume them for good.
+
+It would act through an actuator if a live kind uses that, or a person has sent an action through it. A kind
+that merely could be approved does not count.
 """
 
 import asyncio
 import contextlib
 import dataclasses
 import logging
+from collections import Counter
 from typing import NoReturn
 
 import msgspec
 
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.log import api as log_api
+from galewatch.log.client import LogClient
 from galewatch.log.entries import Kind
+from galewatch.log.segment import Span
 from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
 
 CALL_EVERY_S = 0.5
+ANSWER_S = 2.0
+OUTAGE_S = 5.0
+"""A log that runs has no longer gap between two entries, even in an election."""
+DOUBTS_MAX = 10
+"""If so many calls in a row cannot tell whether they are the original, this cluster yields."""
+_BARE_MAJORITY = ZONES // 2 + 1
 
 
-async def keep_stopping(site: Site, gates: GateClient) -> NoReturn:
-    known, callers = api.Known(0, version=-1), dict[Machine, asyncio.Task[None]]()
-    async with asyncio.TaskGroup() as tasks:
+class FormerMembers:
+    def __init__(self, site: Site, own_log: LogClient, gates: GateClient) -> None:
+        self._site, self._log, self._gates = site, own_log, gates
+        self._settings: api.Settings | None = None
+        self._callers: dict[Machine, asyncio.Task[None]] = {}
+        self._answering: set[Machine] = set()
+        self._cleared: set[Machine] = set()
+        """Those that, when last called, were no part of an original that runs."""
+        self._doubts = Counter[Machine]()
+        self._are_original = self._have_taken_stop = False
+
+    def has_original(self) -> bool:
+        """It may have, until a call to each former member has shown otherwise."""
+        if self._settings is None:
+            return bool(self._site.cluster.generation)
+        return not self._cleared.issuperset(self._settings.controls.former_members)
+
+    def is_originals(self, actuator: str) -> bool:
+        is_former = self._settings is None or actuator in self._settings.controls.former_actuators
+        return is_former and self.has_original()
+
+    async def watch(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                with contextlib.suppress(Unavailable):
+                    await self._read_settings()
+                wanted = self._settings.controls.former_members if self._settings else ()
+                for member in [one for one in self._callers if one not in wanted]:
+                    self._callers.pop(member).cancel()
+                    self._cleared.discard(member)
+                    self._answering.discard(member)
+                for member in [one for one in wanted if one not in self._callers]:
+                    self._callers[member] = tasks.create_task(self._keep_calling(member))
+                await asyncio.sleep(CALL_EVERY_S)
+
+    async def _read_settings(self) -> None:
+        if last := self._settings:
+            known = api.Known(last.index, last.version)
+        else:  # A gate that is catching up may not have come to the recovery yet.
+            known = api.Known((await self._log.barrier()).index, version=-1)
+        self._settings = await self._gates.ask(api.SETTINGS, known) or last
+
+    async def _keep_calling(self, member: Machine) -> NoReturn:
+        visitor = _Visitor(self._site, member)
         while True:
-            with contextlib.suppress(Unavailable):
-                if settings := await gates.ask(api.SETTINGS, known):
-                    known, wanted = api.Known(settings.index, settings.version), _rivals_in(settings)
-                    for member in [one for one in callers if one not in wanted]:
-                        callers.pop(member).cancel()
-                    for member in [one for one in wanted if one not in callers]:
-                        callers[member] = tasks.create_task(_stop(site, member))
+            with contextlib.closing(visitor), contextlib.suppress(Unavailable, Malformed):
+                await self._call(member, visitor)
             await asyncio.sleep(CALL_EVERY_S)
+
+    async def _call(self, member: Machine, visitor: "_Visitor") -> None:
+        silence = asyncio.get_running_loop().call_later(ANSWER_S, self._cleared.add, member)
+        try:
+            is_up = await visitor.is_let_in()
+        finally:
+            silence.cancel()
+        (self._answering.add if is_up else self._answering.discard)(member)
+        try:
+            verdict = is_up and (self._are_original or await self._finds_original(visitor))
+        except (Unavailable, Malformed):
+            self._cleared.add(member)  # It has no quorum, so it cannot act.
+            return
+        self._are_original |= bool(verdict)
+        self._doubts[member] = self._doubts[member] + 1 if verdict is None else 0
+        (self._cleared.add if verdict is False else self._cleared.discard)(member)
+        if is_up and self._settings and _rivals_in(self._settings):
+            if self._are_original or self._doubts[member] > DOUBTS_MAX:
+                await self._stop_self(self._settings.controls.resumed_at)
+            elif verdict is False and not self._have_taken_stop:
+                await self._stop_them(visitor)
+
+    async def _finds_original(self, visitor: "_Visitor") -> bool | None:
+        """None if they have a quorum, but their log does not tell."""
+        head = await visitor.head_index()
+        if max(len(self._answering), await visitor.copies()) <= _BARE_MAJORITY:
+            return False
+        with contextlib.suppress(Unavailable):
+            # A generation's number is the second in which `recover` ran.
+            return await visitor.ran_at(self._site.cluster.generation + 1, head)
+        return None
+
+    async def _stop_self(self, resumed_at: int) -> None:
+        cause = "the cluster that this one was recovered from still runs, with the same actuator"
+        advice = "If this is a drill, change its actuator. If not, shut the old machines down. Then resume"
+        key = f"original runs {self._site.cluster.generation} {resumed_at}"
+        for kind, payload in _stop_and_page(key, cause, advice):
+            await self._log.append(kind, payload, resend=True)
+
+    async def _stop_them(self, visitor: "_Visitor") -> None:
+        generation = self._site.cluster.generation
+        cause = f"this cluster was recovered elsewhere, as generation {generation}, with the same actuator"
+        advice = "Shut these machines down. If that one is only a drill, stop it, and resume this one"
+        for kind, payload in _stop_and_page(f"recovered {generation}", cause, advice):
+            if not (await visitor.ask_leader(log_api.Write(kind, payload, []))).appended:
+                return
+        self._have_taken_stop = True
+        log.warning("stopped the cluster from before the recovery")
+
+
+def _stop_and_page(key: str, cause: str, advice: str) -> list[tuple[Kind, bytes]]:
+    stop = records.Stop(True, author="the recovered cluster", reason=cause, key=key)
+    page = records.Warn(key, f"All actions were stopped, because {cause}. {advice}")
+    return [(Kind.STOP, records.pack_record(stop)), (Kind.RECORD, records.pack_record(page))]
 
 
 def _rivals_in(settings: api.Settings) -> tuple[Machine, ...]:
@@ -51,33 +155,52 @@ def _rivals_in(settings: api.Settings) -> tuple[Machine, ...]:
     return () if controls.stop or used.isdisjoint(controls.former_actuators) else controls.former_members
 
 
-async def _stop(site: Site, member: Machine) -> None:
-    own, visitor = site.cluster.generation, dataclasses.replace(site, instance="")
-    while True:
-        with contextlib.closing(Link(visitor, member, Port.LOG, is_foreign=True)) as link:
-            if (welcome := await link.greet()) and welcome.name and welcome.generation < own:
-                # It lets in only callers of its own generation, which its refusal names.
-                theirs = msgspec.structs.replace(site.cluster, generation=welcome.generation)
-                if theirs != visitor.cluster:
-                    visitor = dataclasses.replace(visitor, cluster=theirs)
-                    continue
-                if await _has_taken_stop(link, own):
-                    log.warning("stopped the cluster from before the recovery, through %s", member.name)
-                    return
-        await asyncio.sleep(CALL_EVERY_S)
+class _Visitor:
+    """Calls on the log of one former member."""
 
+    def __init__(self, site: Site, member: Machine) -> None:
+        self._own, self._member = site.cluster.generation, member
+        self._site = dataclasses.replace(site, instance="")
+        self._link = Link(self._site, member, Port.LOG, is_foreign=True)
 
-async def _has_taken_stop(link: Link, generation: int) -> bool:
-    key = f"recovered {generation}"
-    cause = f"this cluster was recovered elsewhere, as generation {generation}, with the same actuator"
-    advice = "Shut these machines down. If that one is only a drill, stop it, and resume this one"
-    stop = records.Stop(True, author="the recovered cluster", reason=cause, key=key)
-    page = records.Warn(key, f"All actions were stopped, because {cause}. {advice}")
-    for kind, record in (Kind.STOP, stop), (Kind.RECORD, page):
-        write = log_api.ForLeader(log_api.Write(kind, records.pack_record(record), []), pass_on=True)
-        try:
-            if not (await link.call(log_api.LEADER, write, log_api.PATIENCE_S)).appended:
-                return False
-        except (Unavailable, Malformed):
-            return False
-    return True
+    def close(self) -> None:
+        self._link.close()
+        self._link = Link(self._site, self._member, Port.LOG, is_foreign=True)
+
+    async def is_let_in(self) -> bool:
+        while (welcome := await self._link.greet()) and welcome.name and welcome.generation < self._own:
+            if welcome.generation == self._site.cluster.generation:
+                return True
+            # It lets in only callers of its own generation, which its refusal names.
+            theirs = msgspec.structs.replace(self._site.cluster, generation=welcome.generation)
+            self._site = dataclasses.replace(self._site, cluster=theirs)
+            self.close()
+        return False
+
+    async def ask_leader(self, request: log_api.Request) -> log_api.FromLeader:
+        call = log_api.ForLeader(request, pass_on=True)
+        return await self._link.call(log_api.LEADER, call, log_api.PATIENCE_S)
+
+    async def head_index(self) -> int:
+        if not (head := (await self.ask_leader(log_api.Barrier())).head):
+            raise Unavailable(f"{self._member.name} has no leader")
+        return head.index
+
+    async def copies(self) -> int:
+        """At least so many members are in touch with it."""
+        return (await self._link.call(log_api.STATUS, None, ANSWER_S)).fewest_copies or 0
+
+    async def ran_at(self, time: float, head: int) -> bool | None:
+        """Whether its log has no gap at that time. None if the entries that it keeps do not span that."""
+        before, after = (await self._link.call(log_api.STATUS, None, ANSWER_S)).expired.index + 1, head
+        while after - before > 1:
+            middle = (before + after) // 2
+            before, after = (middle, after) if await self._time_at(middle) <= time else (before, middle)
+        began, ended = await self._time_at(before), await self._time_at(after)
+        return ended - began < OUTAGE_S if began <= time < ended else None
+
+    async def _time_at(self, index: int) -> float:
+        read = log_api.Read(Span(index, None, 1), ANSWER_S / 2)
+        if not (entries := await self._link.call(log_api.READ, read, ANSWER_S)):
+            raise Unavailable(f"{self._member.name} has not committed entry {index}")
+        return entries[0].time

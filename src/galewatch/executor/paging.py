@@ -44,7 +44,15 @@ CLOSE_AFTER_S = 120.0
 
 
 class Paging:
-    def __init__(self, site: Site, log_client: LogClient, gates: GateClient, settings: Settings) -> None:
+    def __init__(
+        self,
+        site: Site,
+        log_client: LogClient,
+        gates: GateClient,
+        settings: Settings,
+        has_original: Callable[[], bool] = bool,
+    ) -> None:
+        self._has_original, self._had_original = has_original, False
         self._site, self._log, self._gates, self._settings = site, log_client, gates, settings
         self._by_place: dict[tuple[str, str], Channel] = {}
         self._retired: list[tuple[float, Sender]] = []
@@ -96,6 +104,7 @@ class Paging:
             # Apart from that record, which full disks refuse, since repeats need a listing.
             with contextlib.suppress(Unavailable):
                 is_owed = any(channel.is_owed for channel in self._channels())
+                is_owed |= self._had_original != self._has_original()
                 if self.paged_index > self._listed_index or is_owed or time.monotonic() >= confirm_at:
                     asked, head = time.monotonic(), await self._log.barrier()
                     pages = await self._pages_at(head.index)
@@ -135,7 +144,8 @@ class Paging:
     async def _pages_at(self, index: int) -> work.Pages:
         """It waits for this one index, since a gate that lags might never reach the newest."""
         keys = sorted({one.page.key for one in self._traces() if not one.is_trouble})
-        wanted = work.PagesWanted(self._site.machine.name, index, keys)
+        self._had_original = self._has_original()
+        wanted = work.PagesWanted(self._site.machine.name, index, keys, self._had_original)
         while True:
             with contextlib.suppress(Unavailable):
                 return await self._gates.ask(work.PAGES, wanted)

@@ -119,10 +119,21 @@ class Dispatcher:
         def is_own(key: str) -> bool:
             return is_reserve or key in keys or bool(groups and self._group_of(key) in groups)
 
+        may_be_drill = wanted.has_original or controls.resumed_at < controls.generation_at
+
+        def is_originals(key: str, raised: float) -> bool:
+            """A drill must not resolve what its original opened, and may still need."""
+            is_inherited = raised < controls.generation + 1 and key != f"generation {controls.generation}"
+            return may_be_drill and is_inherited
+
         pages.edits.update(state.edits)
-        pages.leftovers.update((id_, one) for id_, one in state.leftovers.by_id.items() if is_own(one.key))
+        for id_, one in state.leftovers.by_id.items():
+            if is_own(one.key) and not is_originals(one.key, one.time):
+                pages.leftovers[id_] = one
         for page in state.listed.values():
-            if is_own(page.key):
+            if page.resolved and is_originals(page.key, page.time):
+                pages.others.append(page.number)
+            elif is_own(page.key):
                 pages.own.append(page)
             elif not page.resolved:
                 pages.others.append(page.number)

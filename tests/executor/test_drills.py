@@ -1,0 +1,78 @@
+"""Which of a recovered cluster and its former members yields to the other, and what a drill leaves alone."""
+
+import asyncio
+import contextlib
+import random
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from galewatch.cluster.config import Cluster, Site
+from galewatch.errors import Expired
+from galewatch.executor import former_members
+from galewatch.gate import api, records
+from galewatch.gate.gate import Gate
+from galewatch.log import api as log_api
+from tests.executor.test_former_members import OLD
+from tests.gate.rig import Rig
+from tests.known_bugs.staging import run_in_virtual_time
+
+RECOVERED_AT = 1000
+
+
+class OldMembers:
+    """Their log, as each of them shows it to a visitor. It has entries at these times."""
+
+    def __init__(self, up, times, is_readable=True):
+        self._up, self._times, self._is_readable, self.was_written = up, times, is_readable, False
+
+    async def greet(self):
+        return self._up and SimpleNamespace(name="n", generation=0)
+
+    async def call(self, method, request, _):
+        if method is log_api.STATUS:
+            return SimpleNamespace(fewest_copies=self._up, expired=SimpleNamespace(index=0))
+        if method is log_api.READ:
+            if not self._is_readable:
+                raise Expired("that part of the log was deleted")
+            return [SimpleNamespace(time=self._times[request.span.start - 1])]
+        if self._up < 3:
+            return log_api.FromLeader()
+        self.was_written |= isinstance(request.request, log_api.Write)
+        return SimpleNamespace(head=SimpleNamespace(index=len(self._times)), appended=True)
+
+    def close(self):
+        pass
+
+
+def who_yields(old):
+    """Once the recovered cluster is resumed, with live kinds on their actuator."""
+    (rig := Rig()).record(records.NewGeneration(RECOVERED_AT, "it was recovered", former_members=list(OLD)))
+    rig.record(records.Stop(False))
+    controls, own_log, gates = Gate(rig.gate.checkpoint()).memory.controls, mock.AsyncMock(), mock.AsyncMock()
+    gates.ask.return_value = api.Settings(0, controls, [], 0, rig.gate.arbiter.outline.policy, "")
+    cluster = Cluster(1, "c", [], "token", "secret", False, generation=RECOVERED_AT)
+    watcher = former_members.FormerMembers(Site(None, cluster, OLD[0], None), own_log, gates)
+    (actuator,) = controls.former_actuators
+    assert watcher.is_originals(actuator)  # Until it has looked.
+    with mock.patch.object(former_members, "Link", return_value=old), contextlib.suppress(TimeoutError):
+        run_in_virtual_time(asyncio.wait_for(watcher.watch(), 10))
+    assert watcher.is_originals(actuator) == own_log.append.called and not watcher.is_originals(
+        "http://drill"
+    )
+    return ["old"] * old.was_written + ["new"] * own_log.append.called
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_one_yields_if_both_could_act_and_never_an_original_that_lost_nothing(seed):
+    draw = random.Random(seed)
+    up, ran_on = draw.choice([0, 2, 3, 4, 5]), draw.random() < 0.5
+    times = range(draw.randrange(900), RECOVERED_AT + draw.randrange(100, 500))
+    outage = range(920, 980) if ran_on else range(draw.randrange(950, 1001), draw.randrange(1010, 1050))
+    old = OldMembers(up, [time for time in times if time not in outage])
+    assert who_yields(old) == ([] if up < 3 else ["new"] if up > 3 and ran_on else ["old"])
+
+
+def test_the_recovered_cluster_yields_if_their_log_does_not_tell():
+    assert who_yields(OldMembers(5, range(2000), is_readable=False)) == ["new"]
