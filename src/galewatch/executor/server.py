@@ -16,7 +16,7 @@ from galewatch.errors import Malformed, Unavailable
 from galewatch.executor import lease
 from galewatch.executor.core import Call, Executor
 from galewatch.executor.forgotten import recognise, report_refusal
-from galewatch.executor.former_members import keep_stopping
+from galewatch.executor.former_members import FormerMembers
 from galewatch.executor.health import Health
 from galewatch.executor.paging import Paging
 from galewatch.executor.probes import probe_all
@@ -53,10 +53,13 @@ class ExecutorServer:
         self._core = Executor(site.machine, secrets.token_hex(8))
         self._tasks = asyncio.TaskGroup()
         recognises = partial(recognise, site.cluster.id, self._log, self._gates)
-        self._targets = Targets(site.folder, self._tasks, recognises, self._core.hear_start)
+        self._former = FormerMembers(site, self._log, self._gates)
+        self._targets = Targets(
+            site.folder, self._tasks, recognises, self._core.hear_start, self._former.is_originals
+        )
         self._settings = Settings(site, self._log)
         self._health = Health(site, self._log, self._gates)
-        self._paging = Paging(site, self._log, self._gates, self._settings)
+        self._paging = Paging(site, self._log, self._gates, self._settings, self._former.has_original)
         self._view = View(site.machine.name, self._log, self._gates)
         self._tending = Tending(self._log, self._gates, self._view, self._settings, self._targets)
         self._bell, self._news = Bell(), False
@@ -90,8 +93,8 @@ class ExecutorServer:
                 self._paging.keep_resolving(),
             ):
                 self._tasks.create_task(job)
-            if self._site.cluster.generation and self._site.machine.holds_log:
-                self._tasks.create_task(keep_stopping(self._site, self._gates))
+            if self._site.cluster.generation:
+                self._tasks.create_task(self._former.watch())
 
     def _see(self, told: work.Work) -> None:
         self._core.see(told, time.monotonic())
