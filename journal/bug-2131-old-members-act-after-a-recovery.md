@@ -19,4 +19,6 @@ A drill looks just like a recovery. So it calls only while it is resumed and sha
 
 **Cost.** After such a recovery, each member dials up to five dead addresses twice a second, until the actuator's setting changes. A drill whose actuator has the same setting but means another fleet, as one kubeconfig path on two networks can, stops the original if it reaches it. Other clusters run none of this, so nothing was timed.
 
+[Bug 2445](bug-2445-a-drill-stopped-its-original.md) later made a drill yield instead.
+
 **What is left.** Old members that the new ones cannot reach, or that trust another certificate authority, get the same input as after an outage of two machines, and must then act. They may also act just before the stop arrives. `tests/known_bugs/test_no_full_fix.py` has the expected failure.

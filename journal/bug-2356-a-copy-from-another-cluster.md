@@ -8,4 +8,4 @@
 
 **Test.** `tests/actuators/kubernetes/test_foreign_copies.py`.
 
-**Cost.** No further request, so nothing was timed. A throttle makes its quota, so another Galewatch's quota may pass for a copy. A copy that keeps the labels and drops the annotations is still fenced off.
+**Cost.** No further request, so nothing was timed. A throttle makes its quota, so another Galewatch's quota may pass for a copy. A copy may keep the labels and drop the annotations, so the label `written-by` names the cluster too. Such a copy of an object that 0.8.0 or earlier marked has neither, and cannot be told from one of our own that was restored.

@@ -13,9 +13,12 @@ from galewatch.errors import Expired
 from galewatch.executor import former_members
 from galewatch.gate import api, records
 from galewatch.gate.gate import Gate
+from galewatch.gate.view.dispatch import Dispatcher
+from galewatch.gate.work import PagesWanted
 from galewatch.log import api as log_api
 from tests.executor.test_former_members import OLD
 from tests.gate.rig import Rig
+from tests.gate.test_receivers import put, rig_with, take
 from tests.known_bugs.staging import run_in_virtual_time
 
 RECOVERED_AT = 1000
@@ -76,3 +79,25 @@ def test_one_yields_if_both_could_act_and_never_an_original_that_lost_nothing(se
 
 def test_the_recovered_cluster_yields_if_their_log_does_not_tell():
     assert who_yields(OldMembers(5, range(2000), is_readable=False)) == ["new"]
+
+
+@pytest.mark.parametrize("is_receiver_edited", [False, True])
+def test_an_inherited_incident_is_resolved_only_after_a_resume_and_with_no_original(is_receiver_edited):
+    def to_resolve(has_original):
+        listing = Dispatcher(rig.gate.view).pages(PagesWanted("n1", 0, keys, has_original))
+        left = [one.key for one in listing.leftovers.values() if one.due is not None]
+        return {key.split()[0] for key in (*left, *(page.key for page in listing.own if page.resolved))}
+
+    put(rig := rig_with(), "duty", type="pagerduty")
+    rig.record(records.SetMode("drain_host", "approve", 600))
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    take(rig, "duty", [page.number for page in rig.gate.memory.pages.listed.values()])
+    rig.record(records.NewGeneration(int(rig.time), "it was recovered"))
+    keys = [page.key for page in rig.gate.memory.pages.listed.values()]
+    if is_receiver_edited:
+        put(rig, "duty", type="pagerduty", url="http://drill")
+    assert not to_resolve(has_original=False)
+    rig.record(records.Stop(False))
+    assert to_resolve(has_original=True) == {"generation"}
+    assert to_resolve(has_original=False) == {"generation", "approve"}

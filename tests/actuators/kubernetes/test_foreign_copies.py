@@ -15,10 +15,15 @@ from tests.actuators.kubernetes.scene import action
     ids=["copied from another cluster", "shared with another cluster", "restored from a backup"],
 )
 @pytest.mark.parametrize(("verb", "target"), [("restart", "shop/db"), ("throttle_tenant", "shop")])
-def test_only_a_copy_from_another_cluster_sheds_its_fence(verb, target, marked_by, marked_at, is_fenced):
+@pytest.mark.parametrize("has_annotations", [True, False])
+def test_only_a_copy_from_another_cluster_sheds_its_fence(
+    verb, target, marked_by, marked_at, is_fenced, has_annotations
+):
     server = FakeServer("a", "b")
     server.add_set("db", "a", "b", made=NOW)
     first = replace(action(verb, target), id=f"{marked_by}-0-1", fence=fence_of(RANK_MIN + 9, marked_at))
     server.ask("execute", first)
+    for one in () if has_annotations else server.objects.values():
+        one["metadata"].pop("annotations", None)
     second = replace(first, id="ours-0-2", fence=fence_of(RANK_MIN + 1, NOW + 7200))
     assert server.ask("execute", second).is_fenced == is_fenced

@@ -37,10 +37,12 @@ from galewatch.actuators.kubernetes.delete_pod import DeletePod
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
 from galewatch.actuators.kubernetes.mark import (
     ACTION_ANNOTATION,
+    CLUSTER_LABEL,
     MARK_LABEL,
     NOTE_ANNOTATION,
     Mark,
     annotated_action,
+    cluster_of,
 )
 from galewatch.actuators.kubernetes.restart import Restart
 from galewatch.actuators.kubernetes.rollback import Rollback
@@ -257,6 +259,7 @@ async def _record(change: Change, target: Object, reply: Reply) -> Reply:
     """Store the object with its new mark."""
     attempt = change.attempt
     labels(target)[MARK_LABEL] = str(Mark.of(attempt, reply.outcome))
+    labels(target)[CLUSTER_LABEL] = cluster_of(attempt.id)
     annotations(target)[ACTION_ANNOTATION] = f"{attempt.verb or attempt.kind} {attempt.id}: {reply.outcome}"
     if reply.outcome is not Outcome.VOID:  # The next attempt at an undo may need its action's note.
         annotations(target).pop(NOTE_ANNOTATION, None)

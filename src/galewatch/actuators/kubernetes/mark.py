@@ -12,6 +12,8 @@ from galewatch.actuators.kubernetes.api import Api, Object
 from galewatch.actuators.kubernetes.change import Declined, annotations, hashed, labels
 
 MARK_LABEL = "galewatch.io/attempt"
+CLUSTER_LABEL = "galewatch.io/written-by"
+"""A hash of the id of the Galewatch that wrote the mark. A copy may keep labels and drop annotations."""
 ACTION_ANNOTATION = "galewatch.io/action"  # The mark has only a hash of the id.
 NOTE_ANNOTATION = "galewatch.io/note"
 
@@ -56,18 +58,24 @@ def annotated_action(target: Object) -> str:
     return annotations(target).get(ACTION_ANNOTATION, "").partition(" ")[2].rpartition(": ")[0]
 
 
+def cluster_of(action: str) -> str:
+    """As `CLUSTER_LABEL` has it. An id begins with its cluster's."""
+    return hashed(action.partition("-")[0])
+
+
 def is_younger_than_its_mark(target: Object, api: Api) -> bool:
     mark = Mark.on(target)
     return mark is not None and api.made_between(target)[0] > given_at(mark.fence) + 1
 
 
 def is_from_another_cluster(target: Object, attempt: Attempt, api: Api) -> bool:
-    """Whether it was made from one that another Galewatch had marked. An id begins with its cluster's.
+    """Whether it was made from one that another Galewatch had marked.
 
     One of our own that was restored from a backup keeps its fence, as does one that both clusters act on.
     """
-    cluster, _, rest = annotated_action(target).partition("-")
-    return bool(rest) and not attempt.id.startswith(f"{cluster}-") and is_younger_than_its_mark(target, api)
+    action = annotated_action(target)  # Earlier releases wrote no such label.
+    cluster = cluster_of(action) if "-" in action else labels(target).get(CLUSTER_LABEL)
+    return cluster not in (None, cluster_of(attempt.id)) and is_younger_than_its_mark(target, api)
 
 
 def is_running_on(target: Object) -> bool:
