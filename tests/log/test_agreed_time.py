@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from galewatch.log.agreed_clock import AgreedClock
+from galewatch.log.raft.pace import Pace
 from tests.log.stage import Stage
 
 
@@ -49,3 +50,42 @@ def test_a_wrong_clock_is_held_within_the_time_that_the_leaders_answer_took(erro
     now += 10
     clock.hear(0, asked_at=now)
     assert clock.time() == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("whose", [0, 1])
+def test_one_slow_clock_holds_back_no_time_while_two_members_stay_down(whose):
+    stage = Stage.running()
+    leader, *_ = cast = stage.cast
+    stage.kill(*cast[3:])
+    stage.skew = {cast[whose]: -200}
+    stage.run(60)
+    assert stage.members[leader].agreed_time == pytest.approx(stage.wall, abs=0.1)
+    assert stage.members[leader].times[0] == pytest.approx(stage.wall, abs=0.1)
+
+
+def test_two_fast_clocks_move_no_time_while_two_members_stay_down():
+    stage = Stage.running()
+    leader, other, _, *down = stage.cast
+    stage.kill(*down)
+    stage.skew = {leader: 200, other: 200}
+    stage.run(60)
+    assert stage.members[leader].times[0] == pytest.approx(stage.wall, abs=0.1)
+
+
+def test_a_leader_finds_the_true_pace_over_links_of_30_ms_while_it_races_and_afterwards():
+    pace, own = Pace(), 0.0
+    for rate, beats in (5, range(200)), (1, range(200, 250)):
+        for beat in beats:
+            own += rate / 10
+            for name in "bcde":
+                pace.note(name, beat / 10 + 0.015, own, own + 0.03 * rate)
+        assert pace.rate * rate == pytest.approx(1, abs=0.01 if rate > 1 else 0.03)
+
+
+def test_a_rate_that_all_monotonic_clocks_share_is_taken_as_it_is():
+    stage = Stage.running()
+    for member in stage.members.values():
+        member.state.clock.time = lambda began=stage.wall: began + (stage.wall - began) / 2
+    began = stage.converge()[-1].steady - stage.now
+    stage.run(20)
+    assert stage.converge()[-1].steady - stage.now == pytest.approx(began, abs=0.5)

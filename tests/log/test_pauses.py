@@ -42,3 +42,13 @@ def test_a_stop_does_not_wait_for_the_time():
     stage.hold = lambda to, message: isinstance(message, HeartbeatReply)
     pause(stage, 3)
     assert isinstance(stage.answers.get(stage.submit(b"stop", kind=Kind.STOP)), Appended)
+
+
+def test_a_long_pause_ends_the_term_as_any_other_outage_does():
+    """Within one term, the gates would take the jump of log time for a step of the clocks."""
+    stage = Stage.running()
+    before = stage.converge()[-1]
+    pause(stage, 30)
+    stage.run(2)
+    later = [entry for entry in stage.converge() if entry.time > before.time + 20]
+    assert later[0].term > before.term

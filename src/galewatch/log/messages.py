@@ -87,6 +87,8 @@ class HeartbeatReply(_Message, frozen=True):
     reaches_room: bool
     """It is in touch with a majority whose disks take writes, its own among them."""
     slow_disk: bool = False
+    monotonic: float | None = None
+    """Releases before 0.9.0 do not send it."""
 
 
 class Append(_Message, frozen=True):

@@ -41,6 +41,8 @@ from galewatch.log.settings import SLOWEST_BYTES_PER_S
 from galewatch.log.storage.tail import SEGMENT_END, weight
 
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
+_OUTAGE_S = 10.0
+"""So long a pause ends the term. Within a term, the gates take a jump of log time for a step of the clocks."""
 _ERA_BYTES = 4
 """Random, in each term's opening tick. Two copies of one cluster differ from their next election on."""
 _FROM_RESERVE = Kind.STOP, Kind.MARK, Kind.ARCHIVE
@@ -266,7 +268,10 @@ class Leader:
                 stream.short_of_room, stream.reaches_room = reply.short_of_room, reply.reaches_room
                 stream.slow_disk = reply.slow_disk
                 if (since := self._round - reply.round) in range(len(self._rounds_at)):
-                    self._state.note_wall_clock(reply.sender, reply.wall, self._rounds_at[-1 - since])
+                    state, asked_at = self._state, self._rounds_at[-1 - since]
+                    state.note_wall_clock(reply.sender, reply.wall, asked_at)
+                    if reply.monotonic is not None:
+                        state.pace.note(reply.sender, reply.monotonic, asked_at, state.now)
 
     def on_restart(self, name: str) -> None:
         """What it acknowledged before may be gone."""
@@ -275,7 +280,8 @@ class Leader:
 
     def excuse(self, stall_s: float) -> None:
         for stream in self._streams.values():
-            stream.heard_at = min(self._state.now, stream.heard_at + stall_s)
+            excused_at = min(self._state.now, stream.heard_at + stall_s)
+            stream.heard_at = excused_at if stall_s < _OUTAGE_S else self._state.now - stall_s
 
     def has_quorum(self) -> bool:
         """A majority must answer. If too few of them can write, we stay only if nobody could do better."""

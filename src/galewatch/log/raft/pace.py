@@ -1,7 +1,7 @@
 """How fast time passes by most members' clocks, for each second of this member's monotonic clock.
 
-The leader times the log by its own monotonic clock, which may run fast. So it compares that clock with the
-readings that the others send. Only their rates matter here, and not what time they show.
+The leader times the log by its own monotonic clock, which may run fast. So it compares that clock with
+readings of the others' monotonic clocks. Only their rates matter here, and not what time they show.
 """
 
 from collections import deque
@@ -13,14 +13,32 @@ _SPAN_S = 1.0
 _SPAN_MAX_S = 5.0
 _SPANS = 3
 """A clock's rate is the median of so many, so that a step in one of them is ignored."""
+_READINGS = 30
+"""A rate over so many spans is that much less blurred by the time that messages take."""
 _SLOWEST = 0.1
-"""Time never stands still, even if most wall clocks do."""
+"""Time never stands still, even if most clocks do."""
+
+
+class _Reading(NamedTuple):
+    """Another member's clock showed this at some moment between those two of our own."""
+
+    shown: float
+    asked_at: float
+    heard_at: float
+
+    def most_since(self, earlier: "_Reading") -> float:
+        return (self.shown - earlier.shown) / (self.asked_at - earlier.heard_at)
+
+    def least_since(self, earlier: "_Reading") -> float:
+        return (self.shown - earlier.shown) / (self.heard_at - earlier.asked_at)
 
 
 class _Watched(NamedTuple):
-    wall: float
-    heard_at: float
+    readings: deque[_Reading]
     rates: deque[float]
+
+    def is_heard(self, now: float) -> bool:
+        return 0 <= now - self.readings[-1].heard_at < _SPAN_MAX_S
 
 
 class Pace:
@@ -29,15 +47,18 @@ class Pace:
         self.rate = 1.0
         """At most 1, since a count of passed time may fall short but must not run over."""
 
-    def note(self, name: str, wall: float, asked_at: float, now: float) -> None:
-        """Another member's clock showed `wall` at some moment between those two of the monotonic clock."""
-        last = self._others.get(name)
-        if last is None or not 0 <= now - last.heard_at < _SPAN_MAX_S:
-            self._others[name] = _Watched(wall, now, deque([self.rate] * _SPANS, _SPANS))
-        # The span leaves out the time that messages took, so a delay never makes a clock seem slow.
-        elif (span_s := asked_at - last.heard_at) >= _SPAN_S:
-            last.rates.append((wall - last.wall) / span_s)
-            self._others[name] = _Watched(wall, now, last.rates)
-            heard = [one.rates for one in self._others.values() if 0 <= now - one.heard_at < _SPAN_MAX_S]
+    def note(self, name: str, monotonic: float, asked_at: float, now: float) -> None:
+        its, reading = self._others.get(name), _Reading(monotonic, asked_at, now)
+        if its is None or not its.is_heard(now):
+            self._others[name] = _Watched(deque([reading], _READINGS), deque([self.rate] * _SPANS, _SPANS))
+        elif asked_at - (last := its.readings[-1]).heard_at >= _SPAN_S:
+            # The long rate is the more exact, unless the last span shows that the rate has changed.
+            rate = reading.most_since(its.readings[0])
+            if not reading.least_since(last) <= rate <= reading.most_since(last):
+                rate = reading.most_since(last)
+                its.readings.clear()
+            its.rates.append(rate)
+            its.readings.append(reading)
+            heard = [one.rates for one in self._others.values() if one.is_heard(now)]
             if len(heard) > 1:  # Between two clocks, nobody can tell which is wrong.
                 self.rate = min(max(median_low([1.0, *map(median_high, heard)]), _SLOWEST), 1.0)

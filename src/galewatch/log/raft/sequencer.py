@@ -98,7 +98,10 @@ class Sequencer:
         """The log time and the steady time that an entry would get now."""
         state, last = self._state, self._state.store.tail.last
         passed = (state.now - state.appended_at) * state.pace.rate if last.index else 0.0
-        return max(state.wall_clock(), last.time + passed * _SLOWEST_RATE), last.steady + passed
+        # With two members down, one slow clock is the majority's. The median may then keep log time going.
+        reached = state.wall_clock()
+        kept_up = min(last.time + passed, state.median_wall_clock()) if reached else 0.0
+        return max(reached, kept_up, last.time + passed * _SLOWEST_RATE), last.steady + passed
 
     def committed(self, entries: list[Entry]) -> None:
         for entry in entries:

@@ -155,8 +155,6 @@ class State:
         if asked_at >= max(self._leapt_at, self._wall_clocks.get(name, _NEVER_READ)[0]):
             self._wall_clocks[name] = asked_at, wall - self.now
             self._wall_clock = None
-            if name != self.name:
-                self.pace.note(name, wall, asked_at, self.now)
 
     def wall_clock(self) -> float:
         """The latest time that a majority of the voters' clocks has reached: the median, if all are heard.
