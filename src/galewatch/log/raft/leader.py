@@ -42,7 +42,7 @@ from galewatch.log.storage.tail import SEGMENT_END, weight
 
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
 _OUTAGE_S = 10.0
-"""So long a pause ends the term. Within a term, the gates take a jump of log time for a step of the clocks."""
+"""So long a pause ends the term. Within a term, gates take a jump of log time for a step of the clocks."""
 _ERA_BYTES = 4
 """Random, in each term's opening tick. Two copies of one cluster differ from their next election on."""
 _FROM_RESERVE = Kind.STOP, Kind.MARK, Kind.ARCHIVE
