@@ -55,6 +55,7 @@ class Executor:
                 pages.keep_sending(tasks),
                 pages.keep_saving(),
                 pages.keep_resolving(),
+                pages.watch_peers(),
             ):
                 tasks.create_task(job)
             while True:
@@ -89,7 +90,7 @@ class World:
         self.turns = list(self.executors)
         self.open = set()
         """(host, routing key, dedup key) for an incident, and (host, labels as JSON) for an alert."""
-        self.arrived = []
+        self.arrived, self.dead_hosts = [], set()
         self.fate = lambda executor, body: {}
         """Gives any of `status`, `retry_after_s`, `delay_s` (on the way there) and `is_lost` (the answer)."""
 
@@ -106,6 +107,8 @@ class World:
         assert not self.rig.record(records.Setting(name, self.logged.get(name))).error
 
     async def call(self, _, url, body, **__):
+        if url.host in self.dead_hosts:
+            raise NoAnswer(Outcome.UNSENT, "cannot connect")
         fate = self.fate(_CALLER.get(), body)
         status, delay_s = fate.get("status", 200), fate.get("delay_s", 0)
         if status == 200:

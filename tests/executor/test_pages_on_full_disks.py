@@ -7,7 +7,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
 from galewatch.executor import deliveries, paging
 from galewatch.gate import work
-from galewatch.gate.state.pages import Page
+from galewatch.gate.state.page import Page
 from tests.executor.receiver import running_receiver
 
 

@@ -127,6 +127,39 @@ def test_a_receiver_that_takes_nothing_is_a_trouble(world, name):
     world.run(story())
 
 
+def set_peers(world, *hosts):
+    world.dead_hosts = {"dead.invalid"}
+    world.set("pager", " ".join(f"http://{host}.invalid/api/v2/alerts" for host in hosts))
+
+
+def test_a_dead_peer_that_is_no_longer_listed_is_no_trouble(world):
+    async def story():
+        for peers, troubles in (["live", "dead"], ["pager_peer"]), (["live"], []):
+            set_peers(world, *peers)
+            await stay_faulty(world, ["h0"], 50)
+            assert [one.key for one in world.executors[0].paging.troubles] == troubles
+
+    world.run(story())
+
+
+def test_a_resolve_that_a_dead_peer_is_owed_does_not_end_another_receivers_alert(world):
+    async def story():
+        world.dead_hosts = {"dead.invalid"}
+        peers = {
+            "type": "alertmanager",
+            "url": " ".join(f"http://{one}.invalid/api/v2/alerts" for one in hosts),
+        }
+        for name, team in ("a", "db"), ("a", "web"), ("b", "db"):
+            world.set_receiver(name, "", where=[f"team={team}"], **peers)
+            await stay_faulty(world, ["h0"], 10)
+        for _ in range(12):
+            await stay_faulty(world, ["h0"], 5)
+            assert KEY in str(world.open)
+
+    hosts = "live", "dead"
+    world.run(story())
+
+
 FATES = [
     *[{}] * 6,
     *({"status": 429, "retry_after_s": 30}, {"status": 429}, {"status": 503}),

@@ -4,6 +4,7 @@ import pytest
 
 from galewatch.gate.state import pages
 from tests.gate.rig import refolded
+from tests.gate.test_page_floods import Book
 from tests.gate.test_receivers import KEY, fail_to_drain, put, rig_with, short, take
 
 
@@ -57,12 +58,14 @@ def test_a_page_is_reworded_when_the_host_that_it_names_recovers(is_from_0_8_0):
 
 def test_a_page_is_raised_within_a_minute_once_all_that_it_told_of_have_recovered(monkeypatch):
     monkeypatch.setattr(pages, "AGAIN_FIRST_S", 3600)
-    rig = rig_with(protected=True)
-    rig.fail("h1", "h2")
-    number = rig.pages[KEY].number
-    rig.heal("h1")
-    stay_faulty(rig, "h2")
-    assert rig.pages[KEY].number > number and named(rig.pages[KEY]) == ["h2"]
+    book = Book()
+    for host in "h1", "h2":
+        book.give(host, "unstarted")
+    book.wait(60)
+    assert book.standing["unstarted"].number == 1
+    book.give("h1")
+    book.wait(1)
+    assert book.standing["unstarted"].number == 2
 
 
 @pytest.mark.parametrize("is_event", [False, True])

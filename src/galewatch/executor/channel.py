@@ -193,6 +193,8 @@ class Channel:
     def compare(self, standing: Mapping[Identity, Page], now: float) -> None:
         """Call it after `show`, with all that should be open at its `destination`."""
         self._standing = standing
+        if sender := self.sender:
+            sender.cancel_resolves(standing)
         owed = (self._message(sort, one) for sort, some in self._unlogged.items() for one in some)
         self.traces.judge(False, standing, now, set(map(self._identity, owed)))
 
@@ -220,7 +222,8 @@ class Channel:
             self._of_machine.show(page, now)
         self._of_machine.keep_only_shown(now, set())
         if is_all:
-            sender, corrected = self.sender, (trace.page for trace in self.traces if trace.is_corrected)
+            sender = self.sender if self.setting else None
+            corrected = (trace.page for trace in self.traces if trace.is_corrected)
             owed_to_peers = {
                 self._identity(page) for page in corrected if sender and sender.owes_resolve(page)
             }
@@ -241,7 +244,7 @@ class Channel:
             for trace, page in self.traces.start(are_troubles):
                 yield self._correct(trace, page)
         for batch in self._notices.start(now, self._sender.notices_at_once) if self._notices else ():
-            yield self._tell(batch)
+            yield self._tell(self._notices, batch)
 
     async def _deliver(self, deliveries: Deliveries, delivery: Delivery, step: Step) -> None:
         page, call, refusal = self._message(deliveries, delivery), self._call_for(deliveries, step), None
@@ -319,15 +322,15 @@ class Channel:
             return self._note(refusal)
         return self._note(None) if step == "page" or sender.keeps_pages else None
 
-    async def _tell(self, batch: dict[int, Notice]) -> None:
+    async def _tell(self, queue: NoticeQueue, batch: dict[int, Notice]) -> None:
         try:
             await self._sender.tell(list(batch.values()))
         except NotTaken as refusal:
             if self._failing_since == math.inf:
                 log.warning("could not send a notice to the %s: %s", self.name, refusal)
-            self._notices.finish(batch, time.monotonic(), self._note(refusal))
+            queue.finish(batch, time.monotonic(), self._note(refusal))
         else:
-            self._notices.finish(batch, time.monotonic(), self._note(None))
+            queue.finish(batch, time.monotonic(), self._note(None))
 
     def _note(self, refusal: NotTaken | None) -> NotTaken | None:
         now = time.monotonic()

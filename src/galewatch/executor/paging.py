@@ -93,7 +93,8 @@ class Paging:
         return self._by_place[name, place]
 
     def senders(self) -> list[Sender]:
-        return [sender for channel in self._channels() if (sender := channel.sender)]
+        """Those of the present settings. A peer that is no longer listed may be gone for good."""
+        return [sender for channel in self._channels() if channel.setting and (sender := channel.sender)]
 
     async def follow_gate(self, turn: Callable[[str], int]) -> NoReturn:
         """Lists pages only as of the log's head: a gate that is catching up would show old ones as new."""

@@ -19,7 +19,7 @@ from galewatch.gate.records import Hold
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import Answer, Retracted
-from galewatch.gate.state.pages import Page
+from galewatch.gate.state.page import Page
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog, Naming
 from galewatch.policy.leavers import Leaver, Whose

@@ -5,7 +5,8 @@ import msgspec
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.leftovers import Leftover
-from galewatch.gate.state.pages import Edit, Notice, Page
+from galewatch.gate.state.page import Page
+from galewatch.gate.state.pages import Notice
 from galewatch.wire.rpc import Method
 
 
@@ -52,6 +53,13 @@ class PagesWanted(msgspec.Struct, frozen=True):
     """Pages to list as its own, even if another machine now looks after them."""
     has_original: bool = False
     """The cluster that this one was recovered from may still run."""
+
+
+class Edit(msgspec.Struct, frozen=True):
+    """A receiver's setting, or the pager's, and the position at which it was last set."""
+
+    position: int
+    setting: str
 
 
 class Pages(msgspec.Struct, frozen=True):

@@ -5,7 +5,7 @@ import re
 import socket
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Container, Coroutine, Iterable
 from datetime import UTC, datetime, timedelta
 
 from yarl import URL
@@ -60,6 +60,11 @@ class Alertmanager(Sender):
         peers = urls if len(urls) > 1 else []
         failures = await asyncio.gather(*(self._to_any_address(url, []) for url in peers))
         return [f"{url.origin()} ({why})" for url, why in zip(peers, failures, strict=True) if why]
+
+    def cancel_resolves(self, standing: Container[tuple[str, int]]) -> None:
+        for owed in self._owed.values():
+            for name in [name for name in owed if name in standing]:
+                del owed[name]
 
     def owes_resolve(self, page: Page) -> bool:
         return any((page.key, page.number) in owed for owed in self._owed.values())

@@ -1,7 +1,7 @@
 """What every type of receiver has in common."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 from yarl import URL
 
@@ -62,6 +62,9 @@ class Sender:
 
     async def resend_resolves(self) -> None:
         """For a receiver with several peers, of which `resolve` waits for only one."""
+
+    def cancel_resolves(self, standing: Container[tuple[str, int]]) -> None:
+        """Sends no more resolves for the pages with these keys and numbers."""
 
     def owes_resolve(self, page: Page) -> bool:
         return False

@@ -19,7 +19,7 @@ from galewatch.gate.history.reader import Reader
 from galewatch.gate.output import Output
 from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
-from galewatch.gate.state.pages import Page
+from galewatch.gate.state.page import Page
 from galewatch.gate.view import listings
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.overview import overview

@@ -27,10 +27,10 @@ from typing import NamedTuple, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.actuators.receivers.setting import Receiver, parse, place_of
-from galewatch.gate.state.actions import number_of
+from galewatch.actuators.receivers.setting import Receiver
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.leftovers import Leftover, Leftovers, LeftoverState, Opened
+from galewatch.gate.state.leftovers import Leftover, Leftovers, LeftoverState
+from galewatch.gate.state.page import Labels, Page, holds_open, opened_by, owed_resolves
 
 STANDING_MAX = 8192
 RESOLVED_MAX = 4096
@@ -43,47 +43,12 @@ SAME_ALARM_S = 60.0
 incident of its own waits no longer than this to be told."""
 
 
-Labels = dict[str, str]
-
-
 class Router(Protocol):
     def settings(self) -> dict[str, str]: ...
     def receivers(self, gets: str) -> dict[str, Receiver]: ...
     def matching(self, gets: str, each: Iterable[Labels]) -> set[str]: ...
     def of_page(self, key: str, source: str) -> Labels: ...
     def target_in(self, key: str) -> str: ...
-
-
-class Page(msgspec.Struct, frozen=True):
-    key: str
-    summary: str
-    details: dict[str, str]
-    steady: float
-    """When it was last raised or resolved."""
-    delivered: bool = False
-    """To the pager."""
-    number: int = 0
-    """New each time that the key is raised."""
-    time: float = 0.0
-    resolved: bool = False
-    repeats: int = 0
-    receivers: tuple[str, ...] = ()
-    """The settings of those that it is for."""
-    owed: tuple[str, ...] = ()
-    """Those of them that have yet to take it."""
-    unresolved: tuple[str, ...] = ()
-    """The receivers that hold an incident open under its key, and have yet to take a resolve."""
-    labels: Labels = {}
-    """Those that its sources shared when it was raised. It has none unless it has receivers."""
-
-    @property
-    def decision(self) -> int:
-        """The number of the decision that it is about, or 0."""
-        return 0 if "targets" in self.details else number_of(self.details.get("action", ""))
-
-    @property
-    def is_taken_by_all(self) -> bool:
-        return self.delivered and not self.owed
 
 
 class Notice(msgspec.Struct, frozen=True):
@@ -113,11 +78,6 @@ class Given(NamedTuple):
     cause: Cause
 
 
-class Edit(NamedTuple):
-    position: int
-    setting: str
-
-
 class PageState(msgspec.Struct):
     """Only the order of `notices` matters."""
 
@@ -134,8 +94,8 @@ class PageState(msgspec.Struct):
     to_reword: dict[str, bool] = {}
     to_reroute: dict[str, bool] = {}
     """Sets of keys: since the last review, a source has left, or a target has changed in the inventory."""
-    edits: dict[str, Edit] = {}
-    """Each receiver's last. What it took before then does not count."""
+    edits: dict[str, int] = {}
+    """The position of each receiver's last. What it took before then does not count."""
     leftovers: LeftoverState = msgspec.field(default_factory=LeftoverState)
 
 
@@ -181,43 +141,6 @@ def _unrecorded(key: str, source: str) -> Given:
 def _overflowing(cause: Cause) -> Cause:
     summary = f"Over {STANDING_MAX:,} pages stand, so more like this one share a page: {cause.summary}"
     return Cause(_overflow_key(cause.key), summary, cause.details, stands_for=cause.key)
-
-
-def _opened(page: Page | None, settings: dict[str, str]) -> set[Opened]:
-    """The alerts and incidents that a listed page accounts for. The log hides if the pager keeps any."""
-    if page is None:
-        return set()
-    found, told = set(), {*page.receivers, *page.owed}
-    for name in settings.keys() & {"pager", *told, *page.unresolved}:
-        place = place_of(name, settings[name])
-        if name == "pager" or (parse(place).type == "alertmanager" and name in told):
-            found.add(Opened(name, place, page.number))
-        elif parse(place).keeps_incidents and (name in page.unresolved or not page.resolved):
-            found.add(Opened(name, place, 0))
-    return found
-
-
-def _unresolved(page: Page, were_open: set[Opened], settings: dict[str, str]) -> tuple[str, ...]:
-    """The receivers that have an incident open, or are about to, though the page does not stand for them."""
-    standing_for = () if page.resolved else page.receivers
-    names = {*page.owed, *(one.receiver for one in were_open)}.difference(standing_for, ["pager"])
-    return tuple(
-        name
-        for name in sorted(names & settings.keys())
-        if parse(settings[name]).keeps_incidents
-        and (name in page.owed or Opened(name, place_of(name, settings[name]), 0) in were_open)
-    )
-
-
-def _holds(page: Page | None, settings: dict[str, str], left: Opened) -> bool:
-    """Whether a leftover of the page's key must stay open for now."""
-    if page is None or page.resolved:
-        return False
-    name = left.receiver
-    if left.number not in (0, page.number):  # The key must not look resolved until its new alert is there.
-        return not page.delivered if name == "pager" else name in page.owed
-    # A receiver that is unset may go on under another name.
-    return name == "pager" or name in page.receivers or name not in settings
 
 
 def _again_after_s(page: Page, news: Cause) -> float:
@@ -355,7 +278,7 @@ class Pages:
 
     def taken(self, receiver: str, numbers: list[int], resolves: list[int], edited: int | None) -> None:
         """`edited` is the position of the last edit of that receiver which their sender knew of."""
-        if edited is not None and (edit := self._state.edits.get(receiver)) and edit.position != edited:
+        if edited is not None and edited != self._state.edits.get(receiver, 0):
             return
         for page in self._numbered(numbers):
             self._put(page.key, replace(page, owed=without(page.owed, receiver)))
@@ -378,14 +301,15 @@ class Pages:
         state, receiver = self._state, self._router.receivers("pages").get(name)
         state.edits.pop(name, None)
         if setting := self._router.settings().get(name):
-            state.edits[name] = Edit(self._clock.position, setting)
+            state.edits[name] = self._clock.position
         for key, page in sorted(state.listed.items()):
             receivers, owed = without(page.receivers, name), without(page.owed, name)
             if receiver and not page.resolved and any(map(receiver.matches, self._labels(key))):
                 receivers, owed = (tuple(sorted({*names, name})) for names in (receivers, owed))
                 # Alertmanager knows an alert by its labels, so they change only with the page's number.
+                if page.labels and not page.receivers:
+                    state.to_reroute[key] = True  # Nothing has kept them true meanwhile.
                 page = replace(page, labels=page.labels or _shared(self._labels(key)))
-                state.to_reroute[key] = True
             elif receiver and page.resolved and name in page.owed:
                 owed = page.owed
             self._put(key, replace(page, receivers=receivers, owed=owed), before)
@@ -414,11 +338,11 @@ class Pages:
         """
         listed, settings = self._state.listed, self._router.settings()
         earlier = listed.get(key)
-        were_open = _opened(earlier, settings if before is None else before)
+        were_open = opened_by(earlier, settings if before is None else before)
         if earlier:
             self._keys.pop(earlier.number, None)
         if page:
-            if (unresolved := _unresolved(page, were_open, settings)) != page.unresolved:
+            if (unresolved := owed_resolves(page, were_open, settings)) != page.unresolved:
                 page = replace(page, unresolved=unresolved)
             self._keys[page.number] = key
             if page != earlier:
@@ -426,11 +350,11 @@ class Pages:
         else:
             del listed[key]
         self.changed |= page != earlier
-        are_open = _opened(page, settings)
+        are_open = opened_by(page, settings)
         if earlier:
             for one in sorted(were_open - are_open):
                 self._leftovers.add(Leftover(key, one, earlier.summary, earlier.time, earlier.labels))
-        self._leftovers.follow(key, are_open, partial(_holds, page, settings))
+        self._leftovers.follow(key, are_open, partial(holds_open, page, settings))
 
     def review(self) -> None:
         """Call it about once a second."""

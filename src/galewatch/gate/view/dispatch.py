@@ -20,7 +20,7 @@ from galewatch.gate.output import Output
 from galewatch.gate.records import role_of
 from galewatch.gate.state.actions import Act
 from galewatch.gate.view.view import View
-from galewatch.gate.work import Pages, PagesWanted, Work, WorkWanted
+from galewatch.gate.work import Edit, Pages, PagesWanted, Work, WorkWanted
 
 NOTICES_LISTED_MAX = 1000
 ACT_CHANGES_KEPT = 20_000
@@ -126,7 +126,9 @@ class Dispatcher:
             is_inherited = raised < controls.generation + 1 and key != f"generation {controls.generation}"
             return may_be_drill and is_inherited
 
-        pages.edits.update(state.edits)
+        for name, setting in controls.settings.items():
+            if setting.value and role_of(name) in ("pager", "receiver"):
+                pages.edits[name] = Edit(state.edits.get(name, 0), setting.value)
         for id_, one in state.leftovers.by_id.items():
             if is_own(one.key) and not is_originals(one.key, one.time):
                 pages.leftovers[id_] = one

@@ -5,7 +5,8 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from galewatch.gate.state.pages import Page, targets_of
+from galewatch.gate.state.page import Page
+from galewatch.gate.state.pages import targets_of
 from galewatch.gate.view.prospects import covers
 from galewatch.gate.view.view import View
 from galewatch.policy.schema import Target

@@ -22,7 +22,7 @@ from galewatch.gate.decisions import Decision
 from galewatch.gate.gate import Gate
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.memory import Answer
-from galewatch.gate.state.pages import Page
+from galewatch.gate.state.page import Page
 from galewatch.gate.view.feed import Feed, Feeds
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger.rounds import ends_round

@@ -8,7 +8,8 @@ from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.records import role_of
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.state.pages import STANDING_MAX, Labels
+from galewatch.gate.state.page import Labels
+from galewatch.gate.state.pages import STANDING_MAX
 from galewatch.policy.schema import Target
 from galewatch.policy.world import split_key
 
