@@ -1,0 +1,13 @@
+# Bug 2423: a running restart holds up a bad deploy's rollback
+
+**Found by** a model-run tester, on real processes. Late action, with a page after a minute.
+
+**Promise.** A needed action commits within 15 s. One unfinished action per target is a declared rule, but a rollback ends at another deploy, and a `delete_pod` gives way to a rollback.
+
+**How it showed.** A version whose pods fail and never become ready was deployed during a `restart`. The restart waited for that rollout, and the rollback was still blocked by the restart 80 s later. By reading, that lasts until `timeout_s` or the progress deadline, both 600 s. A StatefulSet's failing but ready version reached all six pods before its rollback began.
+
+**Cause.** `actuators/kubernetes/restart.py`, line 31, looks only at the restart's annotation, which a deploy keeps. It could also keep the template's digest, and end when that changes.
+
+**Runs.** Two runs of two on a real control plane. If the restart had finished, the deploy was rolled back. 0.8.0 has it too.
+
+**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
