@@ -1,0 +1,10 @@
+# Bug 2432: retention deletes from an archive that was unset
+
+**Found by** a model-run tester, on real processes.
+
+**How it showed.** The archive was unset, and `retention_s` was set. An hour later, by hurried clocks, the bucket's segment was deleted, though the manual says that nothing is deleted from a former archive.
+Failed 2 of 2, and passed if a move had first finished with that bucket.
+
+**Cause.** `Archive.delete` deletes from every archive that no move has finished with. That is deliberate, and the manual of 0.8.0 had the condition. Its rewriting dropped that.
+
+**Test.** The expected failure is in `tests/known_bugs/test_recoveries_and_moves.py`.
