@@ -62,3 +62,31 @@ def test_kills_blame_no_entry_that_is_folded_between_them(tmp_path, seed):
         for index in range(1, 7):
             with suspects.folding(range(index, index + 1)):
                 pass
+
+
+def under_way_at_death(suspects, rng, deadly):
+    """One entry always kills. Two before it do so in a long pass, and now and then by themselves."""
+    for index in deadly - 150, deadly - 1:
+        if index not in suspects:
+            return range(index - rng.randint(1, 40), index + 1)
+        if rng.random() < 0.1:
+            return range(index, index + 1)
+        with suspects.folding(range(index, index + 1)):
+            pass
+    return range(deadly, deadly + (1 if deadly in suspects else rng.randint(2, 90)))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_an_entry_is_blamed_at_its_third_death_although_parts_also_die_elsewhere(tmp_path, seed):
+    rng, suspects, verdicts = random.Random(seed), Suspects(tmp_path), []
+    for _ in range(12):
+        is_blamed = suspects.blame(under_way := under_way_at_death(suspects, rng, 210), has_died=True)
+        verdicts += [is_blamed] * (210 in under_way)
+    assert verdicts[:3] == [False, False, True]
+
+
+def test_a_gate_of_one_process_that_dies_in_two_reads_by_turns_suspects_both(tmp_path):
+    for read in range(1, 210), range(210, 300):
+        Suspects(tmp_path).note(read)
+    suspects = Suspects(tmp_path)
+    assert [index in suspects for index in (209, 210, 300)] == [True, True, False]

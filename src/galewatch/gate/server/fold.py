@@ -82,10 +82,10 @@ class Course:
     """The history's side, whichever processes fold the passes."""
 
     def __init__(
-        self, member: str, attested: Attested, view: View, history: History, period: int, suspects: range
+        self, member: str, attested: Attested, view: View, history: History, period: int, *suspects: range
     ) -> None:
         """`period` is the number of the seal at which the gate stands. `suspects` are folded one by one."""
-        self.view, self.history, self.suspects = view, history, suspects
+        self.view, self.history, self._suspects = view, history, list(suspects)
         self.positions_max, self.records_max = PASS_POSITIONS_MAX, PASS_RECORDS_MAX
         self.confirmer = Confirmer(member, attested, view.clock.index, view.digest)
         self.read_index, self._periods, self._cadence = view.clock.index, Periods(period), Cadence(period)
@@ -118,7 +118,8 @@ class Course:
 
     def cut(self, entries: list[Entry]) -> Iterator[Pass]:
         """Cuts entries that have been noted, wherever the gate must stop or take special care."""
-        start, held_records, has_alone = 0, 0, self._set_aside or self.suspects
+        self._suspects = [one for one in self._suspects if one.stop > self.view.clock.index]
+        start, held_records, has_alone = 0, 0, self._set_aside or self._suspects
         for end, entry in enumerate(entries, 1):
             period = self._periods.opened_by(entry, rounds.ends_round(entry, self._stepwise))
             held_records += entry.holds_record
@@ -129,7 +130,7 @@ class Course:
                 start, held_records = end, 0
 
     def is_alone(self, index: int) -> bool:
-        return index in self._set_aside or index in self.suspects
+        return index in self._set_aside or any(index in one for one in self._suspects)
 
     def is_set_aside(self, index: int) -> bool:
         return index in self._set_aside
@@ -171,9 +172,9 @@ class Fold(Course):
     """With the whole gate in this process."""
 
     def __init__(
-        self, member: str, attested: Attested, gate: Gate, history: History, period: int, suspects: range
+        self, member: str, attested: Attested, gate: Gate, history: History, period: int, *suspects: range
     ) -> None:
-        super().__init__(member, attested, gate.view, history, period, suspects)
+        super().__init__(member, attested, gate.view, history, period, *suspects)
         self.gate = gate
         gate.decides_after, gate.stepwise = attested.taken_over_at, tuple(attested.stepwise)
 

@@ -206,7 +206,7 @@ class GateProcess:
             return None
 
     def _alone(self, attested: Attested, period: int, history: History, gate: Gate) -> Follower:
-        fold = Fold(self._name, attested, gate, history, period, self._suspects.indexes)
+        fold = Fold(self._name, attested, gate, history, period, *self._suspects.ranges)
         return LoneFollower(fold, self._log, self._files, self._repair, self._suspects)
 
     async def _with_crew(
@@ -226,7 +226,7 @@ class GateProcess:
             self._set_back(str(error))
             await asyncio.sleep(WATCH_EVERY_S)
             raise _CannotStart from error
-        course = Course(self._name, attested, view, history, period, self._suspects.indexes)
+        course = Course(self._name, attested, view, history, period, *self._suspects.ranges)
         return Foreman(crew, course, self._log, self._files, self._repair, self._suspects)
 
     # Following
