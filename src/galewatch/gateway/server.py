@@ -40,7 +40,14 @@ from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.http import bodies, connections
 from galewatch.gateway.http.express import ExpressConnection, Route
 from galewatch.gateway.http.garbage import Garbage
-from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
+from galewatch.gateway.http.http import (
+    BACKEND,
+    INTAKE,
+    as_json_errors,
+    ask_to_reconnect,
+    name_generation,
+    with_current_tokens,
+)
 from galewatch.gateway.http.transfers import Room, Transfers
 from galewatch.gateway.intake.intake import Intake
 from galewatch.watchdog import pulse
@@ -83,7 +90,7 @@ async def serve(site: Site) -> None:
             bodies.bounded_answers,
         ]
     )
-    app.on_response_prepare.append(name_generation)
+    app.on_response_prepare.extend([name_generation, ask_to_reconnect])
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
     app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)
     garbage = app[bodies.GARBAGE] = Garbage()
@@ -136,6 +143,7 @@ def _express_routes(app: web.Application) -> dict[str, Route]:
         start = time.monotonic()
         response = await as_json_errors(request, functools.partial(with_current_tokens, handler=handler))
         await name_generation(request, response)
+        await ask_to_reconnect(request, response)
         app[metrics.METERS].note_request(name, response.status, time.monotonic() - start)
         return response
 

@@ -25,6 +25,7 @@ from galewatch.gateway.http.bodies import media_type_of
 from galewatch.gateway.http.http import (
     BACKEND,
     INTAKE,
+    RECONNECT,
     authorize,
     authorize_for_now,
     authorize_sender,
@@ -62,7 +63,7 @@ async def post_events(request: web.Request) -> web.Response:
     intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
     intake.crowding.admit(producer, began := time.monotonic())
     body = await read_body(request, BODY_BYTES_MAX)
-    intake.crowding.arrived(producer, began, time.monotonic())
+    intake.crowding.arrived(producer, began, arrived_at := time.monotonic())
     bits, digest = NUMBER_BITS.get(media_type_of(request)), xxhash.xxh3_64_intdigest(body) if producer else 0
 
     async def store(columns: Columns | None) -> Stored:
@@ -122,6 +123,8 @@ async def post_events(request: web.Request) -> web.Response:
             backend.names.is_stuck = not is_current
             stored = await store(columns)
     intake.crowding.answered(producer, time.monotonic() - began)
+    if producer is None:
+        request[RECONNECT] = intake.crowding.should_reconnect(began, arrived_at, time.monotonic())
     return json_response({"first": stored.first, "count": columns.count if columns else stored.count})
 
 

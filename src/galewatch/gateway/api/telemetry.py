@@ -6,6 +6,7 @@ sample is stored again, and the gate counts it once.
 
 import asyncio
 import re
+import time
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -23,7 +24,14 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.backend.ups import Up
 from galewatch.gateway.http.bodies import encoding_of, media_type_of, read_body
-from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, authorize_sender, current_names
+from galewatch.gateway.http.http import (
+    BACKEND,
+    INTAKE,
+    RECONNECT,
+    as_json_errors,
+    authorize_sender,
+    current_names,
+)
 from galewatch.gateway.intake.intake import Intake
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
@@ -154,8 +162,9 @@ async def _take(
     """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
     intake.admit(sender)
+    began = time.monotonic()
     try:
-        body = await read_body(request, limit)
+        body, arrived_at = await read_body(request, limit), time.monotonic()
     except web.HTTPRequestTimeout as error:  # These senders would drop the request after a 408.
         raise Unavailable(error.text) from None
     await current_names(request)
@@ -175,6 +184,7 @@ async def _take(
         backend.siblings.ups.hear(_ups_in(collected), backend.site.number)
     authorize_sender(request)  # Again, by the copy of the tokens that the batch's basis speaks of.
     await store(backend, intake, sender, collected)
+    request[RECONNECT] = intake.crowding.should_reconnect(began, arrived_at, time.monotonic())
     return collected
 
 

@@ -26,6 +26,7 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 BACKEND = web.AppKey("backend", Backend)
 INTAKE = web.AppKey("intake", Intake)
+RECONNECT = web.RequestKey("reconnect", bool)
 
 JSON_BYTES_MAX = 64 << 10
 PRODUCER_CHARACTERS_MAX = 200
@@ -207,6 +208,11 @@ async def name_generation(request: web.Request, response: web.StreamResponse) ->
     # Every request that reads or writes the log has first brought the tokens into its generation.
     if (tokens := request.app[BACKEND].tokens).is_loaded:
         response.headers[GENERATION_HEADER] = str(tokens.basis.generation)
+
+
+async def ask_to_reconnect(request: web.Request, response: web.StreamResponse) -> None:
+    if request.get(RECONNECT):
+        response.headers["Connection"] = "close"
 
 
 def json_response(value: object) -> web.Response:

@@ -6,6 +6,9 @@ One refusal moves a client on, so each is refused only seldom.
 
 A slow body may as well be its sender's fault, so it takes several senders, or one beside whom nobody is
 quick. A slow answer may be the whole cluster's, so it only makes the gateway time something local.
+
+A sender with no producer, such as Prometheus, may not send again after a refusal, and mostly knows one URL.
+It is served, and asked to close its connection, so that DNS or a load balancer can give it another machine.
 """
 
 import asyncio
@@ -23,6 +26,8 @@ from galewatch.errors import Unavailable
 SLOW_S, SLOW_IN_A_ROW = 0.25, 3
 TOGETHER_S = 10.0
 REFUSED_EVERY_S = 60.0
+CLOSING_FOR_S = 5.0
+"""Long enough to reach each of a sender's connections."""
 PRODUCERS_MAX = 1024
 STALL_S, STALLS_IN_A_ROW = 0.1, 5
 PROBE_GAP_S, REST_S = 0.05, 1.0
@@ -43,6 +48,8 @@ class Crowding:
         self._has_slow_answer, self._is_starved = asyncio.Event(), False
         self._kept_waiting = set[str]()
         """A refusal takes a producer out of these, so one that knows no other machine still gets through."""
+        self._unnumbered = _Slow(-math.inf)
+        """All senders with no producer, taken together."""
 
     def admit(self, producer: str | None, now: float) -> None:
         """Before its body is read."""
@@ -77,6 +84,19 @@ class Crowding:
         if producer and took_s >= 2 * STALL_S and len(self._kept_waiting) < PRODUCERS_MAX:
             self._kept_waiting.add(producer)
             self._has_slow_answer.set()
+
+    def should_reconnect(self, began: float, arrived_at: float, now: float) -> bool:
+        """Ask it of each request with no producer, once that has been served."""
+        its, was_kept_waiting = self._unnumbered, now - began >= 2 * STALL_S
+        if was_kept_waiting:
+            self._has_slow_answer.set()
+        if is_slow := arrived_at - began >= SLOW_S:
+            its.at, its.in_a_row = arrived_at, 1 + its.in_a_row * (began - its.at < TOGETHER_S)
+        if not ((is_slow and its.in_a_row >= SLOW_IN_A_ROW) or (was_kept_waiting and self._is_starved)):
+            return False
+        if now >= its.refused_at + REFUSED_EVERY_S:
+            its.refused_at = now
+        return now < its.refused_at + CLOSING_FOR_S
 
     async def watch_for_stalls(self, ask_locally: Callable[[], Awaitable[object]]) -> NoReturn:
         """A timer and that question take milliseconds, however slow the disks, the gates or the leader."""
