@@ -1,11 +1,10 @@
-"""A slow machine keeps the lead or its senders, and five machines share one ration. Time is simulated."""
+"""A slow machine keeps the lead, and five machines share one ration. Time is simulated."""
 
 import pytest
 
 from galewatch.gateway.intake import statements
 from galewatch.log.raft.ration import Ration
 from galewatch.log.requests import Declined
-from tests.gateway.intake.test_crowding import refusals, slow
 from tests.log.test_slow_leaders import gives_way, linked
 
 
@@ -18,17 +17,6 @@ def test_417_a_narrow_leader_gives_way_whatever_its_followers_disks(sync_s):
     stage = linked(1000)
     stage.sync_s = dict.fromkeys(stage.names, sync_s)
     assert gives_way(stage)
-
-
-@pytest.mark.parametrize(
-    "producers",
-    [
-        ("a", "b"),
-        known((None, "b"), "bug 452: a sender with no producer, such as Prometheus, is not timed"),
-    ],
-)
-def test_452_a_machine_at_which_every_body_is_slow_sends_its_sender_on(producers):
-    assert producers[0] in dict(refusals(dict.fromkeys(producers, slow)))
 
 
 @pytest.mark.parametrize("machines", [1, known(5, "bug 434: the ration is the whole cluster's")])

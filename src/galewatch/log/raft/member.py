@@ -367,7 +367,7 @@ class Member:
         is_halted = not state.keeping_up or state.now - state.advanced_at >= state.settings.ready_s
         reaches_room = is_halted and self.census.reaches_room
         whole = fit and self.ready and self.census.whole
-        about_itself = stuck, fit, whole, short, reaches_room, self.store.slow(state.now)
+        about_itself = stuck, fit, whole, short, reaches_room, self.store.slow(state.now), state.now
         state.send(
             to, messages.HeartbeatReply(state.name, state.term, answered, state.clock.time(), *about_itself)
         )
