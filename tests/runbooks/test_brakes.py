@@ -169,3 +169,23 @@ def test_a_count_that_is_kept_says_the_same_as_a_new_one(condition):
             counts.add(fresh := count().count(stage.time))
             assert kept.count(stage.time) == fresh
     assert len(counts) > 2
+
+
+def test_it_waits_out_its_spell_although_a_stop_kept_every_need_from_it():
+    site = Site(HOT + DRAINS + BRAKE)
+    site.order(records.Stop(True, author="ada"))
+    heat(site, 10, 50, 50, 50, 50, 0, 0)
+    heat(site, 5, 50, 0, 0, 0, 0, 0)
+    site.order(records.Stop(False, prefix=site.position, author="ada"))
+    heat(site, 30, 50, 0, 0, 0, 0, 0)
+    assert site.acted() == pytest.approx({"drain h0": 33}, abs=1.5)
+
+
+def test_it_waits_out_its_spell_for_a_need_that_arises_after_the_outage():
+    policy = HOT.replace("{bad:", "{warm: {signal: heat, fires: {above: 3}, clears: {below: 1}}, bad:")
+    site = Site(policy + DRAINS + BRAKE.replace("condition: bad", "condition: warm"))
+    heat(site, 5, *[0] * 6)
+    heat(site, 10, *[5] * 6)
+    heat(site, 5, *[0] * 6)
+    heat(site, 30, 50, 0, 0, 0, 0, 0)
+    assert site.acted() == pytest.approx({"drain h0": 38}, abs=1.5)

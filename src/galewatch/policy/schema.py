@@ -253,7 +253,7 @@ class Brake(Declared, frozen=True, tag="brake"):
     """It blocks while the condition is clear on less than this share of the selected subjects."""
     select: MatcherTexts = ()
     lifts_after_s: Span = 60.0
-    """Once it has blocked, enough must be healthy for this long."""
+    """Afterwards, enough must be healthy for this long."""
 
 
 Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window

@@ -163,3 +163,40 @@ def test_separate_shards_decide_the_same(rig):
     assert rig.vote("undrain_host", "h5") == [WAITS, "act"]
     (split := Gate(shards=5)).apply(rig.entries)
     assert split.arbiter.state == rig.gate.arbiter.state
+
+
+def test_it_waits_while_part_of_the_symptom_of_a_drain_in_force_lasts():
+    both = "[{condition: hot, is: STATE}, {condition: fan, is: STATE}]"
+    rig = Rig(
+        policy_with(
+            signals=["hot: {of: host}", "fan: {of: host}"],
+            conditions=[
+                f"{one}: {{signal: {one}, fires: {{above: 5}}, clears: {{below: 1}}}}"
+                for one in ("hot", "fan")
+            ],
+            actions=[
+                f"drain_hot: {{target: host, when: {both.replace('STATE', 'firing')}}}",
+                f"undrain_hot: {{target: host, undoes: drain_hot, when: {both.replace('STATE', 'clear')}}}",
+            ],
+        )
+    )
+    drain(rig)
+    for signal in "hot", "fan":
+        rig.send(signal, 9, 9, 9, host="h5")
+    rig.do("drain_hot", "h5")
+    rig.wait(31)
+    rig.send("fan", 0, 0, 0, host="h5")
+    assert undo(rig) == WAITS
+    rig.wait(61)
+    assert "other_cause undrain_host" in rig.pages
+    rig.send("hot", 0, 0, 0, host="h5")
+    assert undo(rig) == "act"
+
+
+def test_a_persons_drain_is_not_merged_into_one_that_another_undo_is_lifting(rig):
+    ecc(rig, 9, 9, 9)
+    rig.do("drain_ecc", "h5")
+    rig.wait(31)
+    ecc(rig, 0, 0, 0)
+    assert undo(rig) == "act"
+    assert rig.request("drain_ecc", "h5").rule == "unfinished"

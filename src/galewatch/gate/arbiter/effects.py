@@ -51,6 +51,12 @@ def switched(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) ->
     return in_force | {name: replace(one, is_bypassed=bool(undoes)) for name, one in others.items()}
 
 
+def lifted_by(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) -> set[str]:
+    """The names of the forces whose effect an action of this kind would end."""
+    undoes = kind in kinds.policy.actions and kinds.policy.actions[kind].undoes
+    return {undoes + item, *sharing(kinds, in_force, undoes, item)} if undoes else set()
+
+
 def undone_by(kinds: Needs, state: TargetState, kind: str, item: Item) -> Force | None:
     """What an action of this kind would undo."""
     declared = kinds.policy.actions.get(kind)
@@ -95,7 +101,19 @@ class Effects:
                 return _paging(need, reason)
         if item and self._another_item_ails(Need(own, target), item):
             return _paging(need, f"the symptom of {own} on {target} lasts on another series")
-        return self._other_symptom(need, {one.kind(name) for name, one in others.items()}, is_shadow)
+        kinds = {one.kind(name) for name, one in others.items()}
+        return self._other_symptom(need, kinds, is_shadow) or self._eased_symptom(need, own, others)
+
+    def _eased_symptom(self, need: Need, own: str, others: dict[str, Force]) -> Block | None:
+        """Of another kind that is in force: too little is left to call for it, and too much for its undo."""
+        for name, force in others.items():
+            kind, target = force.kind(name), need.target
+            if kind == own or self._cases.level(kind, target).of(force.item).has_gone:
+                continue
+            undo = self._kinds.undos.get(kind)
+            if not (undo and self._cases.level(undo, target).of(force.item).symptoms):
+                return _paging(need, f"{kind} is in force on {target}, and its symptom has not wholly gone")
+        return None
 
     def _lasts(self, need: Need, force: Force) -> bool:
         return self._cases[need].level.of(force.item).shows is not CLEAR

@@ -7,6 +7,7 @@ from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_releas
 from galewatch.evidence.premises import Plan, declared_params
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.commons.asks import Block
+from galewatch.gate.arbiter.effects import lifted_by
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.rules import Rules
@@ -146,12 +147,10 @@ class Requests:
             self._targets.changed.add(key)
             self._veto_what_it_undoes(need, item, by)
             return True
-        if (
-            force
-            and force.is_whole
-            and is_alike(force.params, params)
-            and not (act and (act.kind, act.item) == (self._outline.undos[need.kind], item))
-        ):
+        is_being_lifted = act and need.kind + item in lifted_by(
+            self._outline, state.in_force, act.kind, act.item
+        )
+        if force and force.is_whole and is_alike(force.params, params) and not is_being_lifted:
             self._targets.put(
                 key, replace(state, in_force=state.in_force | {need.kind + item: replace(force, by=by)})
             )

@@ -59,6 +59,8 @@ class Rules:
         override_hold_down: bool = False,
     ) -> Block | None:
         """`ticket` is as in `Ask`."""
+        if not by_person:
+            self._brakes.check(need)  # It must stay on for its time, whatever else blocks the need now.
         if block := self.objection(need, by_person, item):
             return block
         # A closed window goes first, since it pages nobody.
@@ -170,8 +172,10 @@ class Rules:
         action, alike = self._outline.policy.actions[need.kind], [p for p in taken if p.kind == need.kind]
         if action.reverts_deploy_within_s:  # A refusal says nothing against another deploy's rollback.
             alike = [past for past in alike if not past.refused or action.is_alike(past.params, params)]
-        if rule.same_params:
-            alike = [past for past in alike if params and action.is_alike(past.params, params)]
+        if rule.same_params:  # It binds a kind with no parameters only if it names it.
+            alike = [
+                past for past in alike if (params or rule.actions) and action.is_alike(past.params, params)
+            ]
         if (
             len(alike) < rule.times
             or (left_s := self._clock.left_s(alike[-rule.times].dated, rule.per_s)) < 0

@@ -22,8 +22,8 @@ class Braking(msgspec.Struct, frozen=True, array_like=True):
     total: int = 0
     enough_since: float = math.inf
     """The steady time since which enough subjects have been healthy."""
-    has_blocked: bool = False
-    """And has not lifted since."""
+    is_on: bool = False
+    """Until it lifts. Subjects that have yet to report for the first time put it on only if a need arises."""
 
 
 class Brakes:
@@ -40,17 +40,18 @@ class Brakes:
             was, share = self._states.get(name) or Braking(), self._shares[name]
             has_enough = healthy * share.denominator >= total * share.numerator
             since = min(was.enough_since, now) if has_enough else math.inf
-            if lifts := was.has_blocked and now >= since + self._rules[name].lifts_after_s:
+            if lifts := was.is_on and now >= since + self._rules[name].lifts_after_s:
                 self._queues.wake([_queue_of(name)])
-            self._states[name] = Braking(healthy, total, since, was.has_blocked and not lifts)
+            has_fallen = was.healthy > 0 and was.enough_since < since
+            self._states[name] = Braking(healthy, total, since, has_fallen or (was.is_on and not lifts))
 
     def check(self, need: Need) -> Block | None:
         """For an action of the agent's. A brake that blocks one then stays on for a while."""
         for name, rule in self._rules.items():
             state = self._states.get(name) or Braking()
-            if need.kind not in rule.actions or (state.enough_since < math.inf and not state.has_blocked):
+            if need.kind not in rule.actions or (state.enough_since < math.inf and not state.is_on):
                 continue
-            self._states[name] = msgspec.structs.replace(state, has_blocked=True)
+            self._states[name] = msgspec.structs.replace(state, is_on=True)
             reason = (
                 f"{rule.condition} is clear on {state.healthy} of {state.total}, and must have been on"
                 f" {rule.min_healthy * 100:g}% for {rule.lifts_after_s:g} s"

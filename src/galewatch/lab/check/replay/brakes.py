@@ -23,7 +23,7 @@ class _Gauge:
     is_low: bool = False
     may_be_low: bool = True
     holds_until: float = -math.inf
-    """Having blocked, it surely goes on doing so until this time."""
+    """Having come on, it surely blocks until this time."""
     may_hold_to: int = 0
     """The position from which it surely does not."""
 
@@ -59,7 +59,7 @@ class Brakes:
             needed, lifts = Fraction(str(gauge.rule.min_healthy)) * total, time + gauge.rule.lifts_after_s
             was = gauge.is_low, gauge.may_be_low
             gauge.is_low, gauge.may_be_low = most < needed, least < needed or not total
-            if gauge.is_low and time < gauge.holds_until:
+            if gauge.is_low and (time < gauge.holds_until or not was[1]):
                 gauge.holds_until = lifts
             if was[1] and not gauge.may_be_low:
                 gauge.may_hold_to = self._noticed_by(time, lifts)

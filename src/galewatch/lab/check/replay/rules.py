@@ -206,7 +206,7 @@ class Ledger:
             taken.action.kind == kind
             and not (is_rollback and taken.refused and taken.action.params != params)
             and time - taken.ended < rule.per_s - ROUNDING_S
-            and (not rule.same_params or (bool(params) and taken.action.params == params))
+            and (not rule.same_params or (bool(params or rule.actions) and taken.action.params == params))
             for taken in self.of[subject].counted
         )
         return f"it has been taken {count} times in {rule.per_s:g} s" if count >= rule.times else None

@@ -454,6 +454,24 @@ class World:
                 binding = not is_rehearsed and self.evidence.symptom_stands(kind, subject, surely=True)
                 why = f"the symptom of {name} stands"
                 yield Conflict("other_cause", OtherCause() if is_untold else None, why, binding)
+            for each in holders:
+                yield from self._unless_it_has_gone(each, subject)
+
+    def _unless_it_has_gone(self, taken: Taken, subject: Subject) -> Iterator[Conflict]:
+        """An action in force is needed until its symptom has wholly gone, or its own undo is called for."""
+        kind, undo = self.policy.kind_of(taken.remedy), self.policy.undo_of(taken.action.kind)
+
+        def is_over(surely: bool) -> bool:
+            if self.evidence.is_gone(kind, subject, surely) and (
+                not surely or self.evidence.has_recovered(kind, subject)
+            ):
+                return True
+            its = undo and self.policy.kind_of(taken.remedy.of_kind(undo))
+            return bool(its and not self.evidence.lacking(its, subject, surely))
+
+        if not is_over(surely=True):
+            why = f"the symptom of {taken.action.id} has not gone"
+            yield Conflict("other_cause", OtherCause(), why, not is_over(surely=False))
 
     def too_soon(self, remedy: Remedy, subject: Subject, surely: bool) -> str | None:
         """Samples from before an action finished, or from before the deploy to roll back, are no grounds."""
