@@ -13,6 +13,8 @@ Bugs 2201 to 2203 each trusted one machine's clock. Bug 2035 took a step of most
 | | Put expiries off by each jump of log time over steady time under one leader | **Kept.** Jumps are rounded to seconds, so that the checker finds the same from ticks alone. One under 1.5 s is ignored |
 
 **Limits.** A step while there is no leader leaves the same log as an outage, and counts. A pause of all members that keeps the leader leaves the same log as a step, and does not.
+That weakened the promise that outages count, so a leader that was paused for 10 s now resigns. Counting the pause as steady time was rejected, since workers would be taken for gone.
+A shorter pause still prolongs a hold, and so does a suspension in which the monotonic clocks stand still, since every clock then reads as it does after a step.
 While log time runs at 90% to come back, a hold lasts up to a ninth longer. A step still expires a wait for approval or a token early, which starts no action.
 
 **Cost.** One float in each answer of the leader, and no further message. It was not timed.

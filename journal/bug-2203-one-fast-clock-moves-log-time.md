@@ -13,4 +13,4 @@ At twice the rate those were 27 s, 16.9 s and 33.9 s. Nothing pages. By reading,
 
 **Test.** `tests/log/test_agreed_time.py`, which grew from the expected failure.
 
-**A side effect.** A case that hurries the monotonic clocks through retention's hour, bug 2004's, was not staged in three runs of three afterwards: nothing expired. By reading, the leader takes that for a fast clock of its own, and slows it tenfold. Comparing the others' clocks with its own wall clock might avoid that, and is yet to be tried.
+**A side effect.** A case that hurries the monotonic clocks through retention's hour, bug 2004's, was not staged in three runs of three afterwards: nothing expired. The leader compared its monotonic clock with the others' wall clocks, and so slowed it tenfold. A heartbeat's reply now carries the monotonic clock, so like is compared with like, and a step of a wall clock disturbs no rate. 0.8.0 ignores the field.

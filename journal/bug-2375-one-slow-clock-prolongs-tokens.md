@@ -10,4 +10,9 @@
 
 **Runs.** A token of 30 s gave orders for 33 s in two runs of two, and a hold's expiry moved by 3 s. Neither happens with right clocks, or on 0.8.0.
 
-**Test.** `tests/known_bugs/test_agreed_time_gaps.py`.
+**Fix.** Log time may run at the leader's full pace while the median of the clocks that are heard is ahead of it. It still steps forwards only with a majority, so two fast clocks gain nothing.
+With two members down and one slow clock, it still loses each gap between leaders, as in 0.8.0: to make that up would be a step on the word of two clocks.
+
+**Test.** `tests/log/test_agreed_time.py`. It was not rerun on real processes, since the tester's script was not kept.
+
+**Cost.** One more median for each entry. Not timed.

@@ -1,4 +1,4 @@
-# Bug 2413: an undo lifts another drain whose symptom has only eased (open)
+# Bug 2413: an undo lifts another drain whose symptom has only eased
 
 **Found by** a model-run tester, on real processes.
 
@@ -6,4 +6,10 @@
 
 **Cause.** `_persistence` in `gate/shard/drain_causes.py` counts another cause only while all its premises hold. Elsewhere a symptom lasts until all are clear on every series.
 
-**Runs.** It failed every time, also on 0.8.0, and passed without its trigger. `test_2413_*` in `tests/known_bugs/test_limits_that_lapse.py`.
+**Runs.** It failed every time, also on 0.8.0, and passed without its trigger.
+
+**Fix.** An undo also waits for each other kind that is in force, until its symptom has wholly gone or its own undo is called for. Without that second way out, a guard that stays firing would keep both drains for good. The wait pages after 60 s. The checker has the same rule.
+
+**Test.** `tests/gate/actions/test_several_drains.py`. The tester's script now passes.
+
+**Cost.** Such a host stays drained for longer. Not timed.

@@ -1,4 +1,4 @@
-# Bug 2414: a person's drain is merged into one that is being lifted (open)
+# Bug 2414: a person's drain is merged into one that is being lifted
 
 **Found by** a model-run tester, on real processes.
 
@@ -6,4 +6,10 @@
 
 **Cause.** `Requests._merges` in `gate/arbiter/requests.py` allows only for an unfinished undo of the same kind and item, and not for one that shares its effect.
 
-**Runs.** It failed every time, also on 0.8.0, and passed without its trigger. `test_2414_*` in `tests/known_bugs/test_limits_that_lapse.py`.
+**Runs.** It failed every time, also on 0.8.0, and passed without its trigger.
+
+**Fix.** `effects.lifted_by` says which forces a running undo ends, and none of those is merged into. The request is `blocked`, as it is under the kind's own undo.
+
+**Test.** `tests/gate/actions/test_several_drains.py`. The tester's script now passes.
+
+**Cost.** The person must ask again once the undo has ended. Not timed.
