@@ -32,7 +32,7 @@ def test_the_window_slides(slow, monkeypatch):
     async def scene():
         folded = {index: asyncio.Event() for index in range(1, 5)}
         gates = SimpleNamespace(
-            await_majority=lambda index, port: folded[index].wait() if port is slow else asyncio.sleep(0),
+            await_majority=lambda index, port, *_: folded[index].wait() if port is slow else asyncio.sleep(0),
             ask_any=lambda *_: turns(),
         )
         bell = Bell()

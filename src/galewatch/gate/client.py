@@ -172,11 +172,11 @@ class GateClient:
         """Another process of each member, starting with the one whose gate this machine uses now."""
         return [self._link(member, port) for member in dict.fromkeys([self._current, *self._members])]
 
-    async def await_majority(self, index: int, port: Port) -> None:
+    async def await_majority(self, index: int, port: Port, method: Method[int, None] = api.REACH) -> None:
         """Returns once most members' gates or feeders are past this entry, or all have had their time."""
         self._start_review()
         calls = [
-            asyncio.create_task(self._link(gate, port).call(api.REACH, index, SILENT_AFTER_S))
+            asyncio.create_task(self._link(gate, port).call(method, index, SILENT_AFTER_S))
             for gate in self._members
         ]
         reached = 0

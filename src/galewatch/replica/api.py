@@ -70,3 +70,5 @@ RESUME: Method[Pull, bool] = Method("resume", Pull, bool)
 """Drops what the worker has had from another feeder. Answers whether the share goes on exactly there."""
 PULL_SHARE: Method[Pull, list[bytes]] = Method("pull_share", Pull, list[bytes])
 """The portions that it answers are gone from the share, so a worker that loses them must subscribe anew."""
+ABSORBED: Method[int, None] = Method("absorbed", int, None)
+"""Waits a moment for most of the workers that it feeds to be done with the entry of that index."""

@@ -18,6 +18,8 @@ from galewatch.gate.state.clock import LAG_S_MAX
 from galewatch.gateway.api import configuration
 from galewatch.gateway.intake import admission, intake, pace, statements
 from galewatch.log.entries import Appended, Stored
+from galewatch.replica import api
+from galewatch.replica.server.feeder import Feeder
 from tests.gateway.intake.test_shares import StuckGates, store
 
 END_S, SETTLED_S = 60, 20
@@ -37,6 +39,7 @@ class Cluster(StuckGates):
     """Its gates fold `capacity` events a second, and nothing during `pause`. An entry's index is the time at
     which they will have passed it."""
 
+    only_workers_lag = False
     site = SimpleNamespace(machine=SimpleNamespace(holds_log=False))
 
     def __init__(self, clock, capacity, pause=(0, 0)):
@@ -54,8 +57,9 @@ class Cluster(StuckGates):
         start = max(self.done_at, self.clock.now + 0.1)
         return self.pause[1] if self.pause[0] <= start < self.pause[1] else start
 
-    async def _reach(self, index, port):
-        await asyncio.sleep(min(WAIT_S, index - self.clock.now))
+    async def _reach(self, index, port, method=None):
+        if method is api.ABSORBED or not self.only_workers_lag:
+            await asyncio.sleep(min(WAIT_S, index - self.clock.now))
 
     def run(self, senders, signal=None):
         """Each sender has the size of its batches, how many it sends a second, and until when."""
@@ -138,6 +142,27 @@ def test_a_patch_is_refused_by_the_same_rule_before_it_is_stored(monkeypatch):
     order.return_value.position = 1
     asyncio.run(scene())
     assert order.await_count == 1
+
+
+def test_workers_that_are_slower_than_their_gates_and_feeders_set_the_limit(clock):
+    (cluster := Cluster(clock, 30_000)).only_workers_lag = True
+    assert cluster.run([(1200, 10, END_S)] * 5).worst_lag(SETTLED_S) < LAG_S_MAX
+
+
+def test_a_feeder_says_when_most_of_its_workers_have_come_back_for_more(monkeypatch):
+    async def scene():
+        feeder = Feeder(None, None)
+        feeder._by_token = {token: mock.Mock(index=9) for token in ("a", "b", "c", "still loading")}
+        for token in "abc":
+            await feeder._pull(api.Pull(token, 1))
+        for token in "ab":
+            with pytest.raises(Unavailable, match="catching up"):
+                await feeder._await_workers(5)
+            await feeder._pull(api.Pull(token, 5))
+        await feeder._await_workers(5)
+
+    monkeypatch.setattr("galewatch.gate.api.WAIT_S", 0.001)
+    asyncio.run(scene())
 
 
 def test_a_small_sender_is_never_refused_for_a_large_one(clock):

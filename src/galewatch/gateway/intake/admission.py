@@ -24,6 +24,7 @@ from galewatch.errors import Unavailable
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.intake.pace import is_folded
 from galewatch.gateway.intake.shares import SENDERS_MAX
+from galewatch.replica.api import ABSORBED
 
 LATE_S, AIM_S = 1.5, 0.8
 """The lag at which refusals begin, and that at which they keep the gates. Votes go stale at 2 s."""
@@ -118,7 +119,7 @@ class Admission:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_probing(backend, sent))
             while await sent.acquire():
-                while not await is_folded(backend, self.limit.probes[0].log_index):
+                while not await is_folded(backend, self.limit.probes[0].log_index, ABSORBED):
                     pass
                 self.limit.folded(time.monotonic())
 

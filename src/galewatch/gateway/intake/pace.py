@@ -21,6 +21,7 @@ from galewatch.cluster.config import ZONES, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.backend.backend import Backend, next_beat
+from galewatch.wire.rpc import Method
 
 WIDE_EVENTS = 300_000
 """For each shard of a gate. A shard takes a tenth of a second over so many in a storm."""
@@ -103,10 +104,10 @@ class Window:
             self._fitting.popleft()
 
 
-async def is_folded(backend: Backend, index: int) -> bool:
+async def is_folded(backend: Backend, index: int, of_feeders: Method[int, None] = api.REACH) -> bool:
     """Waits up to a second for most gates and feeders to pass this entry, unless they are down."""
-    asked_at = time.monotonic()
-    await asyncio.gather(*(backend.gates.await_majority(index, port) for port in (Port.GATE, Port.REPLICAS)))
+    asked_at, await_most = time.monotonic(), backend.gates.await_majority
+    await asyncio.gather(await_most(index, Port.GATE), await_most(index, Port.REPLICAS, of_feeders))
     return time.monotonic() - asked_at < 0.9 * api.WAIT_S
 
 

@@ -10,6 +10,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -52,8 +53,10 @@ class Feeder:
         """Its process's, while that has one."""
         self._shares: Shares | None = None
         self._by_token: dict[str, Share] = {}
+        self._absorbed = WeakKeyDictionary[Share, int]()
+        """How far each worker was when it last asked for more."""
         self._parcels, self._bell, self._wanted_until = Parcels(), Bell(), 0.0
-        self._is_resting = False
+        self._pull_bell, self._is_resting = Bell(), False
 
     async def run(self, server: Server) -> NoReturn:
         server.on(api.SUBSCRIBE, self._subscribe)
@@ -61,6 +64,7 @@ class Feeder:
         server.on(api.RESUME, self._resume)
         server.on(api.PULL_SHARE, self._pull)
         server.on(gate_api.REACH, self._reach)
+        server.on(api.ABSORBED, self._await_workers)
         while True:
             await self._bell.wait(lambda: self._is_wanted, 60)
             try:
@@ -139,6 +143,8 @@ class Feeder:
 
     async def _pull(self, pull: api.Pull) -> list[bytes]:
         share = self._share(pull)
+        self._absorbed[share] = pull.after
+        self._pull_bell.ring()
         await self._bell.wait(
             lambda: share.index > pull.after or pull.token not in self._by_token, gate_api.WAIT_S
         )
@@ -154,3 +160,14 @@ class Feeder:
             raise Unavailable("the feeder is catching up with the log")
         if self._await_worker:
             await self._await_worker(index)
+
+    async def _await_workers(self, index: int) -> None:
+        """A few that are slow are no reason to refuse evidence, since their groups move to the others."""
+
+        def are_done() -> bool:
+            reached = [self._absorbed[one] for one in self._by_token.values() if one in self._absorbed]
+            return 2 * sum(its < index for its in reached) <= len(reached)
+
+        await self._reach(index)
+        if not await self._pull_bell.wait(are_done, gate_api.WAIT_S):
+            raise Unavailable("the workers are catching up with the log")
