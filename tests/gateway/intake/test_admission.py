@@ -4,6 +4,7 @@ Real intakes run on simulated time, against a model of the gates.
 """
 
 import asyncio
+import math
 import random
 import selectors
 from collections import Counter
@@ -168,6 +169,14 @@ def test_a_feeder_says_when_most_of_its_workers_have_come_back_for_more(monkeypa
 def test_a_small_sender_is_never_refused_for_a_large_one(clock):
     cluster = Cluster(clock, 50_000).run([(2000, 10, END_S)] * 5 + [(10, 5, END_S)] * 5)
     assert {sender for _, sender in cluster.refused} == set(range(5))
+
+
+def test_two_long_folds_with_a_rest_between_them_set_no_limit():
+    limit = admission.Limit()
+    for sent_at, folded_at in (0, 3), (20, 24):
+        limit.probes.append(admission.Probe(sent_at, 1, 0))
+        limit.folded(folded_at)
+    assert limit.per_s(24) == math.inf
 
 
 def test_refusals_end_with_the_overload(clock):

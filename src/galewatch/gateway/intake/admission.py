@@ -73,7 +73,7 @@ class Limit:
     def folded(self, now: float) -> None:
         """The oldest probe has been."""
         probe, folded, rates = self.probes.popleft(), self._folded, self._rates
-        self.passed = probe.taken
+        self.passed, overlaps_the_last = probe.taken, bool(folded) and probe.time < folded[-1][0]
         folded.append((now, probe.taken))
         while len(folded) > 1 and folded[1][0] <= now - RATE_OVER_S:
             folded.popleft()
@@ -81,7 +81,7 @@ class Limit:
         while rates[0][0] < now - BEST_OF_S:
             rates.popleft()
         before_s, self._lag_s = self._lag_s, now - probe.time
-        is_losing = before_s > AIM_S and self._lag_s > max(before_s, LATE_S)
+        is_losing = overlaps_the_last and before_s > AIM_S and self._lag_s > max(before_s, LATE_S)
         if is_losing or (self.has_refused and now < self._until):
             self._until = now + CALM_S
         self.has_refused = False
