@@ -54,3 +54,16 @@ for those of the first line. Each row is one run, after the gate and the workers
   all of them in 15 s would take several cores.
 
 **Tests.** `tests/gate/test_storms.py` and `tests/replica/test_pace.py` for what is fixed, and `tests/known_bugs/test_storms.py` for the second point.
+
+## Services that have recovered
+
+**How it showed.** By reading, and then in a test. A service kept its place in the line of failing ones after its errors had ended. So if a whole fleet failed for a few seconds after a deploy,
+one that went on failing waited behind all the others, for up to 150 s, with the budget unused.
+
+**Fix.** When the last of its firing series clears, it moves to the line of services that were only deployed.
+
+**Test.** The seeded `test_services_that_have_recovered_hold_up_none_that_is_failing`, all of whose seeds failed before. **Cost.** Each series that clears while its service is in that line takes a look at the service's others.
+
+**The 150 s remain if the whole fleet stays failing,** and that is not only for lack of cores. With no rations, a gate in process took 2.4 s of CPU time to open 8,000 slots (load average 85), so 40,000 would take 12 s,
+in which nothing else is decided. Replicas vote on about 500 a second, so they would need 80 s. But once the default budget's 4,000 are taken, the other 36,000 only wait to be told `blocked`, which takes no votes.
+They could go several times as fast if the shards knew that the budget is full. Nothing flows from the arbiter to the shards, and that was not built.

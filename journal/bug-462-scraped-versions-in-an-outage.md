@@ -34,3 +34,12 @@ The other option was for shards to remember which services may have been rolled 
 The three shortcuts for repeats were not merged. `take_if_idle` spares the new repeat. `is_well` and `only_repeats` spare the earlier ones, when an instance has moved or errors come and go.
 
 **Tests.** `tests/gate/deploys/test_failing_scrapes.py`, which also compares noted repeats with judged ones over seeded histories.
+
+## A redeploy no longer waits behind the outage
+
+No rollback happens that nobody was for, and a shard sees both the votes and a person's request. It notes that on the need's watch, and such needs have a ration of their own.
+The watch lasts as long as the errors do, and errors that end and return are read at once anyway. So this needs none of the lasting state that had spoken against it.
+
+**Test.** `test_a_redeploy_does_not_wait_behind_the_repeats_of_an_outage`, for the agent's rollback and a person's. Both failed before.
+
+**Not covered.** If over 3,500 services go on failing after somebody was for their rollbacks, they wait for one another, 200 a second. A service that was rolled back before the upgrade, and has failed ever since, still waits with the rest.

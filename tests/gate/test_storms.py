@@ -1,5 +1,7 @@
 """A deploy of the whole fleet is worked through in turn, and holds up nothing else. These count work."""
 
+import random
+
 import pytest
 
 from galewatch.evidence.allowance import Allowance
@@ -73,6 +75,20 @@ def test_an_unrelated_need_does_not_wait_for_a_bad_deploy_of_the_whole_fleet():
         opened |= fleet.open
     assert {need.target for need in opened} == set(fleet.services)
 
+    assert refolded(fleet.entries, lambda: 3) == fleet.gate.checkpoint()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_services_that_have_recovered_hold_up_none_that_is_failing(seed):
+    fleet, rng = Fleet(), random.Random(seed)
+    fleet.append(*fleet.notices())
+    fleet.scrape(0.5)
+    failing = rng.sample(fleet.services, 12)
+    fleet.scrape(0, [one for one in fleet.services if one not in failing[:6]])
+    fleet.scrape(0.5, failing)
+    for _ in range(5):
+        fleet.wait(1)
+    assert {need.target for need in fleet.open} == set(failing)
     assert refolded(fleet.entries, lambda: 3) == fleet.gate.checkpoint()
 
 

@@ -36,6 +36,8 @@ RATIONS = {
     "deployed": Ration(2000, 1000.0),
     # Readings of failing rollbacks that only a repeat of the version calls for, as from a scraper.
     "repeats": Ration(500, 200.0),
+    # The same, of services that may have been rolled back. Only there can a repeat be a deploy.
+    "redeploys": Ration(500, 200.0),
     # Turns at judging a version that a deploy has replaced.
     "verdicts": Ration(1500, 200.0),
     # Services whose verdicts are taken in one round.
@@ -52,7 +54,7 @@ RATIONS = {
     # Of one table, in the whole fleet: the rows that are not the first of their series.
     "variants": Ration(1 << 20),
 }
-OF_LINES = "failing", "deployed", "repeats"
+OF_LINES = "failing", "deployed", "repeats", "redeploys"
 """These are spent on working out levels, and the others on folding evidence."""
 
 

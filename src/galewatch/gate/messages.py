@@ -108,8 +108,8 @@ class Votes(Cue, frozen=True):
     report: records.Report
 
 
-class Examine(Cue, frozen=True):
-    needs: list[Need]
+class Requested(Cue, frozen=True):
+    need: Need
 
 
 class Retell(Cue, frozen=True):
@@ -210,7 +210,7 @@ class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
 
 NOTHING_FOUND = Findings()
 
-_Routine = Reach | Votes | Attendance | SendNews | Patched | Seating | Examine | Survey | Share
+_Routine = Reach | Votes | Attendance | SendNews | Patched | Seating | Requested | Survey | Share
 _Edits = NewPolicy | Retell | AwaitRecoveries | Retracted | Undermined | AwaitScopes
 ShardCue = (
     _Routine | _Edits | Salvage | Halt | LookForRecoveries | Idle | ForgetLevels | Unwatched | ExamineAll

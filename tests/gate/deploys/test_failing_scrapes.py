@@ -59,6 +59,25 @@ def test_a_repeat_that_waits_for_its_turn_is_still_a_deploy_if_it_follows_a_roll
     assert web.outcomes(*ROLLBACK)[-2:] == ["act", "unless"]  # Since v1 was failing too.
 
 
+@pytest.mark.parametrize("by_person", [False, True])
+def test_a_redeploy_does_not_wait_behind_the_repeats_of_an_outage(by_person, monkeypatch):
+    limit(monkeypatch, "repeats", 1, per_s=1 / 250)
+    web = Web(3)
+    web.scrape(range(3))
+    for _ in range(5):
+        web.deploy("v2")
+        web.scrape(bad=range(3))
+    if by_person:
+        assert web.request(*ROLLBACK, params={"from": "v2", "to": "v1"}).action
+        web.finish()
+    else:
+        web.roll_back(("v2", "v1"))
+    web.scrape(bad=range(3))
+    web.deploy("v2")
+    web.scrape(bad=range(3), times=6)
+    assert web.outcomes(*ROLLBACK)[-1] == "unless"  # Since v1 was failing too.
+
+
 @pytest.mark.parametrize("seed", range(60))
 def test_a_repeat_that_is_only_noted_has_the_failures_that_judging_it_would_find(seed, monkeypatch):
     def failures():

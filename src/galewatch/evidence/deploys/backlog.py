@@ -67,13 +67,17 @@ def hurry(series: int, seen: Readings) -> None:
 
 def hurry_if_failing(need: Need, seen: Readings) -> None:
     """For whoever looks at a need."""
-    world, policy = seen.world, seen.world.policy
-    if not (action := policy.actions[need.kind]).reverts_deploy_within_s:
+    if not seen.world.policy.actions[need.kind].reverts_deploy_within_s:
         return
-    if is_put_off(series := seen.histories.series_of(need.target) or 0, seen):
-        signals = (policy.conditions[premise.condition].signal for premise in action.when)
-        if any(seen.firing(world.series_about(signal, "service", need.target)) for signal in signals):
-            hurry(series, seen)
+    if is_put_off(series := seen.histories.series_of(need.target) or 0, seen) and is_failing(need, seen):
+        hurry(series, seen)
+
+
+def is_failing(need: Need, seen: Readings) -> bool:
+    """Whether any series that a rollback rests on is firing."""
+    world, policy = seen.world, seen.world.policy
+    signals = (policy.conditions[premise.condition].signal for premise in policy.actions[need.kind].when)
+    return any(seen.firing(world.series_about(signal, "service", need.target)) for signal in signals)
 
 
 def follows_a_deploy(need: Need, seen: Readings) -> bool:

@@ -220,7 +220,7 @@ class Dealer:
                 self._share_seats()
                 self._share_attendance()
             case records.Request():
-                self._shards.tell(cues.Examine([Need(record.kind, record.target)]))
+                self._shards.tell(cues.Requested(Need(record.kind, record.target)))
                 self._waiting.append(record)
             case records.Configure():
                 self._configure(record)

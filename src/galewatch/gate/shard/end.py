@@ -51,8 +51,8 @@ class ShardEnd:
                 return Findings(surveys=[shard.seen.survey()])
             case cues.Share(view):
                 shard.share(view)
-            case cues.Examine(needs):
-                shard.examine(needs)
+            case cues.Requested(need):
+                shard.requested(need)
             case cues.NewPolicy(cut):
                 shard.seen.finish_verdicts()
                 shard.follow_policy(part.follow_policy(cut, clock.time))

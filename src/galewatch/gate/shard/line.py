@@ -19,7 +19,7 @@ class Place(NamedTuple):
     position: int
     need: Need
     is_failing: bool
-    """If not, only its service's deploys have changed."""
+    """If not, only its service's deploys have changed, or it has recovered."""
 
 
 class Lines:
@@ -34,11 +34,20 @@ class Lines:
             self.add(place)
 
     def add(self, new: Place) -> None:
-        if (old := self.places.get(new.need)) and old.is_failing >= new.is_failing:
-            return
+        if not (old := self.places.get(new.need)) or old.is_failing < new.is_failing:
+            self._move(new)
+
+    def is_failing(self, need: Need) -> bool:
+        return need in self.places and self.places[need].is_failing
+
+    def recover(self, need: Need) -> None:
+        """Its service is well again, so no service that is failing need wait behind it."""
+        self._move(self.places[need]._replace(is_failing=False))
+
+    def _move(self, new: Place) -> None:
         line = partition_of("service", new.need.target), new.is_failing
-        if old:
-            self._shorten((line[0], False), 1)
+        if old := self.places.get(new.need):
+            self._shorten((line[0], old.is_failing), 1)
         self.places[new.need], self._lengths[line] = new, self._lengths.get(line, 0) + 1
         heapq.heappush(self._heaps.setdefault(line, []), new)
 
@@ -49,7 +58,7 @@ class Lines:
             if granted := rations.take(line[0], "failing" if line[1] else "deployed", length, time):
                 heap, end = self._heaps[line], len(taken) + granted
                 while len(taken) < end:
-                    if self.places.get((place := heapq.heappop(heap)).need) is place:
+                    if self.places.get((place := heapq.heappop(heap)).need) == place:
                         taken.append(self.places.pop(place.need).need)
                 self._shorten(line, granted)
         return taken

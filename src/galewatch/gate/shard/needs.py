@@ -124,9 +124,24 @@ class Needs:
     def _turn(self, need: Need, watch: Watch, earliest: float) -> float:
         if watch.turn_at == NEVER:
             time, partition = self._shard.time, partition_of("service", need.target)
-            wait_s = self._shard.seen.rations.book(partition, "repeats", time, TURN_WITHIN_S)
+            ration = "redeploys" if watch.may_be_reverted else "repeats"
+            wait_s = self._shard.seen.rations.book(partition, ration, time, TURN_WITHIN_S)
             watch.turn_at = max(earliest, time + wait_s)
         return watch.turn_at
+
+    def requested(self, need: Need) -> None:
+        self.due.add(need)
+        if self._shard.seen.world.knows(need):
+            self._note_support(need, self._watch(need))
+
+    def _note_support(self, need: Need, watch: Watch) -> None:
+        """Only the arbiter knows of rollbacks. But there is none that nobody was for, so the services of an
+        outage that no deploy caused need not hold up the few that may have been rolled back."""
+        is_rollback = self._shard.seen.world.policy.actions[need.kind].reverts_deploy_within_s
+        if is_rollback and not watch.may_be_reverted:
+            if watch.turn_at < NEVER:
+                self.due.add(need)
+            watch.may_be_reverted, watch.turn_at = True, NEVER
 
     def recovered(self, found: Premises, position: int) -> None:
         self._watch(found.need).went(found, position)
@@ -178,6 +193,8 @@ class Needs:
         watch.poll.votes.pop(vote.replica, None)
         watch.poll.votes[vote.replica] = vote
         self._voted.add(need)
+        if vote.act:
+            self._note_support(need, watch)
         # Its replica may have been waiting for samples that changed no state, and so were not announced.
         symptoms = watch.told.symptoms
         if symptoms.dated < dated_from if symptoms else self._is_undo(need):

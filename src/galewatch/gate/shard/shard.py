@@ -224,6 +224,11 @@ class Shard:
                 self.examine(redeploys.needs_doubted(series, seen))
         for kind, action, awaited in readers:
             need = Need(kind, target := world.subject_name(series, action.target))
+            is_clearing_in_line = tables and awaited == "firing" != state and self._lines.is_failing(need)
+            if is_clearing_in_line and not self._is_patching and not backlog.is_failing(need, seen):
+                self._lines.recover(need)
+                if needs.may_wait(need):
+                    continue
             if awaited == "firing" != state and not is_news and need not in needs.watches:
                 continue  # A healthy pod has come or gone, say, or a healthy service repeated its version.
             if target not in world.targets[action.target] or not self.owns(need):
@@ -274,6 +279,11 @@ class Shard:
     def examine(self, needs: Iterable[Need]) -> None:
         """Reads their evidence again at the next step."""
         self._needs.due.update(filter(self.owns, needs))
+
+    def requested(self, need: Need) -> None:
+        """A person has asked for its action."""
+        if self.owns(need):
+            self._needs.requested(need)
 
     def retell(self, needs: Iterable[Need]) -> None:
         """Tells their levels in this step, even those that seem not to have changed."""

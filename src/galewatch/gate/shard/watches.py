@@ -129,6 +129,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """For a kind with items. The watch is kept while it has any."""
     turn_at: float = NEVER
     """For a rollback: when it is next read for the sake of repeated notices."""
+    may_be_reverted: bool = False
+    """For a rollback: a replica or a person has been for it, so a repeated notice may be a redeploy."""
     debtors: Debtors | None = None
     """Those that are back from an absence. The watch is kept while it has any."""
     absent_from: dict[Item, int] = {}
