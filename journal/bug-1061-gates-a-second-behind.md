@@ -23,3 +23,5 @@ Only the last row meets the limits, and it lets in as little as 1.7 million even
 A real gate's grows with its load, so that was not built. The gates would have to say how much of their time is idle.
 
 [Real overloads](twice-the-load.md) of twice the capacity escalated nothing.
+
+**Since then** a lasting overload is [refused by the gates' lag](refusing-by-lag.md). That entry says what is left.

@@ -33,7 +33,7 @@ more round trip to the leader.
 
 **What is left.** One body is still folded whole, since a batch is stored whole. Small requests of facts or repeats do not pay
 for a slow host, so a flood of them would fill a gate that is three to five times slower than the estimates.
-Both have an expected failure in `tests/known_bugs/test_overload.py`. That of one body goes by the estimates above, and times nothing.
+The first has an expected failure in `tests/known_bugs/test_overload.py`, which goes by the estimates above, and times nothing.
 
 **It still shows on a busy host.** These are the slowest drains in the two cases, in seconds, on six cores. Over 15 fails. The older code is `66303155`, from before the fixes for [slow parts](slow-parts.md).
 
@@ -45,3 +45,5 @@ Both have an expected failure in `tests/known_bugs/test_overload.py`. That of on
 | Older | 42 to 54 | | 8.4, 11.0, 9.5 |
 
 Four more runs of the older code were void, since its native library had not built.
+
+**Since then** a lasting overload is [refused by the gates' lag](refusing-by-lag.md). That entry says what is left.

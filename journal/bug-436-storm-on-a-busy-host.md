@@ -11,3 +11,5 @@ that takes a fifth of those cores away may be enough. Whether the fixes after 8d
 **Test.** `galewatch bench storm --duration 60` beside other work showed it. `tests/known_bugs/test_overload.py` has one sufficient cause, with real windows and a model of the gates.
 If they fold 150,000 of a storm's 600,000 events a second, they are over 2 s behind for 7 of its 20 s, and at 100,000 for 16. Each of five windows starts 300,000 wide, and lets a whole frame
 of 65,536 through however narrow it is. Nobody has shown that this was the cause of the runs above.
+
+**Since then** a lasting overload is [refused by the gates' lag](refusing-by-lag.md). That entry says what is left.

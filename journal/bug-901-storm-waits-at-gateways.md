@@ -19,3 +19,5 @@ It watches at most ten times a second. Patches need no weight of their own, sinc
 
 **Cost.** At twice the gates' capacity the model's gates fall up to 1.7 s behind once, and settle at 0.7 to 1.0 s. The third option held them at 0.5 s. Patches wait as long.
 If something other than events keeps them over 0.8 s behind, the window falls to a sixteenth. That passes ordinary traffic, and not a storm.
+
+**Since then** a lasting overload is [refused by the gates' lag](refusing-by-lag.md). That entry says what is left.
