@@ -142,21 +142,18 @@ def test_a_dead_peer_that_is_no_longer_listed_is_no_trouble(world):
     world.run(story())
 
 
-def test_a_resolve_that_a_dead_peer_is_owed_does_not_end_another_receivers_alert(world):
+def test_a_resolve_that_is_resent_to_peers_does_not_end_another_receivers_alert(world):
     async def story():
-        world.dead_hosts = {"dead.invalid"}
-        peers = {
-            "type": "alertmanager",
-            "url": " ".join(f"http://{one}.invalid/api/v2/alerts" for one in hosts),
-        }
+        peers = " ".join(f"http://{host}.invalid/api/v2/alerts" for host in "xy")
+        world.set_receiver("a", "", type="alertmanager", url=peers)
+        shown = json.loads(world.logged["receiver.a"])
         for name, team in ("a", "db"), ("a", "web"), ("b", "db"):
-            world.set_receiver(name, "", where=[f"team={team}"], **peers)
-            await stay_faulty(world, ["h0"], 10)
+            world.set(f"receiver.{name}", json.dumps(shown | {"where": [f"team={team}"]}))
+            await stay_faulty(world, ["h0"], 5)
         for _ in range(12):
             await stay_faulty(world, ["h0"], 5)
-            assert KEY in str(world.open)
+            assert len(world.open) == 2
 
-    hosts = "live", "dead"
     world.run(story())
 
 
