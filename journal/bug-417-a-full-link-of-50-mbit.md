@@ -102,3 +102,11 @@ Both have a test in `tests/known_bugs/test_slow_machines.py` that is expected to
 
 An heir that was free of debt for a fifth of its trial, and 4 s at least, has shown that the race was right. It may now give way at once. The next trial is still three times as long.
 Its test is in `tests/log/test_slow_leaders.py`. A leader whose followers' writes take over 0.1 s still stays. The script is now `benchmarks/faults/slow.py`.
+
+## Slow followers: an attempt that failed
+
+`experiments/slow-followers.patch` has each follower report what its writes take, and excuses only the lateness that three such writes explain. Slow disks alone still did not move the lead.
+With a link of 10 Mbit/s, the leader gave way where a sync took 0.11 s, but not at 0.15, 0.22 or 0.3 s. At 0.15 s a write takes 0.3 s, or 0.76 s if it ends a segment, which excuses the whole queue of 2.4 s.
+
+A second step gave the leader almost no credit for such time. It then gave way after 3 s. But the heir's election failed on those disks: nobody led for over 3 s, and the narrow member won the next term.
+That is worse than staying, so it was not kept. A handover must first be made to work while the followers' writes are backed up.

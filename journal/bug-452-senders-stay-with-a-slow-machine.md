@@ -20,3 +20,10 @@ Both have a test in `tests/known_bugs/test_slow_machines.py` that is expected to
 
 **Since then** a lone producer is moved too, if no body has arrived quickly since its own turned slow. At first that took 10 s, which is a whole storm. One whose own link is slow gets a 503 a minute for it.
 A starved machine needed [another rule](bug-1110-senders-stay-with-a-starved-machine.md). Prometheus has one URL, so a refusal would not move it.
+
+## Senders with no producer
+
+They may not send again after a 503, so they are served, and told `Connection: close`. DNS or a load balancer can then give them another machine. That follows three slow bodies, or a slow answer from a starved machine, and lasts 5 s of each minute.
+`tests/gateway/test_reconnecting.py` has the rule and a real gateway. It replaces an expected failure that asked for a refusal. No real Prometheus or balancer was run.
+
+**Cost.** A few new connections a minute. **What is left.** Readers are not moved, and nothing can move a sender whose URL names one machine.

@@ -12,3 +12,16 @@
 But there a gate that no fault touched, and that never started over, was behind from its first seconds. At a tenth of the size, the same seed on the same cores keeps every promise through eight faults.
 
 **Cost.** A gate that makes no progress waits for half as long as a load takes, if that is over 3 s.
+
+## On pinned cores
+
+One run each, with two shards, on cores that other work shared. The chaos runs' senders were on those cores too.
+
+| cores for five machines | run | result |
+|---|---|---|
+| 4 | `chaos --scale 0.3 --seed 710`, three times `restart all` | Every promise kept |
+| 2 | The same at `--scale 0.6`, once | No acknowledgement for 31 s, actions late, and one machine not ready after 60 s |
+| 1 | A first start with 50,000 hosts and no load, and then a restart of all | Ready after 62 s, and after 48 s |
+
+In the second, the log had a leader 13 s after the stop began, and the gates were current after 29 to 33 s. None started over or was killed. Acknowledgements came back with the gates, since a gateway that has just started needs one for its names.
+So no loop was found, but the gap stays open. No fix was built. The first start of [bug 903](bug-903-slow-first-start.md) that never became ready did not recur.
