@@ -10,7 +10,7 @@
 
 **Runs.** Log time gained 3 to 5 s in 40 s, and a hold-down of 30 s took 28 s, in two runs of two. Without the delay, log time is right and it takes 31 s.
 
-**Fix.** A rate is measured over up to 30 spans, unless the last span rules that rate out. At five times the pace over links of 30 ms, the error falls from 15% to under 1%.
+**Fix.** A rate is measured over up to 30 spans, unless the last span rules that rate out. At five times the pace over links of 30 ms, the error falls from 11% to under 1%.
 
 **Test.** `tests/log/test_agreed_time.py`. It was not rerun on real processes, since the tester's script was not kept.
 
