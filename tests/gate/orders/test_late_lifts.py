@@ -132,17 +132,20 @@ def test_a_position_that_a_recovered_log_reached_again_counts_only_if_new_or_of_
     assert rig.record(order(False, prefix=prefix, saw=saw)).error == error
 
 
-@pytest.mark.parametrize(("was_resumed", "error"), [(False, "stale"), (True, None)])
-def test_a_stop_on_top_of_a_recoverys_does_not_make_an_old_position_count(rig, was_resumed, error):
+@each_switch
+@pytest.mark.parametrize("was_resumed", [False, True])
+def test_an_old_position_with_no_generation_lifts_nothing_after_a_recovery(rig, order, was_resumed):
     rig.record(records.NewGeneration(7, "it was recovered"))
     if was_resumed:
         rig.record(records.Stop(False, prefix=rig.head))
-    rig.record(records.Stop(True, author="ann"))
+    rig.record(order(True, author="ann"))
     rig.wait(1)
     prefix = rig.head
     rig.wait(0)
     rig.wait(3)
-    assert rig.record(records.Stop(False, prefix=prefix, saw="prefix")).error == error
+    refused = rig.record(order(False, prefix=prefix, saw="prefix"))
+    assert refused.error == "stale"
+    assert rig.record(order(False, prefix=refused.prefix, saw="prefix")).error is None
 
 
 def test_a_persons_action_on_a_prefix_from_before_a_recovery_is_stale(rig):

@@ -269,9 +269,8 @@ class Controls(msgspec.Struct):
         if order.saw == "nothing" and self._needs_prefix(order):
             return "with no prefix, this may have been sent before what it would lift"
         # A recovered log grows past the positions that it lost, so a number alone may be of either history.
-        awaits_resume = self.resumed_at < self.generation_at
         is_old = prefix != self.prefix_of(name) and clock.age_s(prefix) > LAG_S_MAX
-        if order.saw == "prefix" and awaits_resume and is_old:
+        if order.saw == "prefix" and self.generation_at and is_old:
             return f"the cluster was recovered or restored, and prefix {prefix} may be from before that"
         return None
 

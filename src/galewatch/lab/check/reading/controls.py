@@ -119,7 +119,6 @@ class Orders:
         """Whatever has borne more than one hold. A release must then say which it means."""
         self.generation_at = 0
         """Where the last generation began."""
-        self._awaits_resume = False
         """Nobody has resumed since then, though some may have stopped again."""
         self.unordered: list[tuple[int, set[Subject]]] = []
         """Where holds expired or a patch changed what they cover, with the subjects that this bears on."""
@@ -152,7 +151,6 @@ class Orders:
                     self._switch(position, SetMode(kind, "shadow"))
             elif isinstance(note, NewGeneration) and note.generation > generation:
                 generation, self.generation_at = note.generation, position
-                self._awaits_resume = True
                 self._switch(position, Stop(True))
             elif isinstance(note, Stop | Hold | SetMode):
                 self._switch(position, note)
@@ -257,7 +255,6 @@ class Orders:
         self._in_force[switch] = self.all[-1]
         if ends:
             del self._in_force[switch]
-            self._awaits_resume &= switch != "stop"
 
     def _is_stale(self, position: int, lift: Stop | Hold | SetMode, switch: object) -> bool:
         """Whether its sender may not have seen what it would lift."""
@@ -275,7 +272,7 @@ class Orders:
         # An earlier generation's position can pass for one of this, but hardly for a recent one.
         return (
             lift.saw == "prefix"
-            and self._awaits_resume
+            and self.generation_at > 0
             and lift.prefix != max(self.generation_at, before.position if before else 0)
             and self._time_at(position) - self._time_at(lift.prefix + 1) >= FRESH_S
         )
