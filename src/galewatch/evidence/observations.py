@@ -305,6 +305,7 @@ class Observations(Readings):
         for series in list(self._changes.labels):
             self._changes.drop_needless_labels(series)
         self.histories.carry(histories, self.tables)
+        self._surveyor.follow_policy(old.policy, self.tables)
         self._surveyor.go_by(self.survey() if self.stands_alone else self._surveyor.save(), self.tables)
         for series, its in doubts.items():
             self._book.keep(series, its)

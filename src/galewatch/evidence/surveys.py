@@ -7,12 +7,14 @@ import numpy as np
 
 from galewatch.evidence.conditions import silence
 from galewatch.evidence.conditions.arrivals import Arrivals
+from galewatch.evidence.conditions.forerunners import silence_carried_on
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.observed import COMMON
 from galewatch.policy.catalog import lengthened
 from galewatch.policy.partitions import partition_of
+from galewatch.policy.schema import Policy
 from galewatch.policy.topology import Touched
 
 
@@ -69,6 +71,16 @@ class Surveyor:
             is_full = view.further_rows.get(signal, 0) >= len(its) * self._rations.most(COMMON, "variants")
             for table in its.values():
                 table.follow_fleet(view.doubled.get(signal, []), is_full)
+
+    def follow_policy(self, old: Policy, tables: Tables) -> None:
+        """A silence's clock runs on under a new name."""
+        new = tables.world.policy
+        earlier = {
+            name: name if name in self._view.arrivals else silence_carried_on(name, old, new)
+            for name in tables.of_silence
+        }
+        arrivals = {name: self.arrivals(was) for name, was in earlier.items() if was}
+        self._view = msgspec.structs.replace(self._view, arrivals=arrivals)
 
     def follow(self, touched: Touched) -> None:
         if services := touched.joined["service"]:

@@ -55,3 +55,25 @@ def test_a_deploy_that_the_inventory_hid_for_a_moment_is_paged(shape, meanwhile)
 )
 def test_errors_with_no_fresh_deploy_page_nobody(shape, shown, how):
     assert outcome(shape, shown, **how) == (None, [])
+
+
+@pytest.mark.parametrize(
+    ("shown", "rollback"), [(["v1", "v3"], ("v3", "v1")), (["v3", "v1", "v3"], None)], ids=["lags", "flaps"]
+)
+def test_an_inventory_that_has_shown_a_later_deploy_is_not_catching_up_with_a_rollback(shown, rollback):
+    def show(version):
+        service = {"id": "web", "group": "g", "tenant": "t", "hosts": ["h0", "h1", "h2"]}
+        web.patch(services=[service | {"version": version}])
+        web.wait(4)
+
+    (web := Web(3)).scrape(range(3), times=10)
+    web.deploy("v2")
+    show("v2")
+    web.scrape(bad=range(3))
+    web.roll_back(("v2", "v1"))
+    web.scrape(range(3), times=30)
+    web.deploy("v3")
+    for version in shown:
+        show(version)
+    assert once_settled(web, range(3)) == rollback
+    assert ("deploy cannot tell" in web.paged) == (not rollback)

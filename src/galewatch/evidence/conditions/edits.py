@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterator, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.conditions.forerunners import forerunners_of, with_debts
+from galewatch.evidence.conditions.forerunners import forerunners_of, silence_carried_on, with_debts
 from galewatch.evidence.conditions.strictness import blur_between
 from galewatch.evidence.conditions.tables import (
     METER,
@@ -66,10 +66,10 @@ def carry_tables(old: Tables, world: World, position: int, time: float) -> Table
                 table = new_table(world, signal, name, old.gives_hints)
                 if condition in by_definition:
                     _copy(by_definition[condition], table)
-                elif reads_silence and own:  # Only values can show that a silence has ended.
-                    _copy(earlier[own], table)
+                elif reads_silence and (listener := own or silence_carried_on(name, before, policy)):
+                    _copy(old.by_condition[listener], table)  # Only values can show that a silence has ended.
                     table.refresh(np.flatnonzero(table.first), position)
-                    carried.add(own)
+                    carried.add(listener)
                 elif reads_silence and earlier:
                     _listen_to_the_heard(old.any_of(signal), table)
                 elif earlier:

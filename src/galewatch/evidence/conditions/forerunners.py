@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping
 from itertools import product
 
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch.evidence.conditions.silence import LONG_AGO
 from galewatch.evidence.conditions.tables import Tables, new_table
@@ -20,7 +21,7 @@ from galewatch.evidence.frames.variants import PLAIN, UNLABELLED, identity_of, o
 from galewatch.native.layouts import ENDED, FIRING, GUESSED, OWES, POOLED, UNKNOWN, Records, blank_rows
 from galewatch.native.table import Table
 from galewatch.policy.catalog import needed_names
-from galewatch.policy.schema import Action, Policy
+from galewatch.policy.schema import Action, Policy, Signal
 from galewatch.policy.world import World
 
 
@@ -44,6 +45,29 @@ def forerunners_of(name: str, old: Policy, new: Policy) -> list[str]:
         if name in after and name not in before:
             found += [one for one in before if one not in after]
     return list(dict.fromkeys(found))
+
+
+def silence_carried_on(name: str, old: Policy, new: Policy) -> str | None:
+    """For a condition that reads silence: an old one, under any name, all of whose signs of life it hears
+    too. A subject that has been silent to that one has been silent to this one."""
+    if not (condition := new.conditions.get(name)) or not condition.silent_for_s:
+        return None
+    signal = _as_sent(condition.signal, new)
+    for other in forerunners_of(name, old, new) + [
+        one for one in old.conditions if one not in new.conditions
+    ]:
+        if old.conditions[other].silent_for_s:
+            was = _as_sent(its := old.conditions[other].signal, old)
+            metric = signal.metric if _is_relabelled(its, condition.signal, old, new) else was.metric
+            alike = replace(was, metric=metric, where=signal.where, every_s=signal.every_s)
+            if alike == signal and {*signal.where} <= {*was.where}:
+                return other
+    return None
+
+
+def _as_sent(name: str, policy: Policy) -> Signal:
+    signal = policy.signals[name]
+    return signal if signal.query or signal.metric else replace(signal, metric=name)
 
 
 def passes_debts_across(old: Policy, new: Policy) -> bool:

@@ -266,7 +266,13 @@ def _with_rollbacks(notices: Sequence[Notice], rollbacks: Sequence[Rollback]) ->
         echo = next((place for place in range(at, len(kept) - 1) if kept[place].sent_ts is None), at)
         if echo > at and kept[echo].ts <= rollback.time + INVENTORY_LAG_S_MAX:
             redeployed, restored, shown = kept[echo - 1 : echo + 2]
-            if (restored.version, shown.version, shown.sent_ts) == (rollback.to, redeployed.version, None):
+            is_echo = (restored.version, shown.version, shown.sent_ts) == (
+                rollback.to,
+                redeployed.version,
+                None,
+            )
+            # One that had already shown a version that came after the rollback was not lagging behind it.
+            if is_echo and (not at or any(one.version == shown.version for one in kept[:at])):
                 kept[echo : echo + 2] = [replace(shown, before=redeployed.before)]
     events: list[Notice | Rollback] = [*kept, *rollbacks, *again]
     return sorted(events, key=lambda event: event.ts if isinstance(event, Notice) else event.time)
