@@ -6,8 +6,19 @@
 
 **Fix.** `_keep_state` drops that date too. The test is that seed, in `tests/check/test_stories.py`.
 
-**Seed 7109 is open,** and the gate is right. The host left under a veto at 182 s, came back at 330 s, and sent six healthy samples, where one is a run. The checker sees no recovery.
-It has an expected failure in `tests/known_bugs/test_disagreements.py`.
+**In seed 7109 the gate was right.** The host left under a veto at 182 s, came back at 330 s, and sent six healthy samples, where one is a run.
+A series that returns starts clear, so those changed no state, and the checker never looked. In bug 1141 it erred the other way: it took the removal of a failing instance for a recovery.
+
+**Fix.** The checker keeps the series that left unwell (`lab/check/evidence/absences.py`).
+
+- After such a departure, a veto surely ends only by a later run of the others.
+- Once the series is back, the veto surely stands until it has had a healthy run. For 12 s after that either is allowed, since the gate looks every ten.
+- An emptied host's undrain is forbidden if no instance reported after its reboot. It is required only where [bug 2330](bug-2330-a-dead-host-is-undrained.md)'s rule allows it.
+- The sieve keeps all samples of a target that may be under a veto, and of its instances.
+
+**Tests.** `tests/check/test_absences.py`, with five planted bugs: three gates that act too soon, and two that never act.
+
+COUNTS
 
 ## A review of the checker's changes for bugs 620 and 686
 

@@ -12,11 +12,22 @@
 **Test.** `tests/gate/orders/test_returned_hosts.py`.
 
 **Cost.** If the series never returns, the veto stands until it is released, or for 30 days, and the need is read every ten seconds meanwhile. Not timed.
-It covers a target's own series, and not its instances'.
 
-**An attempt for instances, not merged.** Before a patch, a shard noted the firing series of each instance that left, under its service, its version, and its id or else its host.
-Once that instance was back, earlier vetoes waited for those series. One that stayed away, or returned with another version, counted as replaced.
-Both expected failures then passed, and a healthy replacement still ended the veto. The wider tests had not all finished when time ran out.
-One gap remained: a healthy neighbour ends the veto while the instance is away. Until it returns, that log is the same as a rollout's that starts the new instance first.
+## Instances
 
-The attempt is `experiments/vetoes-across-absences.patch`. With it, seed 305 of `tests/check/test_random_policies.py` fails, for a reason that was not traced.
+The same held for a failing instance that left and returned. Worse, a healthy neighbour could end the veto while it was away.
+
+**Fix.** Before a patch, a shard notes the firing series of each instance that leaves, under its service, its version, and its id or else its host.
+Once that instance is back, earlier vetoes wait for those series, and a veto that ended during the absence stands again. One that stays away, or returns with another version, counts as replaced.
+
+| option | why, or why not |
+|---|---|
+| Keep the veto while the instance is away | Not built. A replaced pod never returns, so every rollout would leave its vetoes for 30 days |
+| Keep the absent series on the need's watch | Built first. A neighbour still ended the veto for good, and needs were read every ten seconds for pods that would never return |
+| **Keep them apart until they return, and then restore the veto** | Chosen. Until the return, the log is that of a replacement |
+
+The first attempt failed seed 305 of `tests/check/test_random_policies.py`. It had shifted that seed's random history, which then met [another bug of the gate](bug-2440-a-flap-passes-for-a-rollbacks-echo.md). The checker was right.
+
+**Tests.** `tests/gate/orders/test_returned_instances.py`. The checker has the rule too: see [bug 1150](bug-1150-two-histories-with-rivals.md).
+
+**Cost.** A need keeps up to 256 series from earlier departures, for 30 days after the last. If several items were failing when an instance left, its return restores the vetoes of them all.

@@ -11,4 +11,14 @@
 **Test.** `tests/runbooks/test_undos_and_retries.py -k comes_back`.
 
 **Cost.** If a drained host is rebooted and its listed instances stay stopped, the undrain pages, until a person resolves the reboot. Not timed.
-A host whose instances have all left the inventory is still undrained by the drain's own symptom alone.
+
+## Instances that leave the inventory
+
+A dead host's pods are deleted in the end. That too passed for the drain's doing, since the evidence forgets an instance that leaves.
+
+**Fix.** The need keeps the date of its departed instances' last sample. They explain nothing unless that is after the reboot and the drain came later, or it is after the reboot's `settles_s`.
+The host's own samples are no proof, as they may come from a sensor outside it.
+
+**Tests.** `test_instances_that_leave_do_not_show_that_their_host_came_back`, and `tests/check/test_absences.py` for the checker.
+
+**Cost.** If a rebooted host's instances all leave before they report again, its undrain pages until a person resolves the reboot, even if the host is back.

@@ -1,6 +1,6 @@
 # Bug 2380: one address for many hosts stalls the gates
 
-A regression since 0.8.0, fixed unless the agents' `up` series have equal labels. Found by a model-run tester.
+A regression since 0.8.0. Found by a model-run tester.
 
 If per-host agents all scrape `localhost:9100`, 3,000 hosts with 100 under test stall decisions: a faulty host was not drained in 45 s.
 
@@ -14,6 +14,8 @@ If per-host agents all scrape `localhost:9100`, 3,000 hosts with 100 under test 
 So it costs that many visits once, and then one a scrape. [The design's entry](one-table-for-succession.md#shared-addresses) has the options and the cost.
 The script's host was then drained at once (one run, at a load average of 45).
 
-**Left.** Agents that put no label of their own on `up` still pass for one busy exporter: `tests/known_bugs/test_ups_that_name_no_host.py`.
+**Equal labels.** Agents that put no label of their own on `up` still passed for one busy exporter. Only their pace tells, so each waiting series now keeps a leaky bucket of those samples, in spare bits.
+Once that fills, it listens only for its owner's `up`. A pair that scrapes every second does not fill it, nor does a backlog. Such agents then count as sending no `up`, as in 0.8.0.
+A first try counted samples with no gap of 0.2 s between them. It missed 1,000 agents whose writes were delayed by up to 5 s, since few of their samples are the newest.
 
 **Test.** `tests/evidence/test_shared_addresses.py`.

@@ -13,7 +13,10 @@ A truly resolved alert allows no undo and ends no look-alike while another host 
 **Fix.** An `up` that is heard beside the one that names the series' own host does not count. And a series follows one server's run of good scrapes: once that has lasted `resolved_for_s`
 past an alert's end, its twin's failures explain nothing. [The design's entry](one-table-for-succession.md#shared-addresses) has the options and the cost. In both variants of the script, both actions then came in 6 s.
 
-**Left.** `up` series that differ only in a label such as `cluster` still hold each other's alerts, and page: `tests/known_bugs/test_ups_that_name_no_host.py`. So does a pair with no replica label,
+**Clusters.** An `up` that names no host is now known by its *site*: the usual external labels, such as `cluster` and `region`. A series prefers the `up` of its own site, as it does its host's.
+A filter over all labels was not built: a series has 14 spare bits, so about one foreign `up` in four would fit.
+
+**Left.** A few `up` series that are equal, or differ only in some other label, still hold each other's alerts, and page: `tests/known_bugs/test_ups_that_name_no_host.py`. So does a pair with no replica label,
 which sends what a flapping exporter does. By reading, if `resolved_for_s` is over `unknown_after_s`, a twin's failures may still page during the wait.
 
 **Test.** `tests/evidence/test_shared_addresses.py`.

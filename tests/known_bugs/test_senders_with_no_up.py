@@ -2,8 +2,8 @@
 
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.series import SeriesReader
-from tests.evidence.test_exporters import A, Site, hand_over
-from tests.ingest.decoding import POLICY, Decoded
+from tests.evidence.test_exporters import A, Site, each_sort, hand_over
+from tests.ingest.decoding import POLICY, STALE, Decoded
 from tests.ingest.test_disputes import write
 from tests.known_bugs.staging import given, with_control
 
@@ -50,3 +50,10 @@ def test_511_a_burn_in_outlasts_an_outage_of_its_alerts_exporter(sender):
     given(not site.has_ended("burn_in"))
     site.scrape(("up", A, 0), times=12)
     assert not site.has_ended("burn_in")
+
+
+@each_sort
+def test_with_no_up_a_move_that_must_be_followed_leaves_the_same_evidence(signal):
+    hand_over(moved := SiteWithNoUp(), signal, ("up", A, STALE))
+    hand_over(down := SiteWithNoUp(), signal, ("up", A, 0))
+    assert moved.has_ended(signal) and moved.seen.save() == down.seen.save()
