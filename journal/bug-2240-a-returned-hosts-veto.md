@@ -31,3 +31,4 @@ The first attempt failed seed 305 of `tests/check/test_random_policies.py`. It h
 **Tests.** `tests/gate/orders/test_returned_instances.py`. The checker has the rule too: see [bug 1150](bug-1150-two-histories-with-rivals.md).
 
 **Cost.** A need keeps up to 256 series from earlier departures, for 30 days after the last. If several items were failing when an instance left, its return restores the vetoes of them all.
+A patch that removes or restores one failing pod took a shard 0.11 ms of CPU before and 0.16 ms after with 10 pods, and 2.7 and 4.4 ms with 1,000, a tenth of them failing. That is one run each in one process, at a load average of about 100.
