@@ -18,7 +18,8 @@ A series that returns starts clear, so those changed no state, and the checker n
 
 **Tests.** `tests/check/test_absences.py`, with five planted bugs: three gates that act too soon, and two that never act.
 
-On 131 random histories, 2,466 actions were required before and 2,461 after. The gate changed too, which shifts the histories. Four objections about vetoes went, and [one true one](bug-2441-an-outcome-overlooks-a-newcomer.md) came.
+On 131 random histories, 2,466 actions were required before and 2,461 after. The gate changed too, which shifts the histories. One of the new ones showed [bug 2441](bug-2441-an-outcome-overlooks-a-newcomer.md).
+With the gate unchanged, on 53 of them, the count went from 1,267 to 1,266.
 
 ## A review of the checker's changes for bugs 620 and 686
 

@@ -16,4 +16,4 @@ Its clock was kept by the condition's name, so renaming that delayed the action 
 **Left.** If the metric or query changes, or `where` narrows, a host that never sends the new series may be dead, left out on purpose or not yet upgraded. It is not fenced, and nobody is paged:
 `tests/known_bugs/test_changed_heartbeats.py`. A page for it was not built.
 
-**Cost.** One copy of the table at the edit.
+**Cost.** One copy of the table at the edit. On real processes, with both names changed and `silent_for_s: 20`, the host was fenced after 20.5 s (one run).
