@@ -9,3 +9,5 @@
 **Rejected.** A larger witness volume: a StatefulSet's claims cannot be changed by an upgrade, and it would double the storage.
 
 **Tests.** `tests/recovery/test_install.py` and `tests/deploy/test_chart.py`. `kubectl cp` itself needs a kubelet, and was not run.
+
+**Cost.** With a synthetic log of 1,215 MiB, at a load of 63, `recover` took 5.9 s and a member took the log in 0.36 s. With a tiny one they took 0.7 s and 0.01 s.
