@@ -15,6 +15,8 @@ Gates list no resolve of a page from before the generation until a person resume
 | Let `recover` probe them | DIR may be where their names do not resolve |
 | `recover --drill` | A careless drill is the one that omits it |
 
+**A wrong guess.** That a member's status would do for counting. It counts the dead for three seconds, so a quick recovery took three members for the original, and stopped itself. They are now counted afresh.
+
 **What is left.** A drill whose original has two members down gets the same answers as a recovery from those two members' disks, which must stop the other three. So if it is resumed on a shared actuator, and has not seen four since its executor started, it stops the original. `tests/known_bugs/test_drill_in_an_outage.py` has the expected failure. A resumed drill that cannot reach its original takes it for dead.
 
 **Tests.** `tests/executor/test_drills.py` and `tests/system/test_former_members.py`. The latter's first test staged a recovery beside five healthy members, which is a drill. It now kills two first, and asserts the same.

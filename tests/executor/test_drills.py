@@ -28,19 +28,21 @@ class OldMembers:
     """Their log, as each of them shows it to a visitor. It has entries at these times."""
 
     def __init__(self, up, times, is_readable=True):
-        self._up, self._times, self._is_readable, self.was_written = up, times, is_readable, False
+        self.up, self._times, self._is_readable, self.was_written = up, times, is_readable, False
 
     async def greet(self):
-        return self._up and SimpleNamespace(name="n", generation=0)
+        return self.up and SimpleNamespace(name="n", generation=0)
 
     async def call(self, method, request, _):
-        if method is log_api.STATUS:
-            return SimpleNamespace(fewest_copies=self._up, expired=SimpleNamespace(index=0))
+        if method is log_api.FEWEST_COPIES:
+            return self.up
+        if method is log_api.STATUS:  # It counts members for some seconds after they have gone.
+            return SimpleNamespace(fewest_copies=5, expired=SimpleNamespace(index=0))
         if method is log_api.READ:
             if not self._is_readable:
                 raise Expired("that part of the log was deleted")
             return [SimpleNamespace(time=self._times[request.span.start - 1])]
-        if self._up < 3:
+        if self.up < 3:
             return log_api.FromLeader()
         self.was_written |= isinstance(request.request, log_api.Write)
         return SimpleNamespace(head=SimpleNamespace(index=len(self._times)), appended=True)
@@ -49,10 +51,12 @@ class OldMembers:
         pass
 
 
-def who_yields(old):
-    """Once the recovered cluster is resumed, with live kinds on their actuator."""
+def who_yields(old, mode="live"):
+    """Once the recovered cluster is resumed, with kinds in that mode on their actuator."""
     (rig := Rig()).record(records.NewGeneration(RECOVERED_AT, "it was recovered", former_members=list(OLD)))
     rig.record(records.Stop(False))
+    for kind in rig.gate.arbiter.outline.policy.actions:
+        rig.record(records.SetMode(kind, mode))
     controls, own_log, gates = Gate(rig.gate.checkpoint()).memory.controls, mock.AsyncMock(), mock.AsyncMock()
     gates.ask.return_value = api.Settings(0, controls, [], 0, rig.gate.arbiter.outline.policy, "")
     cluster = Cluster(1, "c", [], "token", "secret", False, generation=RECOVERED_AT)
@@ -61,9 +65,8 @@ def who_yields(old):
     assert watcher.is_originals(actuator)  # Until it has looked.
     with mock.patch.object(former_members, "Link", return_value=old), contextlib.suppress(TimeoutError):
         run_in_virtual_time(asyncio.wait_for(watcher.watch(), 10))
-    assert watcher.is_originals(actuator) == own_log.append.called and not watcher.is_originals(
-        "http://drill"
-    )
+    assert watcher.is_originals(actuator) == (old.up >= 3 and not old.was_written)
+    assert not watcher.is_originals("http://drill")
     return ["old"] * old.was_written + ["new"] * own_log.append.called
 
 
@@ -75,6 +78,12 @@ def test_one_yields_if_both_could_act_and_never_an_original_that_lost_nothing(se
     outage = range(920, 980) if ran_on else range(draw.randrange(950, 1001), draw.randrange(1010, 1050))
     old = OldMembers(up, [time for time in times if time not in outage])
     assert who_yields(old) == ([] if up < 3 else ["new"] if up > 3 and ran_on else ["old"])
+
+
+@pytest.mark.parametrize("mode", ["shadow", "approve"])
+@pytest.mark.parametrize("up", [0, 3, 5])
+def test_a_drill_that_would_not_act_stops_nobody_and_leaves_a_running_clusters_actuator_alone(up, mode):
+    assert who_yields(OldMembers(up, range(2000)), mode) == []
 
 
 def test_the_recovered_cluster_yields_if_their_log_does_not_tell():

@@ -107,8 +107,11 @@ class FormerMembers:
             return
         self._are_original |= bool(verdict)
         self._doubts[member] = self._doubts[member] + 1 if verdict is None else 0
-        (self._cleared.add if verdict is False else self._cleared.discard)(member)
-        if is_up and self._settings and _rivals_in(self._settings):
+        would_act = bool(self._settings and _rivals_in(self._settings))
+        # A cluster that would not act must not abort or settle their actions either, unless they are stopped.
+        is_clear = not is_up or (verdict is False and (would_act or self._have_taken_stop))
+        (self._cleared.add if is_clear else self._cleared.discard)(member)
+        if is_up and self._settings and would_act:
             if self._are_original or self._doubts[member] > DOUBTS_MAX:
                 await self._stop_self(self._settings.controls.resumed_at)
             elif verdict is False and not self._have_taken_stop:
@@ -187,8 +190,8 @@ class _Visitor:
         return head.index
 
     async def copies(self) -> int:
-        """At least so many members are in touch with it."""
-        return (await self._link.call(log_api.STATUS, None, ANSWER_S)).fewest_copies or 0
+        """At least so many members answer it now. Its status would still count those that just went."""
+        return await self._link.call(log_api.FEWEST_COPIES, None, ANSWER_S)
 
     async def ran_at(self, time: float, head: int) -> bool | None:
         """Whether its log has no gap at that time. None if the entries that it keeps do not span that."""
