@@ -7,4 +7,6 @@ It aborted the original's drain at the real actuator, and voided the reboot, whi
 
 **Cause.** `Lifecycle._adopted` takes over an unfinished action at `resume` whenever the actuator is the same, whatever the mode.
 
-**Test.** The expected failure is in `tests/known_bugs/test_recoveries_and_moves.py`.
+**Fix.** An action whose kind is in shadow stays `unknown`, until it is resolved or the kind leaves shadow. And in any mode, [executors leave the actuator alone](bug-2445-a-drill-stopped-its-original.md) while the original answers. A drill in `approve` that cannot reach its original still takes its actions over, as a real recovery must.
+
+**Test.** `tests/executor/test_drills.py`.

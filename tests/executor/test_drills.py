@@ -110,3 +110,13 @@ def test_an_inherited_incident_is_resolved_only_after_a_resume_and_with_no_origi
     rig.record(records.Stop(False))
     assert to_resolve(has_original=True) == {"generation"}
     assert to_resolve(has_original=False) == {"generation", "approve"}
+
+
+def test_an_inherited_action_is_taken_over_only_once_its_kind_has_left_shadow():
+    (rig := Rig()).request("drain_host", "h5")
+    rig.record(records.NewGeneration(7, "it was recovered"))
+    rig.record(records.SetMode("drain_host", "shadow"))
+    rig.record(records.Stop(False))
+    assert [act.off_limits for act in rig.gate.view.live.values()] == [True]
+    rig.record(records.SetMode("drain_host", "live"))
+    assert [act.off_limits for act in rig.gate.view.live.values()] == [False]

@@ -11,7 +11,7 @@ from galewatch.log.archive.archive import Archive
 from galewatch.log.archive_setting import ArchiveChange, Archives
 from galewatch.log.entries import Kind
 from tests.cluster import running_cluster
-from tests.gate.rig import WORKERS, Rig
+from tests.gate.rig import WORKERS
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
 from tests.known_bugs.staging import given, with_control
 from tests.known_bugs.test_disagreements import bug
@@ -34,24 +34,6 @@ def test_2430_the_first_token_is_revoked_when_that_is_said_after_a_recovery(tmp_
         ok(cluster, "token", "create", "ada", "--role", "operate")
         said = galewatch(cluster, "token", "revoke", "admin").out
         assert "is revoked" not in said or "ada" not in galewatch(cluster, "token", "list").out
-
-
-@with_control(
-    "guard",
-    records.Setting("actuator", "http://drill"),
-    records.SetMode("drain_host", "shadow"),
-    "2431: a drill in shadow mode takes over the original's unfinished actions",
-)
-def test_2431_a_drill_leaves_the_originals_running_action_alone(guard):
-    rig = Rig()
-    rig.fail("h1")
-    act = running(rig, "drain_host")
-    rig.record(records.NewGeneration(7, "it was recovered"))
-    for kind in rig.gate.world.policy.actions.keys() - {"drain_host"}:
-        rig.record(records.SetMode(kind, "shadow"))
-    rig.record(guard)
-    rig.record(records.Stop(False))
-    assert act.off_limits
 
 
 @with_control("moves_first", True, False, "2432: retention deletes from an archive that was unset")

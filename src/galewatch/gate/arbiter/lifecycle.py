@@ -410,11 +410,14 @@ class Lifecycle:
     def _adopted(self, act: Act) -> Act:
         """A doubted action is this cluster's once a person has resumed it with the same actuator.
 
-        Until then this may be a copy, and the original may still be at work on the action.
+        Until then, or while its kind is in shadow, this may be a copy whose original is still at work on it.
         """
         if self._controls.stop:
             return act
         if place_of(act.actuator) == place_of(setting := self._controls.actuator_for(act.kind) or ""):
+            if self._controls.mode(act.kind) == "shadow":
+                note = "it is from before the restore, and its kind is now in shadow mode"
+                return replace(act, state="unknown", note=note)
             # The former credentials may be lost or revoked, and their query may name the original's fleet.
             return replace(act, state="claimed", off_limits=False, actuator=setting)
         return replace(

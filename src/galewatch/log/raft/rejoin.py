@@ -210,7 +210,9 @@ class Rejoin:
         self._reports.clear()
 
     def _consider(self) -> None:
-        if self.admitted or self._awaits_recovered_log():
+        if self.admitted:
+            return
+        if self._awaits_recovered_log():
             return
         state, store, peers, majority = (
             self._state,
