@@ -1,0 +1,31 @@
+"""Waits that are shorter than they were, and still too long. Each varies the test of its fix."""
+
+from galewatch.gate import records
+from galewatch.gate.state.clock import LAG_S_MAX
+from tests.evidence.rationing import limit
+from tests.gate.actions.test_budgets import HOSTS, stopped_with
+from tests.gate.deploys import test_failing_scrapes
+from tests.gateway.intake.test_admission import END_S, SETTLED_S, Cluster, clock  # noqa: F401
+from tests.known_bugs.test_what_fixes_left import still_open
+
+
+@still_open("bug 477: only so many needs are asked about while an older one holds the room")
+def test_477_any_number_of_older_needs_that_get_no_votes_delay_another_by_one_slot_at_most(monkeypatch):
+    monkeypatch.setattr("galewatch.gate.arbiter.cases.CALLED_MAX", 2)
+    rig = stopped_with([*HOSTS[:8], "h39"])
+    rig.record(records.Stop(False))
+    for _ in range(15):
+        rig.wait(1)
+        rig.vote("drain_host", "h39")
+    assert [act.target for act in rig.live.values()] == ["h39"]
+
+
+@still_open("bug 462: services that may have been rolled back share one ration of readings")
+def test_462_a_redeploy_does_not_wait_behind_other_redeploys(monkeypatch):
+    limit(monkeypatch, "redeploys", 1, per_s=1 / 250)
+    test_failing_scrapes.test_a_redeploy_does_not_wait_behind_the_repeats_of_an_outage(False, monkeypatch)
+
+
+@still_open("bug 436: each gateway always takes 1,000 events a second")
+def test_436_votes_stay_fresh_on_gates_that_fold_next_to_nothing(clock):  # noqa: F811
+    assert Cluster(clock, 1500).run([(120, 10, END_S)] * 5).worst_lag(SETTLED_S) < LAG_S_MAX
