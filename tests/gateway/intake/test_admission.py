@@ -179,6 +179,14 @@ def test_two_long_folds_with_a_rest_between_them_set_no_limit():
     assert limit.per_s(24) == math.inf
 
 
+def test_a_limit_outlasts_one_long_pass_but_not_gates_that_hang():
+    limit = admission.Limit()
+    limit.probes.extend(admission.Probe(sent_at, 1, 0) for sent_at in (0, 1, 2))
+    limit.folded(2)
+    limit.folded(4)
+    assert limit.per_s(25) < limit.per_s(60) == math.inf
+
+
 def test_refusals_end_with_the_overload(clock):
     cluster = Cluster(clock, 80_000).run([(3000, 10, SETTLED_S)] * 5 + [(1200, 10, END_S)] * 5)
     assert 0 < max(time for time, _ in cluster.refused) < SETTLED_S + 5

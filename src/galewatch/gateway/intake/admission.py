@@ -34,6 +34,8 @@ GROWTH_MAX = 1.2
 RATE_OVER_S, BEST_OF_S = 2.0, 10.0
 CALM_S = 10.0
 """The limit is lifted when, for so long, no probe has ended late or after a refusal."""
+HUNG_S = 30.0
+"""It lasts up to so much longer while the gates are in one long pass, which more work would only follow."""
 PROBE_EVERY_S = 0.5
 PROBES_MAX = 120
 ROOM_S, ROOM_PAST_A_SHARE_S = 1.0, 0.75
@@ -64,14 +66,16 @@ class Limit:
         """Since the last probe was folded."""
 
     def per_s(self, now: float) -> float:
-        if now >= self._until:
+        waited_s = now - self.probes[0].time if self.probes else 0.0
+        if now - min(waited_s, HUNG_S) >= self._until:
             return math.inf
-        lag_s = max(self._lag_s, now - self.probes[0].time if self.probes else 0.0)
+        lag_s = max(self._lag_s, waited_s)
         best = max((rate for _, rate in self._rates), default=0.0)
         return max(LEAST_PER_S, best / max((lag_s / AIM_S) ** 2, 1 / GROWTH_MAX))
 
     def folded(self, now: float) -> None:
         """The oldest probe has been."""
+        is_needed = self.has_refused and self.per_s(now) < math.inf
         probe, folded, rates = self.probes.popleft(), self._folded, self._rates
         self.passed, overlaps_the_last = probe.taken, bool(folded) and probe.time < folded[-1][0]
         folded.append((now, probe.taken))
@@ -82,7 +86,7 @@ class Limit:
             rates.popleft()
         before_s, self._lag_s = self._lag_s, now - probe.time
         is_losing = overlaps_the_last and before_s > AIM_S and self._lag_s > max(before_s, LATE_S)
-        if is_losing or (self.has_refused and now < self._until):
+        if is_losing or is_needed:
             self._until = now + CALM_S
         self.has_refused = False
 
