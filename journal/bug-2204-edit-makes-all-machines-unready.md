@@ -10,6 +10,7 @@ At 40,000 services with no `--processes`, a policy edit declares three more sign
 
 **Fix.** Zones always take turns, 15 s apart. The exception was meant for a large first inventory, so it now applies only when the fleet was empty before.
 
-**Test.** `tests/replica/test_resizing.py`. The tester's case was not run again on real processes.
+**Test.** `tests/replica/test_resizing.py`. With that edit on real processes, at least three machines were ready throughout (one run).
+In a cluster's first 30 s the gates still all change their shards at once, and none was ready for 6 s.
 
 **Cost.** When a running fleet more than triples at once, the last zone keeps its old workers for 60 s. Two zones have new ones after 15 s.

@@ -49,6 +49,8 @@ In the last run one stop took 1.24 s. `tests/gateway/intake/test_admission.py` r
 | 100,000 | 43 s | 238 s | 5.9 s | 10 s |
 | 50,000 | 279 s | 477 s | 19 s | 26 s |
 
+The control is ordinary load on the same two cores, which it fills to 79%. None of its 9,583 requests was refused, and every action came in time.
+
 **Cost.** In the first overload, samples were refused for up to 15 s at p99, where all had been stored within 2 s. So 3% of actions came over 15 s after their samples were first sent, against 92% before.
 A gateway that takes over 1,000 events a second makes ten more small calls twice a second.
 
@@ -58,4 +60,9 @@ A gateway that takes over 1,000 events a second makes ten more small calls twice
 - One body is folded whole. 20,000 deploy notices take a gate about 4 s of CPU time, so with under a third of a core it is late, and no refusal afterwards helps.
   That decides `flood_of_facts` and `flood_of_deploy_notices`. Side by side on six shared cores, the slowest drains were 8.7, 13.1, 9.9 and 10.2 s before, and 9.9, 13.6, 10.3 and 11.0 s after.
   One after the other on three cores, at a load average of 100, they were 10.2 and 10.8 s before, and **17.4** and **19.7** s after. That difference was not traced. On one such core, 6 of 10 drains were late, with no run of the old code beside it.
+- Senders that put their whole backlog into one batch can still stall a very slow cluster, since a request of any size gets in once little is unfolded. Workers were patched to sleep 1 s for each 1,500 rows:
+  of 78 actions the old code missed 24 and escalated 62, and of 94 the new one missed 9 and escalated 41. At four times that size and speed, it missed 15 and escalated 54 of 96.
+  `experiments/overload/rest_after_a_stall.patch` keeps large requests out for 3 s after each stall. Alone it did not help (14 missed, 74 escalated), but it showed the limit lapsing during one long pass, which is fixed.
+  With both, none of 78 was missed and 33 were escalated. It was left out, since no run shows what it adds.
+- Each gateway always takes 1,000 events a second. That has an expected failure in `tests/known_bugs/test_late_under_load.py`, and so do those batches.
 - Gates that are behind cannot be told from gates that hang until they have passed a probe.

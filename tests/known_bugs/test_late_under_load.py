@@ -29,3 +29,8 @@ def test_462_a_redeploy_does_not_wait_behind_other_redeploys(monkeypatch):
 @still_open("bug 436: each gateway always takes 1,000 events a second")
 def test_436_votes_stay_fresh_on_gates_that_fold_next_to_nothing(clock):  # noqa: F811
     assert Cluster(clock, 1500).run([(120, 10, END_S)] * 5).worst_lag(SETTLED_S) < LAG_S_MAX
+
+
+@still_open("bug 1061: a request of any size gets in once little is unfolded")
+def test_1061_votes_stay_fresh_though_senders_put_their_backlogs_into_large_batches(clock):  # noqa: F811
+    assert Cluster(clock, 20_000).run([(20_000, 1, END_S)] * 5).worst_lag(SETTLED_S) < LAG_S_MAX
