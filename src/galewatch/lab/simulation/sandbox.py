@@ -30,7 +30,7 @@ from galewatch.wire.connection import Connection
 
 
 class _Connector(aiohttp.BaseConnector):
-    def __init__(self, ssl: object = None, **options: Any) -> None:
+    def __init__(self, ssl: object = None, resolver: object = None, **options: Any) -> None:
         super().__init__(**options)
 
     async def _create_connection(self, req: aiohttp.ClientRequest, *unused: object) -> ResponseHandler:
