@@ -67,11 +67,10 @@ def plant_in_gate(name):
             raise OverflowError("planted")
         consider(slots, need)
 
-    def planted_examine(shard, needs, examine=Shard.examine):
-        needs = list(needs)
-        if any(need.target == "unexaminable" and shard.owns(need) for need in needs):
+    def planted_request(shard, need, requested=Shard.requested):
+        if need.target == "unexaminable" and shard.owns(need):
             raise OverflowError("planted")
-        examine(shard, needs)
+        requested(shard, need)
 
     def planted_salvage(shard, samples, position, salvage=Shard.salvage):
         if samples and DEADLY in samples.value:
@@ -108,7 +107,7 @@ def plant_in_gate(name):
             raise Unavailable("the archive is down")
         return await read(log, from_index, *limits)
 
-    handover.load, Slots.consider, Shard.examine = planted_load, planted_consider, planted_examine
+    handover.load, Slots.consider, Shard.requested = planted_load, planted_consider, planted_request
     sizing.processes, layout.YOUNG_S, checkpoint.arbiters_state = planted_sizing, 0, planted_state
     Shard.salvage = planted_salvage
     Dealer.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
