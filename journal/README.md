@@ -73,6 +73,10 @@ services, and the *reference world* is that fleet under the default policy.
 | [Weighing causes](weighing-causes.md) | Likelihood ratios from eight bits a series, and a sequential test | One rule for 15 services and for 40,000 | The priors were chosen, not learnt, and no rival was built |
 | [Holding and sharing votes](holding-and-sharing-votes.md) | Ask at once, hold the vote until guilt is knowable, and make one call for each culprit | Waiting for witnesses hides the call | A rollback waits for a quiet dependency to report |
 | [Spikes](spikes.md) | Reason ahead from the shortest run that noise rarely makes | With 1% of samples spiking, from 50 calls an action to about 12 | Under noise a host gets less of a head start |
+| [What only `up` can tell](senders-with-no-up.md) | No guess stands in for `up` | Two histories for each such bug | They stay open |
+| [One watch for every process](watching-for-hangs.md) | A parent counts each loop's beats, and asks the kernel why they stopped | Every hung process is replaced, and a starved one is not | Two wake-ups a second |
+| [Refusing by lag](refusing-by-lag.md) | Gateways limit what the gates have yet to fold | On two cores, 494 missed actions became none | In an overload, samples are refused for up to 15 s |
+| [What receivers have](what-receivers-have.md) | Keep what may be open, and check each message before and after it leaves | No stale trigger or lost resolve | 4,000 pages take 5 s, not 2.5 |
 
 ## Speed and scale
 
@@ -585,7 +589,7 @@ Redesigns and checks that came of them:
 | [469](bug-469-recovered-worker-has-its-old-address.md) | recovering a lost folder gives a worker its former address |
 | [470](bug-470-kubeconfig-names-another-cluster.md) | Discovery stayed with the old cluster when the kubeconfig named another |
 | [471](bug-471-held-back-hosts-widen-a-budget.md) | Hosts that a held-back list lacks widen the drain budget |
-| [472](bug-472-a-shadows-rule-delays-a-rollback.md) | A shadow kind's recording rule delays a real rollback |
+| [472](bug-472-a-shadows-rule-delays-a-rollback.md) | # 472. A shadow kind's recording rule delays a real rollback |
 | [473](bug-473-reasoner-exits-in-a-task.md) | A reasoner that exits in a task of its own ends the replicas |
 | [474](bug-474-deploy-notice-with-no-version.md) | A deploy notice with no version was ignored in silence |
 | [475](bug-475-plugin-prints-null.md) | A credential plugin that printed null fields never logged in |
@@ -768,11 +772,13 @@ Redesigns and checks that came of them:
 | [1091](bug-1091-fifty-runbooks.md) | fifty runbooks take over half as much CPU again |
 | [1110](bug-1110-senders-stay-with-a-starved-machine.md) | senders stay with a starved machine through a storm |
 | [1111](bug-1111-reads-wait-for-a-lagging-gate.md) | a machine keeps going back to its gate while that is behind |
+| [1112](bug-1112-orders-fail-in-an-overload.md) | in an overload of patches and incidents, orders get 503 |
 | [1113](bug-1113-an-unread-refusal.md) | a log that was put back goes on, if nobody reads the refusal |
 | [1131](bug-1131-an-election-ends-a-conversion.md) | an election in a hand-over makes every member convert again |
 | [1140](bug-1140-withheld-actions.md) | actions that the gate withholds, with bugs 1141, 1142 and a case of 157 |
 | [1143](bug-1143-a-round-stayed-open.md) | the simulator says that a stalled leader left a round open |
 | [1150](bug-1150-two-histories-with-rivals.md) | the checker objects to an action in two random histories |
+| [1162](bug-1162-recover-vouched-for-too-much.md) | `recover` vouched for entries that never committed |
 | [1170](bug-1170-a-budget-hid-a-lasting-obstacle.md) | in a flood, a standing page was resolved and raised again |
 | [2001](bug-2001-full-batch-loses-labels.md) | a Collector's default batch lost labels |
 | [2002](bug-2002-retention-strips-labels.md) | retention deleted the labels of kept samples |
@@ -831,36 +837,46 @@ Redesigns and checks that came of them:
 | [2073](bug-2073-a-resent-notice-with-no-time.md) | a resent notice with no time sent a rollback to the failing version |
 | [2081](bug-2081-slices-judged-the-fleet-by-themselves.md) | with several workers, needs that the gate admits get no votes |
 | [2082](bug-2082-votes-older-than-the-episode.md) | after an edit of a silence's signal, every vote is too old to count |
+| [2083](bug-2083-processes-that-hang.md) | most processes that hung were neither restarted nor paged for |
 | [2084](bug-2084-one-death-in-mid-upgrade.md) | one death in mid-upgrade stopped all decisions |
+| [2085](bug-2085-a-rollout-took-a-third-member.md) | with two members down, `helm upgrade` deleted a third |
 | [2086](bug-2086-a-sound-entry-is-blamed.md) | a failed read or a killed part was blamed on an entry |
+| [2087](bug-2087-a-slow-bucket-held-back-actions.md) | after a restart, a slow bucket held back every action |
+| [2088](bug-2088-add-during-replace.md) | `machine add` jammed a replacement, and barred the way back to 0.5.0 |
+| [2091](bug-2091-late-event.md) | after a 429, an old message closed or reopened an incident |
+| [2092](bug-2092-page-names-a-recovered-target.md) | a page named only the host that had recovered |
+| [2093](bug-2093-relabelled-target.md) | a faulty host that moved to another team never paged that team |
 | [2094](bug-2094-terminating-pod-unmatched.md) | a terminating pod's JSON Lines paged as unmatched |
+| [2095](bug-2095-slow-dns-and-silent-pager.md) | slow DNS blocked other receivers, and four smaller faults |
+| [2096](bug-2096-local-stop-silences-pages.md) | a local stop silenced the outage's page |
 | [2101](bug-2101-stale-searches-and-missing-samples.md) | a search missed a patch, and `/v1/samples` omitted samples |
 | [2102](bug-2102-policy-test-replays-an-old-query.md) | `policy test` read an edited query's old answers as the new one's |
 | [2103](bug-2103-doctor-passes-a-refused-password.md) | `doctor` passed a password that gets 403 |
 | [2104](bug-2104-short-dates-are-guessed.md) | `send` read `27/1/6` as 2006 |
 | [2105](bug-2105-console-hides-a-stop-or-a-dead-machine.md) | the console hid a stop or a dead machine, and gave false reasons |
+| [2106](bug-2106-the-manual-contradicted-itself.md) | the manual contradicted itself |
 | [2121](bug-2121-a-status-that-was-not-written-yet.md) | a Kubernetes test failed now and then |
 | [2131](bug-2131-old-members-act-after-a-recovery.md) | three old members acted beside the recovered cluster |
 | [2132](bug-2132-rejoin-grows-with-the-log.md) | a wiped member's rejoin grows with the log |
 | [2201](bug-2201-slow-gateway-clock-loses-a-look-alike.md) | 2201. One slow clock misdates undated OTLP records, and the agent acts wrongly |
 | [2202](bug-2202-leaders-slow-clock-misdates-queries.md) | 2202. The leader's slow clock misdates every query's answer |
-| [2203](bug-2203-one-fast-clock-moves-log-time.md) | 2203. One clock that runs fast moves log time, and shortens holds and hold-downs |
-| [2204](bug-2204-edit-makes-all-machines-unready.md) | 2204. Declaring three more signals makes all five machines unready at once |
+| [2203](bug-2203-one-fast-clock-moves-log-time.md) | # 2203. One clock that runs fast moves log time, and shortens holds and hold-downs |
+| [2204](bug-2204-edit-makes-all-machines-unready.md) | # 2204. Declaring three more signals makes all five machines unready at once |
 | [2205](bug-2205-set-aside-batch-kills-gates-again.md) | 2205. A batch whose facts kill the gates goes on killing them after it is set aside |
 | [2206](bug-2206-set-aside-order-applies-later.md) | 2206. An order that was set aside gets 400, and a copy under its key then applies |
 | [2207](bug-2207-unlisted-pods-outrun-the-gates.md) | 2207. Samples of ever new pods, at the brief's rate, make unrelated decisions late |
 | [2208](bug-2208-idle-days-stall-a-replay.md) | `policy test` took minutes over idle days |
 | [2210](bug-2210-a-partial-list-changes-labels.md) | 2210. A partial list of targets changes a host's labels, and so lifts a hold or a `select` |
-| [2211](bug-2211-an-answer-hides-a-long-retry-after.md) | 2211. An answer that follows a long `Retry-After` hides that a machine is silenced |
-| [2212](bug-2212-a-replaced-key-is-not-read-after-429.md) | 2212. A model's replaced key is not read while the old one gets 429 |
+| [2211](bug-2211-an-answer-hides-a-long-retry-after.md) | # 2211. An answer that follows a long `Retry-After` hides that a machine is silenced |
+| [2212](bug-2212-a-replaced-key-is-not-read-after-429.md) | # 2212. A model's replaced key is not read while the old one gets 429 |
 | [2213](bug-2213-accept-removes-more-than-its-loss.md) | 2213. `inventory accept` removes more than the loss that it names |
 | [2214](bug-2214-a-large-loss-leaves-services-confirmed.md) | 2214. Services that are lost in a large loss are not `unconfirmed` |
-| [2220](bug-2220-an-early-start-discards-the-recovered-log.md) | members that start before the recovered log is copied discard it |
+| [2220](bug-2220-an-early-start-discards-the-recovered-log.md) | members that started before the recovered log was copied discarded it |
 | [2221](bug-2221-a-recovery-repeats-a-scales-undo.md) | after a recovery, a scale is undone twice |
 | [2222](bug-2222-a-retraction-omits-a-renamed-kind.md) | a retraction omitted the decisions of a renamed kind |
 | [2223](bug-2223-a-recent-page-stops-the-upgrade-from-0-8-0.md) | a recent page stops the upgrade from 0.8.0 |
 | [2224](bug-2224-an-old-hold-cannot-be-released.md) | a hold from 0.8.0 could not be released |
-| [2225](bug-2225-the-recovered-log-outgrows-the-witness-volume.md) | the chart's recovery has room for only 1 GiB of log |
+| [2225](bug-2225-the-recovered-log-outgrows-the-witness-volume.md) | the chart's recovery had room for only 1 GiB of log |
 | [2235](bug-2235-old-samples-expire-early.md) | samples that 0.8.0 stored expired early |
 | [2236](bug-2236-a-large-fleets-terminating-pod.md) | 2236. Above 100,000 series, a terminating pod is counted as unmatched |
 | [2237](bug-2237-a-scrapers-host-with-no-up.md) | 2237. With no `up`, a scraper's `host` blames the scraper's own host |
@@ -896,7 +912,7 @@ Redesigns and checks that came of them:
 | [2322](bug-2322-waiting-delete-pod.md) | a `delete_pod` on a one-pod workload blocks its rollback and its scale |
 | [2323](bug-2323-one-image-passes-for-a-pool.md) | different programs of one image pass for a pool |
 | [2324](bug-2324-drain-and-delete-pod-deadlock.md) | a drain and a `delete_pod` wait for each other |
-| [2330](bug-2330-a-dead-host-is-undrained.md) | a host that never came back from its reboot is undrained |
+| [2330](bug-2330-a-dead-host-is-undrained.md) | a host that never came back from its reboot was undrained |
 | [2331](bug-2331-an-ended-series-passes-for-a-constant.md) | with `or vector(0)`, one bad scrape makes a run |
 | [2340](bug-2340-two-edits-roll-back-a-harmless-deploy.md) | two edits roll back a harmless deploy |
 | [2341](bug-2341-a-new-label-rolls-back-a-harmless-deploy.md) | a new label rolls back a harmless deploy |
@@ -936,7 +952,31 @@ Redesigns and checks that came of them:
 | [2394](bug-2394-recover-writes-an-unreadable-cluster.md) | `recover --node` writes a cluster that cannot start |
 | [2400](bug-2400-deploy-that-never-served-is-excused.md) | a bad deploy that never served is excused in a cycle |
 | [2401](bug-2401-alert-passes-for-serving-well.md) | the time before an alert passes for serving well |
-| [2402](bug-2402-renamed-heartbeat-forgets-a-dead-host.md) | a renamed heartbeat forgets a host that has just died (open) |
+| [2402](bug-2402-renamed-heartbeat-forgets-a-dead-host.md) | a renamed heartbeat forgets a host that has just died |
 | [2403](bug-2403-second-stop-resolves-lost-facts-page.md) | a second entry that is set aside resolves the page about lost facts |
-| [2404](bug-2404-deaths-on-two-entries.md) | a divided gate takes minutes to set a deadly batch aside (open) |
-| [2405](bug-2405-a-paused-shards-metric.md) | the test of a paused shard failed once (open) |
+| [2404](bug-2404-deaths-on-two-entries.md) | a divided gate takes minutes to set a deadly batch aside |
+| [2405](bug-2405-a-paused-shards-metric.md) | the test of a paused shard failed once |
+| [2410](bug-2410-relisted-service-loses-its-veto.md) | a service that leaves and returns loses its rollback's veto (open) |
+| [2411](bug-2411-brake-forgets-its-wait.md) | a stop makes a brake skip its wait |
+| [2412](bug-2412-rate-with-same-params-binds-nothing.md) | a `rate` with `same_params` never limits a kind with no parameters |
+| [2413](bug-2413-undo-lifts-a-drain-whose-symptom-lasts.md) | an undo lifts another drain whose symptom has only eased |
+| [2414](bug-2414-drain-merged-into-one-being-lifted.md) | a person's drain is merged into one that is being lifted |
+| [2420](bug-2420-joined-query-undrains-a-dead-host.md) | a query that takes its host from a join undrains a dead host |
+| [2421](bug-2421-ended-or-undrains-a-dead-host.md) | an `or` whose sides have both ended undrains a dead host |
+| [2422](bug-2422-dates-outgrow-a-proxys-url.md) | a query's dates outgrow a proxy's longest URL |
+| [2423](bug-2423-restart-holds-up-a-rollback.md) | a running restart holds up a bad deploy's rollback |
+| [2424](bug-2424-two-quick-edits-are-one-deploy.md) | two quick edits of a pod template are one deploy |
+| [2425](bug-2425-scale-of-a-stopped-workload-is-done.md) | a stopped workload with an autoscaler is scaled |
+| [2426](bug-2426-persons-rollback-is-overruled.md) | a person's second rollback of a version is overruled |
+| [2428](bug-2428-queried-ha-pair-counts-twice.md) | a queried HA pair counts each scrape twice |
+| [2430](bug-2430-recover-renames-the-first-token.md) | `recover --yes` renames the token that it keeps |
+| [2431](bug-2431-a-drill-in-shadow-aborts-real-actions.md) | a drill in shadow mode aborts the original's actions |
+| [2432](bug-2432-retention-deletes-from-a-former-archive.md) | retention deletes from an archive that was unset |
+| [2433](bug-2433-a-move-in-an-outage-drops-recovered-segments.md) | a move ends without the segments that a backup brought back |
+| [2434](bug-2434-a-move-drops-the-note-of-expiry.md) | a move does not copy its own note of what has expired |
+| [2435](bug-2435-the-upgrade-forgets-a-cancelled-step.md) | the upgrade forgets that a person cancelled a step, or asked for it |
+| [2437](bug-2437-a-lost-historys-prefix-lifts-a-hold.md) | a prefix from a lost history lifted a newer hold |
+| [2440](bug-2440-a-flap-passes-for-a-rollbacks-echo.md) | a flapping inventory passed for the echo of an earlier rollback |
+| [2441](bug-2441-an-outcome-overlooks-a-newcomer.md) | an outcome overlooks a newcomer's healthy samples (open) |
+| [2445](bug-2445-a-drill-stopped-its-original.md) | a drill stopped its original, and resolved its incidents |
+| [2455](bug-2455-late-message-from-a-dead-machine.md) | a late message from a machine that then dies is not put right (open) |
