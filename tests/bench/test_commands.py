@@ -28,11 +28,10 @@ def galewatch(*arguments, cwd=None):
 
 
 def last_line(run):
-    """Every promise was kept, but that a busy host may have made an action late."""
+    """Every promise was kept."""
     assert "promises=" in run.stdout, run.stdout + run.stderr
     line = dict(pair.split("=") for pair in run.stdout.splitlines()[-1].split())
-    assert re.fullmatch(r"(NEED_MET:\d+)?", line.get("broken", "")), run.stdout
-    assert (run.returncode, line["promises"]) == ((1, "BROKEN") if "broken" in line else (0, "kept"))
+    assert (run.returncode, line["promises"]) == (0, "kept"), run.stdout
     return line
 
 

@@ -1,6 +1,5 @@
 """A short run on real processes, through the public commands."""
 
-import json
 import os
 import subprocess
 import sys
@@ -11,8 +10,7 @@ from galewatch.lab.chaos.disasters import DISASTERS
 from galewatch.lab.chaos.repairs import REPAIRS
 from galewatch.lab.check.record import LogRead, Record, load_faults, read_page
 from tests.chaos.planted_bugs import BUGS, PACKAGE
-
-NEED_SPARE_CORES = {"NEED_MET", "MISS_PAGES", "SCRIPTED"}
+from tests.chaos.verdicts import kept
 
 
 def galewatch_command(*arguments):
@@ -23,17 +21,6 @@ def galewatch_command(*arguments):
         text=True,
         timeout=400,
     )
-
-
-def kept(run):
-    """The verdict. A busy host can by itself make an action late, or samples too late for the script, so the
-    checks of that are left to the runs in virtual time."""
-    assert run.stdout, run.stderr
-    verdict = json.loads(run.stdout)
-    violations = [one for one in verdict["violations"] if one["check"] not in NEED_SPARE_CORES]
-    assert (violations, run.returncode) == ([], int(bool(verdict["broken"]))), run.stderr
-    assert "The cluster failed" not in run.stderr
-    return verdict
 
 
 def log_lines(record):
@@ -74,7 +61,7 @@ def test_promises_hold_while_a_member_is_replaced_and_its_successor_is_watched(t
 def test_promises_hold_across_a_clean_restart_and_while_a_gate_hangs_and_names_change(tmp_path):
     faults = [word for kind in ("restart all", "stale names") for word in ("--fault", kind)]
     run = galewatch_command("chaos", tmp_path, "--scale", 0.02, "--duration", 45, "--json", *faults)
-    verdict = kept(run)
+    verdict = kept(run, Record.load(tmp_path))
     assert verdict["faults"].keys() == {"restart all", "stale names"}
     assert any(b"probe-" in line and b'"hw_errors"' in line for line in log_lines(tmp_path))
 
@@ -116,4 +103,5 @@ def test_a_ladder_with_label_parameters_keeps_its_order_through_faults(tmp_path)
     run = galewatch_command(
         "chaos", tmp_path, "--scale", 0.02, "--duration", 45, "--runbook", "--json", *faults
     )
-    assert kept(run)["judged"].keys() >= {"ROUTED", "IN_TURN", "OLDEST_FIRST", "OUTCOME"}
+    judged = kept(run, Record.load(tmp_path))["judged"]
+    assert judged.keys() >= {"ROUTED", "IN_TURN", "OLDEST_FIRST", "OUTCOME", "NEED_MET", "SCRIPTED"}
