@@ -119,3 +119,16 @@ def test_four_noes_dismiss_a_need_that_is_blocked_though_no_decision_says_so(noe
         scene.vote(machine, "drain_host", "h0", act=number >= 2)
     report_for(scene, 20)
     assert outcome(scene) == expected
+
+
+@pytest.mark.parametrize(("noes", "expected"), [(4, ({}, {"error": 1})), (3, ({"NEED_MET": 1}, {}))])
+def test_a_dismissal_excuses_a_miss_only_if_the_votes_bear_it_out(noes, expected):
+    scene = Scene()
+    scene.fail("h0")
+    for machine in ("n6", "n7", "n8", "n9")[:noes]:
+        scene.vote(machine, "drain_host", "h0", act=False)
+    scene.decide("drain_host", "h0", outcome="no_action")
+    for machine in MACHINES:
+        scene.vote(machine, "drain_host", "h0")
+    report_for(scene, 20)
+    assert outcome(scene) == expected

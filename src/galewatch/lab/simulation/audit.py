@@ -59,9 +59,15 @@ class Audit:
         self._committed_in_term = 0
 
     def inspect(self, host: Host, member: Member) -> None:
+        """A member that has just acted."""
+        if member.leads:
+            _check_round(host, member)
+        self.inspect_at_rest(host, member)
+
+    def inspect_at_rest(self, host: Host, member: Member) -> None:
+        """What holds at any moment, even of a member that is paused."""
         if member.leads:
             self._check_leader(host, member)
-            _check_round(host, member)
         self._check_synced(host, member)
         seen, checked = self._checked.get(host.name, (None, 0))
         checked, store = checked if seen is member else 0, member.store

@@ -148,7 +148,7 @@ class RetentionStage(LogStage):
             await asyncio.sleep(_JUDGE_EVERY_S)
             members = [(host, host.member) for host in self.log_hosts if host.member]
             for host, member in members:
-                self.audit.inspect(host, member)
+                self.audit.inspect_at_rest(host, member)
                 self._follow()
                 if (index := member.store.expired.index) > self._allowed_index:
                     raise Broken(f"too much expired: up to {index} at {host}, not {self._allowed_index}")

@@ -29,8 +29,13 @@ class _Answer(NamedTuple):
 
 
 class _Answers:
-    def __init__(self, log: Log) -> None:
+    def __init__(self, log: Log, history: History) -> None:
         self._log = log
+        self._closed: dict[tuple[str | None, str | None], list[int]] = defaultdict(list)
+        """Where each need's slot closed with no action."""
+        for decision in history.decisions:
+            if decision.outcome == "no_action":
+                self._closed[decision.kind, decision.about].append(decision.position)
         self._on: dict[tuple[str, str], list[_Answer]] = defaultdict(list)
         self._reports: dict[tuple[str, str], list[tuple[int, int]]] = defaultdict(list)
         """By session, the position and the prefix of each."""
@@ -41,7 +46,7 @@ class _Answers:
                     self._on[proposal.need].append(_Answer(position, report, proposal))
 
     def excuse(self, need: Need, deadline: float) -> Literal["error", "latency"] | None:
-        if need.declined or self._was_dismissed_while_blocked(need):
+        if need.declined or self._was_dismissed(need, deadline):
             return "error"
         time_at, since = self._log.time_at, self._log.time_at(need.position) - CALL_AGE_S_MAX
         begun = [
@@ -57,15 +62,22 @@ class _Answers:
         awaited = (each for each in begun if each.position > need.position)
         return "latency" if any(self._ran_s(each) > CALL_S_MAX for each in awaited) else None
 
-    def _was_dismissed_while_blocked(self, need: Need) -> bool:
-        """No decision shows that, so it is read off each replica's last answer in the episode."""
+    def _was_dismissed(self, need: Need, deadline: float) -> bool:
+        """By a decision that the votes bear out, or while it was blocked, which no decision shows."""
+        closed = (at for at in self._closed[need.kind, need.target] if at >= need.position)
+        return (need.cause != "event" and self._is_voted_down(need, need.position)) or any(
+            self._log.time_at(at) <= deadline and self._is_voted_down(need, at + 1) for at in closed
+        )
+
+    def _is_voted_down(self, need: Need, before: int) -> bool:
+        """By each replica's last answer in the episode."""
         last = {
             (machine_of(each.report.worker), each.proposal.second): each.proposal.act
             for each in self._on[need.kind, need.target]
-            if need.onset <= each.proposal.reasoned_at and each.position < need.position
+            if need.onset <= each.proposal.reasoned_at and each.position < before
         }
         noes = len(last) - sum(last.values())
-        return need.cause != "event" and noes >= NOES_THAT_DISMISS and 2 * noes > len(last)
+        return noes >= NOES_THAT_DISMISS and 2 * noes > len(last)
 
     def _is_wrong(self, need: Need, answer: _Answer) -> bool:
         """A no, or a yes to other parameters. One from before the episode may be about the deploy before."""
@@ -100,7 +112,7 @@ class _Answers:
 
 def check_misses(log: Log, history: History, needs: list[Need], outages: Outages, findings: Findings) -> None:
     """Notes on each need why the reasoner is to blame, if it is."""
-    answers = _Answers(log)
+    answers = _Answers(log, history)
     first_act = {action.target: decision.position for decision, action in reversed(history.acts.values())}
     for need in needs:
         start = log.time_at(need.position)

@@ -548,10 +548,13 @@ class Replay:
             self._watch_rollback(taken, self._time + ROLLBACK_HELPS_WITHIN_S)
 
     def _went_unapproved(self, taken: Taken) -> bool:
-        """Whether its time for approval ran out with no stop or hold to end it."""
+        """Whether its time for approval ran out with no stop or hold to end it.
+
+        An entry's time passes before its order takes effect, so one at this very position came too late.
+        """
         log, position, (decision, action) = self._log, self._position, self._history.acts[taken.action.id]
         host = self._world.policy.host_of(taken.remedy)
-        if self._controls.forbids(
+        if log.orders.at(position - 1).forbids(
             action.kind, taken.subject, host, taken.by_operator
         ) or not self._history.awaits_approval(log, decision, action, position - 1):
             return False

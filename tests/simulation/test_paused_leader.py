@@ -2,16 +2,17 @@
 
 import asyncio
 
+import pytest
+
 from galewatch.lab.simulation.audit import _check_round
 from galewatch.lab.simulation.log_stage import Driver
 from galewatch.lab.simulation.nemesis import Nemesis
 from galewatch.lab.simulation.run import Scope, simulate
 from galewatch.lab.simulation.timeline import Broken
-from tests.known_bugs.staging import given, with_control
 
 
-@with_control("pause_s", 0, 0.2, "1143: the timer finds that a round stayed open")
-def test_1143_a_leader_may_be_paused_just_before_it_ends_a_round(pause_s, monkeypatch):
+@pytest.mark.parametrize("pause_s", [0, 0.2])
+def test_a_leader_may_be_paused_just_before_it_ends_a_round(pause_s, monkeypatch):
     work, paused = Driver._work, []
 
     def pause_once_if_a_tick_is_due(driver):
@@ -28,5 +29,5 @@ def test_1143_a_leader_may_be_paused_just_before_it_ends_a_round(pause_s, monkey
     monkeypatch.setattr(Driver, "_work", pause_once_if_a_tick_is_due)
     monkeypatch.setattr(Nemesis, "storm", lambda _: asyncio.sleep(5))
     failure = simulate(Scope.RETENTION, 0).failure
-    given(paused and (failure is None or "a round stayed open" in failure))
+    assert paused
     assert failure is None
