@@ -10,4 +10,4 @@ Dating every sample at its arrival was not chosen, since a late copy from a fast
 
 **Test.** `test_one_sample_dated_ahead_does_not_hide_those_after_it` in `tests/runbooks/test_meters.py`.
 
-**Cost.** Three comparisons for each counter's sample. A leap of less than `rate_s` still lowers a value, by up to half.
+**Cost.** Three comparisons for each counter's sample. A leap of less than `rate_s` still lowered a value, by up to half: that was [bug 2436](bug-2436-a-clocks-step-lowers-a-rate.md).

@@ -74,7 +74,7 @@ def test_one_sample_dated_ahead_does_not_hide_those_after_it(before, ahead_s):
     gateway, values = Gateway(RATE), range(0, 150 * (before + 9), 150)
     count(gateway, *values[:before])
     count(gateway, values[before], ago_s=-ahead_s)
-    assert gateway.value() > 5 if before > 4 else gateway.value() is None
+    assert gateway.value() == (pytest.approx(10) if before > 4 and ahead_s > 60 else None)
     count(gateway, *values[before + 1 :])
     assert (gateway.value(), gateway.states()) == (pytest.approx(10), {"bad": "firing"})
 
@@ -195,3 +195,21 @@ def test_an_edit_of_a_pattern_does_not_fire_a_condition_on_too_few_matches():
     for state in "unknown", "unknown", "firing":
         gateway.log("lines", "something else", gap_s=110)
         assert gateway.states() == {"bad": state}
+
+
+@pytest.mark.parametrize(("before_s", "after_s"), [(20, 0), (55, 0), (100, 0), (0, -55), (50, 20)])
+def test_a_senders_clock_that_steps_forwards_lowers_no_rate(before_s, after_s):
+    gateway, rates = Gateway(RATE.replace("above: 5", "above: 9").replace("below: 1", "below: 9")), set()
+    count(gateway, *range(0, 1500, 150), ago_s=before_s)
+    for value in range(1500, 3000, 150):
+        count(gateway, value, ago_s=after_s)
+        rates.add(gateway.value())
+        assert gateway.states() != {"bad": "clear"}
+    assert rates - {None} == {10} and gateway.states() == {"bad": "firing"}
+
+
+def test_a_backlog_with_a_missing_sample_keeps_its_rate():
+    gateway = Gateway(RATE)
+    count(gateway, *range(0, 1500, 150), ago_s=30)
+    count(gateway, 1350 + 330, gap_s=0)
+    assert gateway.value() == pytest.approx(10.5)

@@ -801,7 +801,7 @@ __attribute__((noinline)) static bool measure(struct table *const *tables, int64
     if (!row) return false;
     if (text) s->scrape_ms = 0;
     const bool counts = text ? count_text(t, row, s->ts, text == NO_MATCH ? 0 : s->stamp * 0x9E3779B1u + text, &s->value)
-                             : measure_rate(t, row, s->sent_ts, s->ts, &s->value);
+                             : measure_rate(t, row, s->sent_ts, s->ts, s->time, &s->value);
     if (counts && text && is_too_low_to_tell(tables, slot, s)) {
         if (s->ts < row->heard) return false;
         s->value = NAN;

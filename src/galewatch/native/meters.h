@@ -113,6 +113,16 @@ static inline enum step step_of(const struct table *t, struct row *row, const st
     return may_have_crossed(row, newest, ts, value, start) ? STALE : RESET;
 }
 
+// Whether the sender's clock may have stepped forwards since the newest mark, by enough to matter. The gap is then
+// longer than the last one, and than that between the two arrivals, and the counter has not risen to match.
+// A backlog can look the same, if it lacks a sample just as the rate falls. `row->resumed` dates the last arrival.
+static inline bool may_have_stepped(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double time) {
+    const double gap_s = ts - newest->ts, real_s = larger(counter_of(row)->gap_s, time - row->resumed);
+    if (!newest[-1].ts || gap_s - real_s <= larger(t->rule.window_s / 10, 1)) return false;
+    const double rate = (newest->value - newest[-1].value) / (newest->ts - newest[-1].ts);
+    return value - newest->value < rate * (gap_s + real_s) / 2;
+}
+
 // Replaces a counter's `value` with its rate, or with NaN if it has none yet. False if the sample counts for
 // nothing. It goes by `ts` as it was sent, since only the sender's clock says how far apart two samples are.
 //
@@ -120,14 +130,16 @@ static inline enum step step_of(const struct table *t, struct row *row, const st
 // newest mark that is old enough is the newest such sample, or within a quarter of the window's start. Any
 // three marks span over a quarter, so the window holds at most eight. `row->ended` dates the last reset.
 // `dated` is the earlier of `ts` and the sample's arrival, as `row->heard` is for the newest mark.
-static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double *value) {
+static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double time, double *value) {
     struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
     const bool is_timed = follow_clock(t, row, ts, dated, *value);
     struct counter *counter = counter_of(row);
     const double start = take_start(counter, ts);
     if (ts > newest->ts) {
-        const enum step step = step_of(t, row, newest, ts, *value, start);
+        enum step step = step_of(t, row, newest, ts, *value, start);
         if (step == STALE) return false;
+        if (step == RISEN && may_have_stepped(t, row, newest, ts, *value, time)) step = UNTOLD;
+        row->resumed = time;
         counter->gap_s = newest->ts ? ts - newest->ts : 0;
         counter->start = step == RISEN && newest->ts ? larger(counter->start, start) : start;
         if (step != RISEN) row->ended = ts;

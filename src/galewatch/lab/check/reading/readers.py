@@ -78,8 +78,10 @@ class _Counter:
         self._sent: deque[tuple[float, float | None]] = deque(maxlen=WINDOW)
         self._late_at = -math.inf
         """The newest date when a sample last came late, or dated ahead. A rate across it is left open."""
+        self._came_at = self._stepped_at = -math.inf
+        """When the newest arrived, and the last date before the sender's clock may have stepped forwards."""
 
-    def rates(self, date: float, event: Event, rate_s: float, silence_s: float) -> list[float]:
+    def rates(self, date: float, time: float, event: Event, rate_s: float, silence_s: float) -> list[float]:
         totals, value = self._totals, event.value
         if (event.ts, value) in self._sent:
             return []
@@ -94,6 +96,11 @@ class _Counter:
         total = totals[-1][1] + (value - self._last if value >= self._last else value) if totals else 0.0
         if event.ts > date:
             self._late_at = date
+        if len(totals) > 1 and event.ts - totals[-1][0] > time - self._came_at + max(rate_s / 10, 1):
+            usual_s = 0 if event.ts > date else totals[-1][0] - totals[-2][0]
+            if event.ts - totals[-1][0] > usual_s + 1:
+                self._stepped_at = totals[-1][0]
+        self._came_at = time
         rates, base = list[float](), date - 1.25 * rate_s
         for then, before in reversed(totals):
             if rates and date - then > 1.25 * rate_s:
@@ -103,7 +110,8 @@ class _Counter:
                 base = min(base, then)
         totals.append((date, total))
         self._last = value
-        return (rates or [math.nan]) + _ANYTHING * (base <= self._late_at)
+        may_lack = not rates or base <= self._stepped_at
+        return rates + [math.nan] * may_lack + _ANYTHING * (base <= self._late_at)
 
 
 class _Texts:
@@ -154,5 +162,5 @@ class Meters:
             return Measured(texts.counts(date, signal.within_s), variant)
         if signal.rate_s and is_fresh:
             counter = self._counters[series][variant]
-            return Measured(counter.rates(date, event, signal.rate_s, silence_s), variant)
+            return Measured(counter.rates(date, time, event, signal.rate_s, silence_s), variant)
         return Measured([math.nan if event.value is None else event.value], variant)
