@@ -975,6 +975,7 @@ Redesigns and checks that came of them:
 | [2433](bug-2433-a-move-in-an-outage-drops-recovered-segments.md) | a move ends without the segments that a backup brought back |
 | [2434](bug-2434-a-move-drops-the-note-of-expiry.md) | a move does not copy its own note of what has expired |
 | [2435](bug-2435-the-upgrade-forgets-a-cancelled-step.md) | the upgrade forgets that a person cancelled a step, or asked for it |
+| [2436](bug-2436-a-clocks-step-lowers-a-rate.md) | a step of a sender's clock lowered its rates, and undrained a faulty host |
 | [2437](bug-2437-a-lost-historys-prefix-lifts-a-hold.md) | a prefix from a lost history lifted a newer hold |
 | [2440](bug-2440-a-flap-passes-for-a-rollbacks-echo.md) | a flapping inventory passed for the echo of an earlier rollback |
 | [2441](bug-2441-an-outcome-overlooks-a-newcomer.md) | an outcome overlooks a newcomer's healthy samples (open) |
