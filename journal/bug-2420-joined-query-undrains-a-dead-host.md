@@ -10,4 +10,10 @@
 
 **Runs.** Two runs of two with the join, and one with `label_replace`. With the exporter's own label kept in the answer, the host stayed drained. 0.8.0 has it too.
 
-**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
+**Fix.** A selector's dates now go through each relabelling and join that gives its values a label (`Step` in `policy/promql.py`). Both sides of each added join are grouped first, so it cannot fail on duplicates. A series that a join leaves out no longer dates the sum over that join.
+
+**Options not built.** A copy of the query over live series tells that a host has ended, but leaves the fleet's dates on one that lingers. Joining in the gateway would send several rows for each pod.
+
+**Test.** `tests/runbooks/test_generated_queries.py` puts 400 generated queries to a real Prometheus.
+
+**Limit.** In a sum over arithmetic that matches on all labels, as `sum by (host) (rate(a[5m]) / b)`, a host's unmatched series still date its value. Following that join would evaluate it twice more for each selector. A label that is made from `__name__` is not followed either.

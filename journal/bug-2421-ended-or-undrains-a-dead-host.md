@@ -10,4 +10,6 @@
 
 **Runs.** Two runs of two with the guard, and one with the join. With the bare `or`, the host stayed drained. 0.8.0 has it too.
 
-**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
+**Fix.** What an element needs is a tree of all and any (`Needs`), in place of one flag for each selector. A side of an `or` counts only for elements whose labels it could have given, so `or on () vector(0)` vouches for no host. An age counts only while its series is in its range.
+
+**Test.** `tests/runbooks/test_generated_queries.py` puts 400 generated queries to a real Prometheus. It found that the first fix took any age inside a subquery to be present.

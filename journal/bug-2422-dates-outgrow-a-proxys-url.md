@@ -10,4 +10,8 @@
 
 **Runs.** Two runs of two. Without nginx, and in 0.8.0 with it, the host was drained.
 
-**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
+**Fix.** A long GET that a proxy refuses is sent again by POST. If that is refused too, the query and its questions go in short GETs about one moment, and the values count only if the dates before and after them agree. A backtest does the same. Always posting would break read-only proxies, and dropping the dates would count scrapes twice.
+
+**Test.** `tests/runbooks/test_query_proxies.py`, which also stores a scrape between any two pieces.
+
+**Cost.** None where the GET passes. One refused request for a POST. In pieces, the dates are fetched at least twice. One piece holds a copy of the query that is about three times as long, and must still fit.

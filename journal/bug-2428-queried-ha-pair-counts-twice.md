@@ -10,4 +10,10 @@
 
 **Runs.** Two runs of two. With one server nothing was drained. 0.8.0 has it too.
 
-**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
+**Fix.** The fold holds a query's runs to `scrape_interval_s`, as it does pushed samples (`is_queried` in `native/machine.h`).
+
+**First attempt.** Giving every reading a span of 0.9 intervals passed the test. But it drops samples, healthy ones too, and a job that is scraped a little faster than declared could fall silent.
+
+**Test.** `tests/runbooks/test_query_proxies.py`. Tests in `test_queries.py` had expected three answers a second apart to fire under a declared minute. Their policy now declares none, and a new test holds the opposite.
+
+**Cost.** With the setting, a sum's run may take one more scrape, since its dates are uneven.

@@ -13,7 +13,7 @@ Prometheus dates an instant query's answer when it is asked, and answers from on
 | Mirror the whole expression with dates for values | Filters change which series join, so each operand would be evaluated several times more. |
 | **Ask for each selector's dates in the same expression, and join them here** | Chosen. The added part has no joins, so it cannot fail on them. |
 
-Only the last was built. `policy/promql.py` works out which labels of each selector reach the answer. Where it cannot follow a label, the group is coarser, so readings come more slowly.
+Only the last was built. `policy/promql.py` works out which labels of each selector reach the answer. A coarser group was thought only to slow readings. That was wrong, and dates now [follow joins and relabellings](bug-2420-joined-query-undrains-a-dead-host.md).
 
 A date alone is not enough: a sum over four targets has a new newest scrape four times a minute. So each element also carries the span back to its oldest scrape, and `take_answer` in `native/fold.c` counts it only if all of that follows the last reading. The rule is in the fold, so it holds across restarts and askers.
 

@@ -18,9 +18,9 @@ conditions: {bad: {signal: errors, fires: {above: 40}, clears: {below: 30}}}
 
 @contextlib.contextmanager
 def serving(folder, history):
-    """`history` has each series' values, 15 s apart from `START`."""
+    """`history` has each series' values, 15 s apart from `START`. None is no sample."""
     samples = [(START + 15 * n, series, one) for series, its in history.items() for n, one in enumerate(its)]
-    backfill(folder, [f"{series} {value} {ts}" for ts, series, value in sorted(samples)])
+    backfill(folder, [f"{series} {value} {ts}" for ts, series, value in sorted(samples) if value is not None])
     with prometheus(folder, {}) as address:
         url = f"http://{address}/api/v1/query?"
         yield lambda text, ts: elements_of(fetch(url + urlencode({"query": text, "time": ts})))
@@ -29,7 +29,7 @@ def serving(folder, history):
 def states(ask, text, seconds, lag_s=0, policy=POLICY):
     """After each answer. Each sample reaches Prometheus `lag_s` after its date."""
     gateway, backdated, found = Gateway(policy % text), Backdated(), []
-    query = Query.of(gateway.world.policy.signals["errors"], gateway.world.policy)
+    query = Query.all_of(gateway.world.policy)["errors"]
     shift = gateway.time - START
     for now in range(START + 1, START + seconds, 15):
         follows = gateway.time

@@ -13,7 +13,6 @@ from tests.runbooks.gateway import Gateway
 DISKS = """
 signals: {free: {of: host, query: avail / size, every_s: 1}}
 conditions: {full: {signal: free, fires: {below: 0.05}, clears: {above: 0.2}}}
-scrape_interval_s: 60
 """
 
 
@@ -36,6 +35,11 @@ def test_each_answer_that_names_no_scrapes_is_one_reading():
     gateway = Gateway(DISKS)
     assert [answer(gateway, var=0.01, boot=0.5, proc="NaN") for _ in range(3)] == ["clear", "clear", "firing"]
     assert answer(gateway, 3, var=0.5, boot=0.5, proc="NaN") == "clear"
+
+
+def test_a_run_of_answers_lasts_as_long_as_so_many_declared_scrapes():
+    gateway = Gateway(DISKS + "scrape_interval_s: 60")
+    assert (answer(gateway, 119, var=0.01), answer(gateway, var=0.01)) == ("clear", "firing")
 
 
 @pytest.mark.parametrize("lacking", [{"boot": 0.5}, {}, {"failure": "no answer"}])

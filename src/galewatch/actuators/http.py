@@ -179,12 +179,13 @@ class Caller:
         permit: Permit | None = None,
         on_status: Callable[[int], None] = lambda _: None,
     ) -> Answer:
-        """Send `body` as JSON. `address` chooses among those of the URL's host. Raises `NoAnswer`.
+        """Send `body` as JSON, or a form as it is. `address` is one of the URL's host's. Raises `NoAnswer`.
 
         With a `permit`, no byte is sent until that has returned, and its `Withheld` is passed on.
         `on_status` is told the status before the body is read.
         """
         permitted = _PermittedBody(body, permit) if permit else None
+        data = body if isinstance(body, aiohttp.FormData) else permitted
         where, tls_name, head = url, None, None
         if address:
             where, tls_name = url.with_host(address), url.raw_host if url.scheme == "https" else None
@@ -198,8 +199,8 @@ class Caller:
                 self._session.request(
                     method,
                     where.with_user(None),
-                    json=None if permitted else body,
-                    data=permitted,
+                    json=None if data else body,
+                    data=data,
                     headers=headers,
                     allow_redirects=False,
                     server_hostname=tls_name,

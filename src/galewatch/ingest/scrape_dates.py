@@ -9,13 +9,15 @@ An element is dated at the newest scrape behind it, and also says how much older
 counts it only if even that one is newer than the series' last reading. So no scrape counts twice, whoever
 asks and however often, and whoever asks needs to remember nothing.
 
+The dates go through the query's joins and relabellings, so no host is dated by another's scrapes.
+
 Two copies of the query may go with it: one that reads no series, which gives its constants, and one that
 leaves out the last scrape of each series that has ended.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -23,15 +25,19 @@ import msgspec
 import promql_parser as ast
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.promql import LINGERS_S, Grouping, Input, outline_of
+from galewatch.policy.promql import LINGERS_S, Input, outline_of
+from galewatch.policy.promql_labels import ALL
 from galewatch.policy.promql_text import NAME, instant, parsed, written
-from galewatch.policy.schema import QUERY_EVERY_S, Policy, Signal, Threshold
+from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
 
 TAG, NOW, ROUND, CONSTANT, LIVE = "galewatch_date", "now", "round", "constant", "live"
 _OF_THE_LAST_SCRAPE = "", "irate", "idelta", "last_over_time"
 """Other functions spread a scrape over their range, whether or not its series goes on."""
 DEFAULT_SCRAPE_S = 60.0
 """Prometheus's own default."""
+_UNTAGGED = ALL.without([TAG])
+_LAST = 1e10
+"""Added to a date, it puts that after all others."""
 
 _Dates = defaultdict[str, dict[frozenset[tuple[str, str]], float]]
 """By tag and labels."""
@@ -74,12 +80,18 @@ class Query(NamedTuple):
     """Of all the conditions that read it."""
 
     @classmethod
-    def of(cls, signal: Signal, policy: Policy) -> "Query":
-        every_s = signal.every_s or QUERY_EVERY_S
-        readers = [one for one in policy.conditions.values() if policy.signals.get(one.signal) == signal]
-        rules = [rule for one in readers for rule in one.alternatives()]
-        thresholds = frozenset(one for rule in rules for one in (rule.fires, rule.clears))
-        return cls(signal.query or "", every_s, policy.unknown_after_s, policy.scrape_interval_s, thresholds)
+    def all_of(cls, policy: Policy) -> "dict[str, Query]":
+        """By signal."""
+        thresholds = defaultdict[str, set[Threshold]](set)
+        for condition in policy.conditions.values():
+            for rule in condition.alternatives():
+                thresholds[condition.signal] |= {rule.fires, rule.clears}
+        timing = policy.unknown_after_s, policy.scrape_interval_s
+        return {
+            name: cls(one.query, one.every_s or QUERY_EVERY_S, *timing, frozenset(thresholds[name]))
+            for name, one in policy.signals.items()
+            if one.query
+        }
 
     @property
     def awaited_s(self) -> float:
@@ -94,34 +106,38 @@ class Query(NamedTuple):
 
     def with_dates(self) -> str:
         """What is sent."""
-        outline = outline_of(self.text)
-        if not (inputs := outline.inputs):
-            return self.text
-        parts = {NOW: "vector(time())"}
-        if outline.has_constant:
+        return " or ".join(self.parts())
+
+    def parts(self) -> list[str]:
+        """The query, and then each question that goes with it."""
+        if not (inputs := outline_of(self.text).inputs):
+            return [self.text]
+        parts, reads = {NOW: "vector(time())"}, {one.reads for one in inputs}
+        if "nothing" in reads:
             parts[CONSTANT] = _on_no_series(self.text)
         if live := _on_live_series(self.text, self.awaited_s):
             parts[LIVE] = live
-        if outline.has_constant or any(one.reads in ("age", "date") for one in inputs):
+        if reads & {"nothing", "age", "date"}:
             parts[ROUND] = "time()-min(timestamp(up))"
         for number, one in enumerate(inputs):
-            offset = f" offset {round(one.offset_s * 1000)}ms" if one.offset_s else ""
-            values = one.selector + offset
-            dates = f"timestamp({values})" + (f"+{one.offset_s}" if offset else "")
-            for function, arguments in one.relabels:
-                dates = f"{function}({dates},{arguments})"
-            parts[f"newest {number}"] = f"max {one.grouping}({dates})"
-            if one.grouping != Grouping():
-                # A series that ends with no stale marker lingers for five minutes, and must not silence
-                # its sum. But where all are old, their exporter may be dating them back.
-                awaited = f"min {one.grouping}({dates}>time()-{self.awaited_s})"
-                parts[f"oldest {number}"] = f"{awaited} or min {one.grouping}({dates})"
-                for end in ("min", "max") if live else ():
-                    parts[f"overdue {end} {number}"] = (
-                        f"{end} {one.grouping}({dates}<=time()-{self.awaited_s})"
-                    )
+            parts |= {f"{tag} {number}": text for tag, text in self._dates_of(one, bool(live))}
         tagged = (f'label_replace({part},"{TAG}","{tag}","","")' for tag, part in parts.items())
-        return " or ".join([f"({self.text}\n)", *tagged])  # The text may end in a comment.
+        return [f"({self.text}\n)", *tagged]  # The text may end in a comment.
+
+    def _dates_of(self, one: Input, has_live: bool) -> Iterator[tuple[str, str]]:
+        offset = f" offset {round(one.offset_s * 1000)}ms" if one.offset_s else ""
+        dates = f"timestamp({one.selector}{offset})" + (f"+{one.offset_s}" if offset else "")
+        yield "newest", one.carried("max", dates)
+        if one.range_s and one.reads in ("age", "date"):
+            samples = f"count_over_time({one.selector}[{round(one.range_s * 1000)}ms]{offset})"
+            yield "in range", one.carried("max", samples)
+        if one.is_aggregated and one.reads != "nothing":
+            # A series that ends with no stale marker lingers for five minutes, and must not silence
+            # its sum. But where all are old, their exporter may be dating them back.
+            due = f"time()-{self.awaited_s}"
+            yield "oldest", one.carried("min", f"{dates}>{due} or {dates}+{_LAST:g}") + f"%{_LAST:g}"
+            for end in ("min", "max") if has_live else ():
+                yield f"overdue {end}", one.carried(end, f"{dates}<={due}")
 
     def measurements(self, elements: Sequence[Element], asked_at: float) -> list[Measurement]:
         """Of the answer to `with_dates`. Raises `InvalidInput` if it is of no use.
@@ -130,13 +146,12 @@ class Query(NamedTuple):
         """
         outline, own = outline_of(self.text), list[Measurement]()
         dates = _Dates(dict)
-        untagged = Grouping().without([TAG])
         # With no dates, only a whole scrape interval shows that a value is new. A constant is always new.
         span_s = self.assumed_scrape_s if outline.inputs is None else self.every_s / 2
         for one in elements:
             labels, value = one.metric, float(one.value[1])
-            if TAG in labels:
-                dates[labels[TAG]][untagged.of(labels)] = value
+            if tag := labels.get(TAG):
+                dates[tag][_UNTAGGED.of(labels)] = value
                 continue
             own.append(Measurement(labels := dict(labels), value, asked_at, span_s))
             if outline.ignores_names:
@@ -145,61 +160,87 @@ class Query(NamedTuple):
             return own
         if (lag_s := asked_at - max(dates[NOW].values(), default=asked_at)) >= self.unknown_after_s:
             raise InvalidInput(f"its answer is {lag_s:.0f} s old. Check Prometheus's clock, and any cache")
-        inputs = [(one, dates[f"newest {n}"], dates[f"oldest {n}"]) for n, one in enumerate(outline.inputs)]
-        groupings, dated = {one.grouping for one in outline.inputs}, list[Measurement]()
-        # A recording rule's samples are dated when it is evaluated, which may be several times a scrape.
-        has_rule = any(":" in one.selector.partition("{")[0] for one in outline.inputs)
-        least_s = 0.9 * self.scrape_s if has_rule and self.scrape_s else 0.0
-        # That a series is still missing is news once every target has been scraped again.
-        round_s = self.scrape_s or max(0.0, min([self.assumed_scrape_s, *dates[ROUND].values()]))
-        has_live = bool(_on_live_series(self.text, self.awaited_s))
-        is_held = all(one.reads == "held" for one in outline.inputs)
-        for it in own:
-            it.is_held = is_held
-            keys, scrapes = {grouping: grouping.of(it.labels) for grouping in groupings}, list[float]()
-            needs_none = outline.has_constant and dates[CONSTANT].get(untagged.of(it.labels)) == it.value
-            for its, newest, oldest in inputs:
-                is_overdue = newest.get(key := keys[its.grouping], 0.0) < asked_at - self.awaited_s
-                if its.reads == "date" or (its.reads == "age" and is_overdue):
-                    needs_none = True
-                elif key in newest:
-                    scrapes += newest[key], oldest.get(key, newest[key])
-                elif its.is_needed:
-                    scrapes, needs_none = [], False
-                    break
-            if scrapes:
-                it.ts, it.span_s = max(scrapes), max(max(scrapes) - min(scrapes), least_s)
-                if has_live and min(scrapes) > asked_at - self.awaited_s:
-                    it.is_stale = not self._reads_alike(it.value, dates[LIVE].get(untagged.of(it.labels)))
-                # An overdue series may only be dated back, and then its date moves on.
-                if it.is_stale and (overdue := _overdue_dates(outline.inputs, dates, it.labels)):
-                    it.ts, it.span_s = max(overdue), max(overdue) - min(overdue)
-                elif it.is_stale:
-                    it.span_s += outline.look_back_s + LINGERS_S
-                dated.append(it)
-            elif needs_none:
-                it.span_s = round_s
-                dated.append(it)
-            elif is_held:
-                it.span_s = math.inf
-                dated.append(it)
+        dating = _Dating(self, dates, asked_at)
+        dated = [one for one in own if dating.date(one)]
         if own and not dated:
             raise AllEnded("all of its answer rests on series that Prometheus no longer scrapes")
         return dated
 
-    def _reads_alike(self, value: float, live: float | None) -> bool:
-        if live is None or live == value:
+
+class _Dating:
+    """Dates the elements of one answer."""
+
+    def __init__(self, query: Query, dates: _Dates, asked_at: float) -> None:
+        self._query, self._dates, self._due = query, dates, asked_at - query.awaited_s
+        self._outline = outline_of(query.text)
+        inputs = self._outline.inputs or ()
+        self._inputs = [(one, dates[f"newest {n}"], dates[f"oldest {n}"]) for n, one in enumerate(inputs)]
+        self._groupings = {one.grouping for one in inputs}
+        self._is_held = all(one.reads in ("held", "nothing") for one in inputs)
+        self._has_live = bool(_on_live_series(query.text, query.awaited_s))
+        # A recording rule's samples are dated when it is evaluated, which may be several times a scrape.
+        has_rule = any(":" in one.selector.partition("{")[0] for one in inputs)
+        self._least_s = 0.9 * query.scrape_s if has_rule and query.scrape_s else 0.0
+        # That a series is still missing is news once every target has been scraped again.
+        self._round_s = query.scrape_s or max(0.0, min([query.assumed_scrape_s, *dates[ROUND].values()]))
+
+    def date(self, it: Measurement) -> bool:
+        """Returns whether it is a reading at all."""
+        it.is_held = self._is_held
+        scrapes, is_age = self._scrapes_behind(it.labels)
+        if scrapes:
+            it.ts, it.span_s = max(scrapes), max(round(max(scrapes) - min(scrapes), 3), self._least_s)
+            if self._has_live and min(scrapes) > self._due and not self._reads_alike_if_live(it):
+                self._date_by_overdue(it)
+        elif is_age or self._dates[CONSTANT].get(_UNTAGGED.of(it.labels)) == it.value:
+            it.span_s = self._round_s
+        elif self._is_held:
+            it.span_s = math.inf
+        else:
+            return False
+        return True
+
+    def _scrapes_behind(self, labels: dict[str, str]) -> tuple[list[float], bool]:
+        """Also whether the element rests on an age or a date, which needs no scrape to be news."""
+        keys = {grouping: grouping.of(labels) for grouping in self._groupings}
+        found, ages = dict[int, tuple[float, ...]](), set[int]()
+        for number, (one, newest, oldest) in enumerate(self._inputs):
+            last = newest.get(key := keys[one.grouping], -math.inf)
+            if one.reads == "date" or (one.reads == "age" and last < self._due):
+                if key in newest or key in self._dates[f"in range {number}"]:
+                    found[number] = ()
+                    ages.add(number)
+            elif key in newest:
+                found[number] = () if one.reads == "nothing" else (last, min(last, oldest.get(key, last)))
+        used = _used(self._query.text, tuple(found))
+        return [date for number in used for date in found[number]], not ages.isdisjoint(used)
+
+    def _reads_alike_if_live(self, it: Measurement) -> bool:
+        live = self._dates[LIVE].get(_UNTAGGED.of(it.labels))
+        if live is None or live == it.value:
             return live is not None
-        return all(one.met_by(value) == one.met_by(live) for one in self.thresholds)
+        return all(one.met_by(it.value) == one.met_by(live) for one in self._query.thresholds)
+
+    def _date_by_overdue(self, it: Measurement) -> None:
+        """An overdue series may only be dated back, and then its date moves on."""
+        it.is_stale = True
+        found = (
+            self._dates[f"overdue {end} {number}"].get(one.grouping.of(it.labels))
+            for number, (one, *_) in enumerate(self._inputs)
+            for end in ("min", "max")
+        )
+        if overdue := [one for one in found if one is not None]:
+            it.ts, it.span_s = max(overdue), max(max(overdue) - min(overdue), self._least_s)
+        else:
+            it.span_s += self._outline.look_back_s + LINGERS_S
 
 
-def _overdue_dates(inputs: Sequence[Input], dates: _Dates, labels: dict[str, str]) -> list[float]:
-    found = (
-        dates[f"overdue {end} {number}"].get(one.grouping.of(labels))
-        for number, one in enumerate(inputs)
-        for end in ("min", "max")
-    )
-    return [one for one in found if one is not None]
+@lru_cache(maxsize=4096)
+def _used(query: str, present: tuple[int, ...]) -> tuple[int, ...]:
+    """Of the inputs that have series for an element, by number: those that it rests on, if enough."""
+    outline = outline_of(query)
+    numbers = {one: number for number, one in enumerate(outline.inputs or ()) if number in present}
+    return tuple(numbers[one] for one in outline.needs.met_by(numbers) or ())
 
 
 @lru_cache(maxsize=4096)
@@ -212,8 +253,8 @@ def _on_no_series(query: str) -> str:
 @lru_cache(maxsize=4096)
 def _on_live_series(query: str, awaited_s: float) -> str:
     """Empty if no element can have the last scrape of an ended series beside the dates of live ones."""
-    inputs, tree = outline_of(query).inputs or (), parsed(query)
-    is_mixed = len(inputs) > 1 or any(one.grouping != Grouping() for one in inputs)
+    inputs, tree = [one for one in outline_of(query).inputs or () if one.reads != "nothing"], parsed(query)
+    is_mixed = len(inputs) > 1 or any(one.is_aggregated for one in inputs)
     if not (tree and is_mixed and all(one.reads == "value" for one in inputs)):
         return ""
 
@@ -224,4 +265,4 @@ def _on_live_series(query: str, awaited_s: float) -> str:
         return f"({text} and timestamp({instant(node)})>time()-{age_s})"
 
     live = written(tree, if_live)
-    return live if live != written(tree, lambda text, *_: text) else ""
+    return live if live != written(tree) else ""

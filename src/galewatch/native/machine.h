@@ -53,6 +53,7 @@ struct rule {
     int64_t exporters_move;  // Whether a variant may take the place of an ended one of its family.
     int64_t debts_move;  // When it may do so with one that owes a healthy run.
     int64_t meter, marks;  // What a meter's table measures, and how many marks each of its rows keeps.
+    int64_t is_queried;  // Whether its samples are a query's answers, which either server of a pair may give.
     int64_t earlier;  // How many timestamps a row keeps of samples that have left its buffer.
     int64_t is_usual;  // Whether `samples` in a row change the state both ways, and a row can date so many.
 };
@@ -205,7 +206,7 @@ static inline bool is_whole(const struct machine *m, const struct rule *rule, in
     const int origin = ORIGIN(variant);
     const double gaps = samples_toward(rule, m->leads) - 1, lasted_s = ts - m->first_ts;
     if (!is_long_enough(m, rule, ts)) return false;
-    if (origin == PLAIN) return true;
+    if (origin == PLAIN) return !rule->is_queried || lasted_s >= 0.99 * gaps * rule->scrape_s;
     double scrape_s = rule->scrape_s;
     if (!scrape_s) {
         if (m->count <= gaps * m->copies_usual) return false;
@@ -243,7 +244,7 @@ struct tally {
 
 // Two samples that are closer than this may be one reading. It goes by the same signs as `is_whole`.
 static inline double gap_of_readings(const struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
-    if (ORIGIN(variant) == PLAIN) return 0;
+    if (ORIGIN(variant) == PLAIN) return rule->is_queried ? least_gap(rule->scrape_s) : 0;
     if (rule->scrape_s || ORIGIN(variant) != SCRAPE) return least_gap(rule->scrape_s ? rule->scrape_s : USUAL_SCRAPE_S);
     if (LABELS(variant) && REPLICA(variant)) return 0;
     const double last_s = gap_before(ts), before_s = gap_before(ts - 1);

@@ -61,6 +61,7 @@ class Rule(NamedTuple):
     debts_move: int = ALWAYS
     meter: int = NO_METER
     marks: int = 0
+    is_queried: bool = False
 
     @property
     def goes_by_count(self) -> bool:

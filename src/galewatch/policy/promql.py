@@ -1,14 +1,37 @@
 """Which stored series a PromQL query reads, and how far back. Only Prometheus evaluates it."""
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator
 from datetime import timedelta
 from functools import lru_cache
 from typing import Literal, NamedTuple
 
 import promql_parser as ast
 
-from galewatch.policy.promql_text import NAME, TOKEN, bare, label_list, metric_of, parsed, quoted, selector
+from galewatch.policy.promql_labels import (
+    ALL,
+    NONE,
+    OF_BUCKETS,
+    RELABELS,
+    Grouping,
+    given_by_sides,
+    kept_by,
+    matched_by,
+    possible_labels,
+    strings_of,
+)
+from galewatch.policy.promql_text import (
+    NAME,
+    TOKEN,
+    bare,
+    label_list,
+    metric_of,
+    parsed,
+    quoted,
+    selector,
+    steps_of,
+    written,
+)
 
 UNSEEN_RANGE_S = 300.0
 """How far back a recording rule is taken to look, and a query that cannot be parsed."""
@@ -16,33 +39,19 @@ BASELINE_S = 3600.0
 """An operand with this much more offset, as in `x / x offset 1w`, is a yardstick and not what is measured."""
 INPUTS_MAX = 32
 
-_OF_BUCKETS = "histogram_quantile", "histogram_fraction"
-_PICKERS = "topk", "bottomk", "limitk", "limit_ratio"
-"""Aggregations whose results keep all their labels."""
-_RELABELS = "label_replace", "label_join"
+_OLD_VALUE = "galewatch_was"
 _OF_ONE_SAMPLE = "last_over_time", "max_over_time", "min_over_time"
 LINGERS_S = 300.0
 """For how long Prometheus answers a plain selector from a series' last sample."""
 
 
-class Grouping(NamedTuple):
-    """A choice of labels, like PromQL's `by` and `without`. The default has them all."""
+class Step(NamedTuple):
+    """Gives a selector's dates the labels that a join or a relabelling gives its values."""
 
-    names: frozenset[str] = frozenset()
-    is_by: bool = False
-
-    def by(self, names: Iterable[str]) -> "Grouping":
-        return Grouping(self.names.intersection(names) if self.is_by else frozenset(names) - self.names, True)
-
-    def without(self, names: Iterable[str]) -> "Grouping":
-        return Grouping(self.names.difference(names) if self.is_by else self.names.union(names), self.is_by)
-
-    def of(self, labels: Mapping[str, str]) -> frozenset[tuple[str, str]]:
-        names, is_by = self
-        return frozenset([one for one in labels.items() if (one[0] in names) == is_by and one[0] != NAME])
-
-    def __str__(self) -> str:
-        return ("by" if self.is_by else "without") + label_list(self.names)
+    grouping: Grouping
+    """The dates are first aggregated by this, and then put between the two texts."""
+    before: str = ""
+    after: str = ""
 
 
 class Input(NamedTuple):
@@ -52,15 +61,51 @@ class Input(NamedTuple):
     """With no range or offset. It is empty if Prometheus cannot be asked for its samples' times."""
     grouping: Grouping
     """An element of the answer rests only on the series that agree with it in these labels."""
-    is_needed: bool
-    """False where an element can do without it, as on either side of an `or`."""
-    offset_s: float
-    range_s: float
-    relabels: tuple[tuple[str, str], ...] = ()
-    """Each `label_replace` or `label_join` that comes before `grouping` applies, with its other arguments."""
-    reads: Literal["value", "age", "date", "held"] = "value"
+    offset_s: float = 0.0
+    range_s: float = 0.0
+    steps: tuple[Step, ...] = ()
+    """They come before `grouping` applies, the innermost first."""
+    reads: Literal["value", "age", "date", "held", "nothing"] = "value"
     """`time() - x` reads an age, which grows on when `x` stops. `timestamp(x)` reads only a date.
-    `last_over_time(x[1d])` holds one sample's value for longer than Prometheus would."""
+    `last_over_time(x[1d])` holds one sample's value for longer than Prometheus would.
+    `vector(0)` reads nothing, and stands in a selector's place."""
+
+    @property
+    def is_aggregated(self) -> bool:
+        """Whether one element may rest on several of its series."""
+        return self.grouping != ALL or bool(self.steps)
+
+    def carried(self, aggregation: str, dates: str) -> str:
+        """PromQL that takes a number for each of its series to the elements that rest on that series."""
+        for grouping, before, after in self.steps:
+            dates = (
+                before + (f"({dates})" if grouping == ALL else f"{aggregation} {grouping}({dates})") + after
+            )
+        return f"{aggregation} {self.grouping}({dates})"
+
+
+class Needs(NamedTuple):
+    """An element needs all of these parts, or for an `or`, any of them."""
+
+    parts: "tuple[Input | Needs, ...]" = ()
+    is_any: bool = False
+
+    def inputs(self) -> Iterator[Input]:
+        for one in self.parts:
+            yield from one.inputs() if isinstance(one, Needs) else [one]
+
+    def changed(self, change: Callable[[Input], Input]) -> "Needs":
+        parts = [one.changed(change) if isinstance(one, Needs) else change(one) for one in self.parts]
+        return Needs(tuple(parts), self.is_any)
+
+    def met_by(self, present: Container[Input]) -> set[Input] | None:
+        """Those of the inputs that an element can rest on. None if they are not enough."""
+        met = [
+            one.met_by(present) if isinstance(one, Needs) else {one} if one in present else None
+            for one in self.parts
+        ]
+        is_met = (any if self.is_any else all)(one is not None for one in met)
+        return set[Input]().union(*filter(None, met)) if is_met else None
 
 
 class Outline(NamedTuple):
@@ -70,8 +115,7 @@ class Outline(NamedTuple):
     """How much older than its newest sample the others behind one element may be."""
     ignores_names: bool
     """Elements that differ only in `__name__` are one series, as the two sides of an `or` are."""
-    has_constant: bool = False
-    """It has a `vector(...)`."""
+    needs: Needs = Needs()
 
 
 @lru_cache(maxsize=4096)
@@ -82,41 +126,48 @@ def outline_of(query: str) -> Outline:
     if (tree := parsed(query)) is None:
         return unknown
     try:
-        inputs = list(_inputs(tree, Input("", Grouping(), True, 0.0, 0.0))) if _is_vector(tree) else []
+        needs = _needs(tree, Input("", ALL), ()) if _is_vector(tree) else Needs()
+        inputs = [one for one in needs.inputs() if one.reads != "nothing"]
+        # Ranges of one selector have the same dates, so the longest stands for all.
+        longest = {one._replace(range_s=0.0): one for one in sorted(inputs, key=lambda one: one.range_s)}
+        needs = needs.changed(lambda one: longest.get(one._replace(range_s=0.0), one))
     except (OverflowError, RecursionError):
         return unknown
     least_s = min((one.offset_s for one in inputs), default=0.0)
     reaches = [one.offset_s + one.range_s for one in inputs if one.offset_s < least_s + BASELINE_S]
-    needed = {one._replace(range_s=0.0) for one in inputs if one.is_needed}
-    each = dict.fromkeys(one._replace(range_s=0.0, is_needed=True) for one in inputs)
-    distinct = tuple(one._replace(is_needed=one in needed) for one in each)
-    is_known = len(distinct) <= INPUTS_MAX and all(one.selector for one in distinct)
+    selectors = {(one.selector, one.offset_s) for one in inputs}
+    is_known = len(selectors) <= INPUTS_MAX and all(one.selector for one in inputs)
     # The parser reads an escaped byte as a whole letter, so such a selector would pick other series.
     is_known &= not re.search(r"(?<!\\)(\\\\)*\\(x[89a-fA-F]|[23])", query)
-    return Outline(distinct if is_known else None, max([0.0, *reaches]), ignores_names, "vector" in tokens)
+    distinct = tuple(dict.fromkeys(needs.inputs())) if inputs else ()
+    return Outline(distinct if is_known else None, max([0.0, *reaches]), ignores_names, needs)
 
 
-def _inputs(node: ast.Expr, outer: Input) -> Iterator[Input]:
-    """`outer` holds what the expressions around this one do to it."""
-    match node:
-        case ast.ParenExpr() | ast.UnaryExpr():
-            yield from _inputs(node.expr, outer)
+def _needs(node: ast.Expr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+    """`outer` holds what the expressions around this one do to it, and the labels that they keep.
+    `subqueries` has the range of each subquery around it, the innermost first."""
+    match node := bare(node):
         case ast.VectorSelector():
             # `timestamp` drops names, so it fails on a selector of several metrics.
             has_dates = (name := metric_of(node)) and not (node.at or node.matchers.or_matchers)
             shifted = _shifted(outer, node.offset, timedelta(seconds=UNSEEN_RANGE_S * (":" in name)))
-            yield shifted._replace(selector=selector(node) if has_dates else "")
+            return Needs((shifted._replace(selector=selector(node) if has_dates else ""),))
         case ast.MatrixSelector():
-            yield from _inputs(node.vector_selector, _shifted(outer, None, node.range))
+            return _needs(node.vector_selector, _shifted(outer, None, node.range), subqueries)
         case ast.SubqueryExpr():
-            for one in _inputs(node.expr, _shifted(outer, node.offset, node.range)):
-                yield one._replace(selector="") if node.at else one
+            needs = _needs(node.expr, _shifted(outer, node.offset, node.range), (steps_of(node), *subqueries))
+            return needs.changed(_undated) if node.at else needs
         case ast.AggregateExpr():
-            yield from _inputs(node.expr, outer._replace(grouping=_aggregated(node, outer.grouping)))
+            return _needs(node.expr, outer._replace(grouping=outer.grouping & kept_by(node)), subqueries)
         case ast.Call():
-            yield from _arguments(node, outer)
+            return (_of_relabelling if node.func.name in RELABELS else _of_call)(node, outer, subqueries)
         case ast.BinaryExpr():
-            yield from _operands(node, outer)
+            return (_of_union if str(node.op) == "or" else _of_join)(node, outer, subqueries)
+    return Needs()
+
+
+def _undated(one: Input) -> Input:
+    return one._replace(selector="", reads="value")
 
 
 def _shifted(outer: Input, offset: timedelta | None, range_: timedelta | None) -> Input:
@@ -124,28 +175,11 @@ def _shifted(outer: Input, offset: timedelta | None, range_: timedelta | None) -
     return outer._replace(offset_s=outer.offset_s + offset_s, range_s=outer.range_s + range_s)
 
 
-def _aggregated(node: ast.AggregateExpr, grouping: Grouping) -> Grouping:
-    if str(node.op) in _PICKERS:
-        return grouping
-    if isinstance(node.param, ast.StringLiteral):  # The label that `count_values` adds.
-        grouping = grouping.without([node.param.val])
-    if node.modifier and node.modifier.type == ast.AggModifierType.Without:
-        return grouping.without(node.modifier.labels)
-    return grouping.by(node.modifier.labels if node.modifier else ())
-
-
-def _arguments(node: ast.Call, outer: Input) -> Iterator[Input]:
-    name, grouping = node.func.name, outer.grouping
-    if name in _RELABELS:
-        texts = _strings(node)
-        if _is_one_selector(node):
-            outer = outer._replace(relabels=((name, ",".join(map(quoted, texts))), *outer.relabels))
-        else:
-            grouping = grouping.without(texts[:1])
-    elif name in _OF_BUCKETS:
-        grouping = grouping.without(["le"])
+def _of_call(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+    if (name := node.func.name) in OF_BUCKETS:
+        outer = outer._replace(grouping=outer.grouping.without(["le"]))
     elif name == "scalar":
-        grouping = grouping.by(())
+        outer = outer._replace(grouping=NONE)
     elif name == "timestamp" and isinstance(bare(node.args[0]), ast.VectorSelector):
         outer = outer._replace(reads="date")
     elif name in _OF_ONE_SAMPLE and isinstance(only := bare(node.args[0]), ast.MatrixSelector):
@@ -153,42 +187,73 @@ def _arguments(node: ast.Call, outer: Input) -> Iterator[Input]:
         outer = outer._replace(reads="held") if is_held else outer
     # These speak of series that are not there, or add labels of their own choosing.
     is_opaque = name in ("absent", "absent_over_time", "info", "histogram_quantiles")
-    for argument in node.args:
-        for one in _inputs(argument, outer._replace(grouping=grouping)):
-            yield one._replace(selector="") if is_opaque else one
+    own = [Input("vector(0)", NONE, reads="nothing")] if name == "vector" else []
+    needs = Needs((*own, *[_needs(one, outer, subqueries) for one in node.args]))
+    return needs.changed(_undated) if is_opaque else needs
 
 
-def _operands(node: ast.BinaryExpr, outer: Input) -> Iterator[Input]:
-    operator, modifier = str(node.op), node.modifier
-    left = right = matched = outer.grouping
+def _of_relabelling(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+    name, operand, texts, kept = node.func.name, node.args[0], strings_of(node), outer.grouping
+    made, sources = ALL.by(texts[:1]), ALL.by(texts[2:] if name == "label_join" else texts[2:3])
+    if not kept.covers(made) or NAME in texts:  # Dates have no metric's name.
+        return _needs(operand, outer._replace(grouping=kept & ~made), subqueries)
+    read = (made | sources) & possible_labels(operand)
+
+    def relabelled(one: Input) -> Input:
+        if not one.grouping.covers(read):
+            one = _spread(one, operand, kept | sources, subqueries)
+        # The old value is kept, since Prometheus fails if two elements end up with the same labels.
+        old = ",".join(map(quoted, [_OLD_VALUE, "", texts[0]]))
+        step = Step(one.grouping, f"{name}(label_join(", f",{old}),{','.join(map(quoted, texts))})")
+        grouping = (one.grouping | made).without([_OLD_VALUE]) & kept
+        return one._replace(steps=(*one.steps, step), grouping=grouping)
+
+    return _needs(operand, outer._replace(grouping=kept | sources), subqueries).changed(relabelled)
+
+
+def _of_union(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+    def of_side(side: ast.Expr) -> Needs:
+        """In `a or sum(b)`, an element that has any label cannot be the sum's."""
+        needs, lacked = _needs(side, outer, subqueries), outer.grouping & ~possible_labels(side)
+        if lacked == NONE:
+            return needs
+        return needs.changed(
+            lambda one: one._replace(steps=(*one.steps, Step(one.grouping)), grouping=one.grouping | lacked)
+        )
+
+    return Needs((of_side(node.lhs), of_side(node.rhs)), is_any=True)
+
+
+def _of_join(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+    operator, kept, matched = str(node.op), outer.grouping, matched_by(node)
     if operator == "-" and isinstance(first := bare(node.lhs), ast.Call) and first.func.name == "time":
         outer = outer._replace(reads="age")
-    if modifier and (matching := modifier.matching):
-        is_on = matching.type == ast.LabelModifierType.Include
-        matched = matched.by(matching.labels) if is_on else matched.without(matching.labels)
-    if operator in ("and", "unless"):
-        right = matched
-    elif operator != "or" and modifier:
-        many = outer.grouping.without(modifier.group_labels or ())
-        matched = matched.without(modifier.group_labels or ())
-        left = many if modifier.card == ast.VectorMatchCardinality.ManyToOne else matched
-        right = many if modifier.card == ast.VectorMatchCardinality.OneToMany else matched
-    for operand, grouping, spared_by in (node.lhs, left, ["or"]), (node.rhs, right, ["or", "unless"]):
-        is_needed = outer.is_needed and operator not in spared_by
-        yield from _inputs(operand, outer._replace(grouping=grouping, is_needed=is_needed))
+    sides, wide = list(zip((node.lhs, node.rhs), given_by_sides(node), strict=True)), kept | matched
+    # Once a sum has dropped the labels that were matched, only the join can tell which series went into it.
+    is_hidden = not kept.covers(matched) and (matched != ALL or operator in ("and", "unless"))
+
+    def of_side(side: ast.Expr, given: Grouping) -> Needs:
+        if not is_hidden:
+            return _needs(side, outer._replace(grouping=kept & given), subqueries)
+        needs = _needs(side, outer._replace(grouping=wide & given), subqueries)
+        return needs.changed(lambda one: _spread(one, link, wide, subqueries)._replace(grouping=kept))
+
+    # A side such as `kube_pod_info` may have all the labels itself, and costs less than the whole join.
+    enough = [side for side, given in sides if given.covers(wide)]
+    is_copied = node.modifier and kept.by(node.modifier.group_labels or ()) != NONE
+    link = enough[0] if is_copied and len(enough) == 1 else node
+    left, right = of_side(*sides[0]), of_side(*sides[1])
+    return Needs((left, Needs((right, Needs()), is_any=True) if operator == "unless" else right))
 
 
-def _is_one_selector(node: ast.Expr) -> bool:
-    """Whether it has an element for each series of one selector, as `rate(errors[5m])` has, with labels
-    that do not come from the metric's name."""
-    if isinstance(node := bare(node), ast.Call):
-        is_plain = node.func.name not in (*_OF_BUCKETS, "scalar") and NAME not in _strings(node)
-        return is_plain and any(map(_is_one_selector, node.args))
-    return isinstance(node, ast.VectorSelector | ast.MatrixSelector)
-
-
-def _strings(node: ast.Call) -> list[str]:
-    return [one.val for one in map(bare, node.args) if isinstance(one, ast.StringLiteral)]
+def _spread(one: Input, link: ast.Expr, labels: Grouping, subqueries: tuple[str, ...]) -> Input:
+    """Gives its dates to the elements of `link` that agree with them. Grouping rules out duplicates."""
+    elements = f"group {labels}({written(link)})"
+    for steps in subqueries:
+        elements = f"max_over_time({elements}{steps})"
+    matching = ("on" if one.grouping.is_by else "ignoring") + label_list(one.grouping.names)
+    step = Step(one.grouping, after=f"*{matching}group_right(){elements}")
+    return one._replace(steps=(*one.steps, step), grouping=labels)
 
 
 def _is_vector(node: ast.Expr) -> bool:

@@ -40,7 +40,7 @@ def _without_backticks(token: re.Match[str]) -> str:
     return quoted(token[0][1:-1]) if token[0].startswith("`") else token[0]
 
 
-def written(node: ast.Expr, change: Change) -> str:
+def written(node: ast.Expr, change: Change = lambda text, *_: text) -> str:
     """Of a tree with no `@`. The parser's own printer drops milliseconds and escapes."""
     match node:
         case ast.NumberLiteral():
@@ -58,7 +58,7 @@ def written(node: ast.Expr, change: Change) -> str:
                 f"{selector(node.vector_selector)}[{_ms(node.range)}]{_offset(node.vector_selector.offset)}"
             )
         case ast.SubqueryExpr():
-            return f"{written(node.expr, change)}[{_ms(node.range)}:{_ms(node.step)}]{_offset(node.offset)}"
+            return written(node.expr, change) + steps_of(node)
         case ast.Call():
             return _call(node, change)
         case ast.AggregateExpr():
@@ -109,6 +109,10 @@ def selector(node: ast.VectorSelector) -> str:
 
 def instant(node: ast.VectorSelector) -> str:
     return selector(node) + _offset(node.offset)
+
+
+def steps_of(node: ast.SubqueryExpr) -> str:
+    return f"[{_ms(node.range)}:{_ms(node.step)}]{_offset(node.offset)}"
 
 
 def _offset(offset: timedelta | None) -> str:

@@ -90,6 +90,7 @@ def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[
     of, of_hosts = policy.signals[signal].of, UNLESS_DOUBLED if policy.follow_exporters else NEVER
     rule = Rule(
         scrape_s=policy.scrape_interval_s or 0.0,
+        is_queried=bool(policy.signals[signal].query),
         unknown_after_s=policy.unknown_after_s,
         window_s=policy.signals[signal].window_s,
         exporters_move=of in ("host", "instance"),

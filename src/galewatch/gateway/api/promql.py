@@ -11,9 +11,11 @@ import logging
 import math
 from typing import NoReturn
 
+from yarl import URL
+
 from galewatch.actuators import credentials
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.prometheus import send_query
+from galewatch.actuators.prometheus import TooLong, in_pieces, send_query
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.answers import LATEST, Answered
 from galewatch.gateway.api.telemetry import reader_of, store
@@ -21,13 +23,14 @@ from galewatch.gateway.backend.backend import REFRESH_EVERY_S, Backend, next_bea
 from galewatch.gateway.intake.intake import Intake
 from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, decode_answer, elements_of
-from galewatch.ingest.scrape_dates import AllEnded, Measurement, Query
+from galewatch.ingest.scrape_dates import LIVE, TAG, AllEnded, Element, Measurement, Query
 
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 10.0
 RETRY_S = 15.0
 """While a query fails for all, members other than the leader try it no more often than this."""
+ROUNDS_MAX = 5
 SENDER = -1
 """For the intake's shares, in which all queries count as one sender."""
 
@@ -99,8 +102,7 @@ class Queries:
         raise AssertionError("the queries have stopped")
 
     def _queries(self) -> dict[str, Query]:
-        policy = self._backend.settings.policy
-        return {name: Query.of(one, policy) for name, one in policy.signals.items() if one.query}
+        return Query.all_of(self._backend.settings.policy)
 
     async def _start_due(self, tasks: asyncio.TaskGroup) -> None:
         backend, queries, clock = self._backend, self._queries(), asyncio.get_running_loop().time
@@ -168,5 +170,32 @@ async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float)
         raise InvalidInput("no server is set. Run `galewatch settings set prometheus URL`")
     base, ts = credentials.resolve(backend.site.folder, setting), backend.log.clock.time()
     async with asyncio.timeout(patience_s):
-        elements = await send_query(caller, base, query.with_dates(), elements_of)
+        elements = await fetch(caller, base, query)
     return await asyncio.to_thread(query.measurements, elements, ts)
+
+
+async def fetch(caller: Caller, base: URL, query: Query) -> list[Element]:
+    """The query's answer with its dates, in several requests if a proxy takes only short ones.
+
+    Those ask about one moment, but a scrape that began before it may be stored between them. So the values
+    count only if the dates were the same before and after they were read.
+    """
+    with contextlib.suppress(TooLong):
+        return await send_query(caller, base, query.with_dates(), elements_of)
+    for now in await send_query(caller, base, "vector(time())", elements_of):
+        base = base.update_query(time=now.value[1])
+    (text, *questions), before = query.parts(), None
+    values = list[Element]()
+    for _ in range(ROUNDS_MAX):
+        dates = [
+            one
+            for piece in in_pieces(questions)
+            for one in await send_query(caller, base, piece, elements_of)
+        ]
+        after = {
+            (frozenset(one.metric.items()), one.value[1]) for one in dates if one.metric.get(TAG) != LIVE
+        }
+        if after == before:
+            return values + dates
+        values, before = await send_query(caller, base, text, elements_of), after
+    raise InvalidInput("it is too long for a GET, and its pieces' answers disagree. Let your proxy pass POST")

@@ -35,9 +35,8 @@ class Backtest(Rehearsal):
         self._directory = directory_of(self._gate.world.topology)
         self._reader, self._rules = SeriesReader(policy, self._directory), RuleDetector()
         self._askers = defaultdict[Query, list[str]](list)
-        for name, signal in policy.signals.items():
-            if signal.query:
-                self._askers[Query.of(signal, policy)].append(name)
+        for name, query in Query.all_of(policy).items():
+            self._askers[query].append(name)
         self._answered = set[Query]()
         """Those whose last answer had series."""
         self._labels, self._read_keys, self._up_keys = dict[int, Labels](), set[int](), set[int]()

@@ -10,6 +10,7 @@ import re
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Iterator
 from contextlib import aclosing
+from functools import partial
 from heapq import merge
 from operator import attrgetter
 from typing import NamedTuple
@@ -20,7 +21,7 @@ import numpy as np
 from yarl import URL
 
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.prometheus import read_answer
+from galewatch.actuators.prometheus import TooLong, in_pieces, read_answer, request
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, result_of
 from galewatch.ingest.scrape_dates import Element, Measurement, Query
@@ -81,6 +82,10 @@ class _TooMuch(Unavailable):
     """A shorter piece may succeed."""
 
 
+class _Refused(Unavailable):
+    """A shorter query may succeed."""
+
+
 def base_url(text: str) -> URL:
     """The error does not repeat the text, which may hold a password."""
     try:
@@ -138,11 +143,7 @@ async def read_history(
 ) -> AsyncIterator[Samples | QueryAnswer]:
     """All that the policies read, from `since` to `until` inclusive. Raises `Unavailable`."""
     selectors = selectors_of(policies := list(policies))
-    queries = list(
-        dict.fromkeys(
-            Query.of(one, policy) for policy in policies for one in policy.signals.values() if one.query
-        )
-    )
+    queries = list(dict.fromkeys(one for policy in policies for one in Query.all_of(policy).values()))
     after, last = round(since * 1000) - 1, round(until * 1000)
     length, longest, scrapes = FIRST_PIECE_MS, PIECE_MS_MAX, _Scrapes()
     async with aclosing(_Server(base)) as server:
@@ -188,14 +189,12 @@ class _Server:
             if times := _times_of(query, after, end):
                 # Prometheus would cut a step of 1.001 down to 1.000.
                 step = f"{times.step}ms" if times.step % 1000 else str(times.step // 1000)
-                answers[query] = await fetch(
-                    "query_range",
-                    query.text,
-                    query=query.with_dates(),
-                    start=_seconds(times[0]),
-                    end=_seconds(times[-1]),
-                    step=step,
-                )
+                span = {"start": _seconds(times[0]), "end": _seconds(times[-1]), "step": step}
+                ask = partial(fetch, "query_range", query.text, **span)
+                try:
+                    answers[query] = await ask(query=query.with_dates())
+                except _Refused:
+                    answers[query] = _joined([await ask(query=one) for one in in_pieces(query.parts())])
         return _joined(raw), answers, labels
 
     async def _matrix(
@@ -204,7 +203,9 @@ class _Server:
         """It adds the series' labels to `labels`. An error quotes `text` as the query."""
         base, failed = self._base, f"no verdict, because the query {text!r} failed"
         try:
-            answer = await self._caller.call("GET", (base / "api/v1" / path) % {**base.query, **parameters})
+            answer = await request(self._caller, base, f"api/v1/{path}", parameters)
+        except TooLong as error:
+            raise _Refused(f"{failed}: {error}") from None
         except NoAnswer as error:
             may_be_too_long = isinstance(error.__cause__, aiohttp.ClientPayloadError)
             raise (_TooMuch if may_be_too_long else Unavailable)(f"{failed}: {error}") from None

@@ -83,6 +83,7 @@ class Rereader:
     ) -> None:
         """`world` is the cluster's, and `index` numbers series under `policy`."""
         self._catalog, self._directory, self._policy, self._index = world.catalog, directory, policy, index
+        self._queries = Query.all_of(policy)
         self._reader, self._rules = SeriesReader(policy, directory), RuleDetector()
         self.notices: dict[str, str] = {}
         """What a gateway would page for, by key."""
@@ -149,7 +150,7 @@ class Rereader:
     def _is_still_asked(self, end_of_answer: Detail) -> bool:
         if not end_of_answer.key or (name := end_of_answer.key[0]) not in self._same_queries:
             return False
-        then, now = end_of_answer.labels or {}, labels_of(Query.of(self._policy.signals[name], self._policy))
+        then, now = end_of_answer.labels or {}, labels_of(self._queries[name])
         if DIGEST not in then:
             self.doubts[name] = f"An earlier release stored answers of {name}, and did not say to which query"
         elif then[DIGEST] != now[DIGEST]:

@@ -1,0 +1,86 @@
+"""Whatever a query's form, a dead host gives no reading and a live one does. A real Prometheus answers.
+
+The exporter of `h0` stops at 300 s, that of `h1` at 720 s, and that of `h2` goes on. At 900 s, ranges find
+the first's samples, and plain selectors the second's. `about` and `team` come from a central exporter.
+"""
+
+import random
+
+import pytest
+
+from galewatch.ingest.scrape_dates import Query
+from tests.runbooks.asking import START, serving
+
+NOW = START + 901
+OF_A_POD = [
+    "rate(errors[20m])",
+    "max_over_time(rate(errors[1m])[20m:1m])",
+    "avg_over_time(errors[20m] offset 30s)",
+    "rate(errors[20m]) or 0 * boot",
+    "rate(missing[20m]) or rate(errors[20m])",
+    "rate(errors[20m]) or 0 * (time() - boot)",
+    "rate(errors[20m]) or on () vector(0)",
+    "rate(errors[20m]) or on () 0 * sum(about)",
+    "histogram_quantile(0.5, rate(took[20m]))",
+    "sum by (pod) (rate(disk[20m]) and on (id) chosen)",
+    'sum by (pod) (rate(disk[20m]) unless disk{id="spare"})',
+]
+KEEPING = [
+    "-(%s) * 2",
+    "abs(%s) >= 0",
+    "topk(9, %s)",
+    "sum by (LABEL) (%s)",
+    "max without (other) (%s)",
+    "(%s) or missing",
+    "missing or (%s)",
+    "(%s) / scalar(count(about))",
+    "(%s) and on (LABEL) about",
+    "(%s) * on (LABEL) group_left () about",
+    "(%s) unless on (LABEL) (time() - boot < 600)",
+    "max_over_time((%s)[2m:30s])",
+    'label_replace(%s, "LABEL", "$1", "exported", "(.+)")',
+]
+NAMING = [
+    "sum by (node) ((%s) * on (pod) group_left (node) about)",
+    "sum without (pod) ((%s) * ignoring (node) group_left (node) about)",
+    "max by (node) (about * on (pod) group_right (node) (%s))",
+    "sum by (node) ((%s) * on (pod) group_right () about)",
+    "count by (node) (about and on (pod) (%s))",
+    'sum by (node) (label_replace(%s, "node", "h$1", "pod", "p(.*)"))',
+    'sum by (node) (label_join(label_replace(%s, "pod", "h$1", "pod", "p(.*)"), "node", "", "pod"))',
+]
+
+
+@pytest.fixture(scope="module")
+def ask(tmp_path_factory):
+    history = {'chosen{id="own"}': [1] * 61}
+    for n, scrapes in enumerate([21, 49, 61]):
+        history[f'about{{pod="p{n}",node="h{n}"}}'] = history[f'team{{node="h{n}",of="t{n}"}}'] = [1] * 61
+        history[f'disk{{pod="p{n}",id="spare"}}'] = range(61)
+        for series in "errors{", "boot{", 'took{le="1",', 'took{le="+Inf",', 'disk{id="own",':
+            history[f'{series}pod="p{n}"}}'] = range(scrapes)
+    with serving(tmp_path_factory.mktemp("prometheus"), history) as ask:
+        yield ask
+
+
+def generated(rng):
+    text = rng.choice(OF_A_POD)
+    for label, namings in ("pod", NAMING), ("node", ["sum by (of) ((%s) * on (node) group_left (of) team)"]):
+        for form in rng.choices(KEEPING, k=rng.randrange(3)):
+            text = form.replace("LABEL", label) % text
+        if rng.random() < 0.3:
+            break
+        text = rng.choice(namings) % text
+    return text
+
+
+def test_only_the_live_host_gives_new_readings(ask):
+    wrong = []
+    for seed in range(400):
+        query = Query(generated(random.Random(seed)), 15, 120, None)
+        measured = query.measurements(ask(query.with_dates(), NOW), NOW)
+        fresh = [one for one in measured if one.ts - one.span_s > NOW - 90]
+        hosts = {value[-1] for one in fresh for value in one.labels.values()}
+        if hosts != {"2"}:
+            wrong.append((query.text, hosts))
+    assert not wrong, f"{len(wrong)} are wrong, such as {sorted(wrong, key=lambda one: len(one[0]))[:8]}"
