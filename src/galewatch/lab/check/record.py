@@ -12,8 +12,10 @@ means that no answer came.
 
 import contextlib
 import gc
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -288,8 +290,7 @@ class Record:
     @uncollected()
     def load(cls, folder: Path) -> "Record":
         run = _load(folder / "run.json", msgspec.json.Decoder(Run).decode)
-        decode = msgspec.json.Decoder(Observation).decode_lines
-        seen = [each for path in sorted((folder / "seen").glob("*.jsonl")) for each in _load(path, decode)]
+        seen = list(_observations(sorted((folder / "seen").glob("*.jsonl"))))
         return cls(run, seen, sorted((folder / "log").glob("*.jsonl.zst")))
 
 
@@ -297,9 +298,35 @@ def load_faults(path: Path) -> list[Fault]:
     return _load(path, msgspec.json.Decoder(Fault).decode_lines)
 
 
+def _observations(paths: list[Path]) -> Iterator[Observation]:
+    """Equal decisions become one object, since a long run reads each of them dozens of times."""
+    decode = msgspec.json.Decoder(Observation).decode_lines
+    forms: dict[int, list[Decision]] = defaultdict(list)
+
+    def shared(decision: Decision) -> Decision:
+        for known in forms[decision.number]:
+            if known == decision:
+                return known
+        forms[decision.number].append(decision)
+        return decision
+
+    for path in paths:
+        with _reading(path), path.open("rb") as lines:
+            for seen in chain.from_iterable(map(decode, lines)):
+                if isinstance(seen, DecisionsRead):
+                    seen.decisions[:] = map(shared, seen.decisions)
+                yield seen
+
+
 def _load(path: Path, decode: Callable[[bytes], Loaded]) -> Loaded:
-    try:
+    with _reading(path):
         return decode(path.read_bytes())
+
+
+@contextlib.contextmanager
+def _reading(path: Path) -> Iterator[None]:
+    try:
+        yield
     except OSError as error:
         raise InvalidInput(f"{path}: {error.strerror}") from None
     except msgspec.DecodeError as error:

@@ -47,16 +47,19 @@ class History:
         self.states: dict[str, ActionState] = {id_: r.view for id_, r in self.last_read.items() if r.view}
 
         reads = record.all(DecisionsRead)
-        sightings = [(read.returned, read.machine, d) for read in reads for d in read.decisions]
-        sightings += [(r.returned, r.machine, r.decision) for r in record.all(OperatorRequest) if r.decision]
+        sightings = [(read.returned, read.machine, read.decisions) for read in reads]
+        sightings += [
+            (r.returned, r.machine, [r.decision]) for r in record.all(OperatorRequest) if r.decision
+        ]
         self.first_seen: dict[int, float] = {}
         self.decision: dict[int, Decision] = {}
-        for time, machine, decision in sorted(sightings, key=lambda sighting: sighting[0]):
-            self.first_seen.setdefault(decision.number, time)
-            first = self.decision.setdefault(decision.number, decision)
-            findings.expect(
-                Check.SAME_DECISIONS, decision == first, lambda: f"{machine} gave {decision}, not {first}"
-            )
+        for time, machine, decisions in sorted(sightings, key=lambda sighting: sighting[0]):
+            for decision in decisions:
+                self.first_seen.setdefault(decision.number, time)
+                first = self.decision.setdefault(decision.number, decision)
+                findings.expect(
+                    Check.SAME_DECISIONS, decision == first, lambda: f"{machine} gave {decision}, not {first}"
+                )
         self.decisions = [self.decision[number] for number in sorted(self.decision)]
         self.acts = {d.action.id: (d, d.action) for d in self.decisions if d.outcome == "act" and d.action}
 
