@@ -69,6 +69,18 @@ def test_seeds_on_which_a_deploy_once_ended_a_veto(seed, option):
 
 
 @pytest.mark.parametrize(
+    ("seed", "options"),
+    [
+        *((seed, "rivals") for seed in (*range(200, 212), 305) if seed != 205),
+        (302, "bare"),
+        (100, "items ladders instances"),
+    ],
+)
+def test_seeds_that_were_once_dropped_or_left_failing(seed, options):
+    assert judge(rehearse(seed, **dict.fromkeys(options.split(), True)).record()).violations == []
+
+
+@pytest.mark.parametrize(
     ("option", "rule", "check"),
     [
         ("rivals", "gate.arbiter.effects.Effects.other_cause", "OTHER_CAUSE"),

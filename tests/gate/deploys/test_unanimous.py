@@ -15,7 +15,7 @@ from galewatch.policy.inventory import Patch
 from tests.evidence.histories import ALL_LAGS, SHORT_LAGS, Fold, outcome
 from tests.gate.pods import Web, pods
 
-SEEDS = 100
+SEEDS = 600
 
 
 def churn(seed):
@@ -80,9 +80,9 @@ def test_the_next_versions_samples_do_not_make_a_version_fail():
 
 
 def test_late_samples_say_the_same_whenever_they_are_filed(monkeypatch):
-    lazy = list(map(verdicts, range(SEEDS // 2)))
+    lazy = list(map(verdicts, range(SEEDS)))
     monkeypatch.setattr(stays, "UNFILED_MAX", 1)
-    assert list(map(verdicts, range(SEEDS // 2))) == lazy
+    assert list(map(verdicts, range(SEEDS))) == lazy
 
 
 def test_judging_a_unanimous_verdict_again_after_a_move_would_find_no_failure(monkeypatch):
@@ -91,10 +91,10 @@ def test_judging_a_unanimous_verdict_again_after_a_move_would_find_no_failure(mo
     def conclusions(seed):
         return [(one.failing, one.heard, () if one.only_waits else one.doubted) for one in verdicts(seed)]
 
-    lazy = list(map(conclusions, range(SEEDS // 2)))
+    lazy = list(map(conclusions, range(SEEDS)))
     for module in deploys, rollouts:
         monkeypatch.setattr(module, "is_settled", lambda *_: False)
-    assert list(map(conclusions, range(SEEDS // 2))) == lazy
+    assert list(map(conclusions, range(SEEDS))) == lazy
 
 
 @pytest.mark.parametrize("lag_s", [12, 40])

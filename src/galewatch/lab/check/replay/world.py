@@ -458,12 +458,16 @@ class World:
                 yield from self._unless_it_has_gone(each, subject)
 
     def _unless_it_has_gone(self, taken: Taken, subject: Subject) -> Iterator[Conflict]:
-        """An action in force is needed until its symptom has wholly gone, or its own undo is called for."""
+        """An action in force is needed until its symptom has wholly gone, or its own undo is called for.
+
+        If its last series left unwell, none has shown a recovery.
+        """
         kind, undo = self.policy.kind_of(taken.remedy), self.policy.undo_of(taken.action.kind)
+        left_unwell = self.evidence.debts(kind, subject) and self.evidence.has_no_series(kind, subject)
 
         def is_over(surely: bool) -> bool:
             if self.evidence.is_gone(kind, subject, surely) and (
-                not surely or self.evidence.has_recovered(kind, subject)
+                not surely or (self.evidence.has_recovered(kind, subject) and not left_unwell)
             ):
                 return True
             its = undo and self.policy.kind_of(taken.remedy.of_kind(undo))
