@@ -12,6 +12,7 @@ import msgspec
 import pytest
 
 from galewatch.errors import Expired, Unavailable
+from galewatch.log.archive.archive import Archive
 from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.entries import Kind
 from galewatch.log.ledger import retention
@@ -63,6 +64,36 @@ class Operator:
         self._scene.set(self._archive)
         await self._scene.until(lambda: self._scene.archives.created)
 
+    async def move_with_outage(self):
+        """The former archives go away once their notes are copied, until the move ends or complains."""
+        scene, copy_notes, away = self._scene, Archive.copy_deletion_notes, {}
+        former = list(scene.folder.iterdir())
+
+        def copy_notes_and_fail(archive, generations):
+            copy_notes(archive, generations)
+            if not away and archive.archives.current not in map(str, former):
+                away.update({one: one.rename(one.with_suffix(".away")) for one in former})
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Archive, "copy_deletion_notes", copy_notes_and_fail)
+            await self.move()
+            await scene.until(lambda: scene.archives.gathered or (away and scene.troubles))
+        await self._check(is_outage=True)
+        for folder, moved in away.items():
+            moved.rename(folder)
+
+    async def recover_from_before_a_move(self):
+        """The backup knows only archives that are gone, so the operator sets the new one again."""
+        backup = self._backup
+        await self.move()
+        await self.delete_former()
+        new, self._backup = self._archive, backup
+        self._restore()
+        self._archive = new
+        self._scene.set(new)
+        await self._scene.until(lambda: self._scene.archives.gathered)
+        await self._note_what_is_gone()
+
     async def unset(self):
         self._archive, change = None, ArchiveChange("set", None, self._stage.write().verdicts[0].first)
         self._stage.write(msgspec.msgpack.encode(change), kind=Kind.ARCHIVE)
@@ -88,9 +119,15 @@ class Operator:
         self._backup = disks, dict(self._acknowledged), self._archive
 
     async def recover(self):
+        self._restore()
+        await self._note_what_is_gone()
+
+    def _restore(self):
         if self._backup:
             (self._stage.disks, self._acknowledged, self._archive), self._backup = self._backup, None
         self._scene.restore()
+
+    async def _note_what_is_gone(self):
         self._gone = set()
         for name in self._stage.names:
             self._gone |= {index for index, read in (await self._read_all(name)).items() if read is Expired}
@@ -148,6 +185,10 @@ STORIES = {
     "a move takes along what a backup brought back": "back_up write expire recover write move delete_former",
     "what expired since a backup stays expired": "write back_up expire recover move delete_former",
     "expiry with the archive unset is no loss": "write back_up unset expire recover move delete_former",
+    "a move waits out an outage": "back_up write expire recover write move_with_outage delete_former",
+    "so it does a generation later": "back_up write expire recover write recover move_with_outage",
+    "a move takes its own note along": "write back_up expire recover_from_before_a_move",
+    "a move vouches for an older note": "back_up expire recover write back_up recover_from_before_a_move",
 }
 
 
@@ -164,6 +205,17 @@ def test_a_random_order(play, seed, monkeypatch):
     for _ in range(2):
         steps += ["back_up", *rng.sample(others, 3), "recover", *rng.sample(others, 2), "move"]
         steps += rng.sample(["outage", "delete_former", "delete_former"], 2)
+    play(lambda scene: Operator(scene).take(*steps))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_random_order_with_faults_around_moves(play, seed, monkeypatch):
+    monkeypatch.setattr(retention, "GRACE_S", 0)
+    rng, steps = random.Random(seed), ["write"]
+    for _ in range(2):
+        steps += ["back_up", *rng.sample(["write", "write", "expire", "expire"], 3)]
+        steps += [rng.choice(["recover", "recover", "recover_from_before_a_move"])]
+        steps += [*rng.sample(["write", "write", "expire", "unset"], 2), "move_with_outage", "delete_former"]
     play(lambda scene: Operator(scene).take(*steps))
 
 

@@ -2,11 +2,13 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from galewatch.errors import Expired, Unavailable
 from galewatch.log.archive import object_store, sightings
-from galewatch.log.entries import Head
+from galewatch.log.archive_setting import ArchiveChange
+from galewatch.log.entries import Head, Kind
 from galewatch.log.ledger import retention
 from galewatch.log.segment import Segment, Span
 from galewatch.log.server.history import History
@@ -39,6 +41,20 @@ def test_all_that_a_move_has_copied_goes_and_the_former_archive_is_left_alone(pl
         former, index = scene.objects("old"), expire(scene)
         await scene.until(lambda: not on_disks(scene, index))
         assert not in_archive(scene, "new", index) and scene.objects("old") == former and not scene.troubles
+
+    play(story)
+
+
+@pytest.mark.parametrize("last", ["old", "new"])
+def test_an_unset_archive_holds_part_of_the_log_and_so_expires_with_it(play, last):
+    async def story(scene):
+        scene.set(last)
+        await scene.until(lambda: scene.archives.gathered)
+        unset = ArchiveChange("set", None, scene.stage.write().verdicts[0].first)
+        scene.stage.write(msgspec.msgpack.encode(unset), kind=Kind.ARCHIVE)
+        first, index = scene.objects("old"), expire(scene)
+        await scene.until(lambda: not on_disks(scene, index))
+        assert not in_archive(scene, last, index) and (last == "old" or scene.objects("old") == first)
 
     play(story)
 

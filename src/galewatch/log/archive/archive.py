@@ -143,7 +143,7 @@ class Archive:
 
     def delete(self, marker: Segment) -> None:
         plain = marker._replace(digest="")
-        for store in self._relied_on:
+        for store in map(self._store, self._relied_on):
             # A move may have stored it under its plain name too, but so may another copy of the cluster.
             if (
                 marker.digest
@@ -155,30 +155,39 @@ class Archive:
 
     def announce_deletion(self, generation: int, index: int) -> None:
         """A backup's markers outlive their segments. This tells whoever restores it that none was lost."""
-        for store in self._relied_on:
+        for store in map(self._store, self._relied_on):
             _note_deletion(store, generation, index)
+
+    def note_left_behind(self, generation: int, index: int) -> None:
+        """Says that whatever a move has not brought here, up to that index, had expired."""
+        _note_deletion(self._current(), generation, index)
 
     def copy_deletion_notes(self, generations: Sequence[int]) -> None:
         for generation in generations:
-            _note_deletion(self._current(), generation, self.deleted_by([generation]))
+            self.note_left_behind(generation, self.deleted_by([generation]))
 
     def was_deleted(self, marker: Segment, generations: Sequence[int], members: Sequence[str]) -> bool:
         """Whether one of them has noted its deletion, and no archive in use has it.
 
-        Only the present one must answer. A backup does not know that a later move finished with its archive.
+        A backup does not know that a later move finished with its archive, which may be gone for good. So a
+        former one need not answer, unless a generation after the note's has used it.
         """
         if not marker.archived or self.deleted_by(generations) < marker.last_index:
             return False
         # Refused keys look like a missing object, so it must also show an object that it has.
         known = *map(_sign, members), *map(_deletion, generations)
-        for store in self._relied_on:
+        for address in self._relied_on:
             try:
+                store = self._store(address)
                 if store.size(marker.object_name) is not None:
                     return False
                 if not any(map(store.size, known)):
                     raise Unavailable(f"an archive that may hold {marker.object_name} is empty or unreadable")
             except Unavailable:
-                if not self.archives.created or store is self._current():
+                if not self.archives.created or address == self.archives.current:
+                    raise
+                since_its_use = [one for one in generations if one >= self.archives.used_by.get(address, 0)]
+                if self.deleted_by(since_its_use) < marker.last_index:
                     raise
         return True
 
@@ -203,11 +212,11 @@ class Archive:
         return [address for address in self.archives.former if address != self.archives.current]
 
     @property
-    def _relied_on(self) -> list[ObjectStore]:
+    def _relied_on(self) -> list[str]:
         """The present archive, and the former ones that no move has finished with."""
         archives = self.archives
         former = [] if archives.gathered else [one for one in self._former if one not in archives.drained]
-        return [*([self._current()] if archives.created else []), *map(self._store, former)]
+        return [archives.current, *former] if archives.current and archives.created else former
 
     @property
     def _addresses(self) -> list[str | None]:

@@ -5,6 +5,8 @@ Invariants:
 - `gathered` is logged only once every segment that was sealed before the change of archive has been read back
   from the new one, and is still there. A marker for a later segment can only point to the new one. The only
   exceptions are segments that have expired, and those that an earlier generation deleted and no archive has.
+- A segment that a backup brought back leaves this disk only once the log says that this generation uses the
+  archive. No move then ends without an answer from there.
 - A segment stays on this disk while a gate may need it to start, unless the disk is short of room.
 - No segment leaves this disk for what may be a mount point without its mount, however full the disk is.
 - An expired segment's marker goes only after its archived copy, so a deletion is finished after any crash.
@@ -233,8 +235,12 @@ class Archiver:
         shelf, duty = self._member.store.shelf, self._moving
         old = self._old_segments()
         is_due = self._loop.time() - self._checked_at >= _ROUNDS_PER_CHECK * self._settings.archive_retry_s
-        if old or duty.failure or is_due:
+        archives, generation = archive.archives, self._member.members.generation
+        is_use_logged = archives.used_by.get(archives.current or "", 0) == generation
+        if old or duty.failure or is_due or not is_use_logged:
             await self._check(archive)
+        if not is_use_logged:
+            self._record(ArchiveChange("created", archives.current, archives.position, 0, generation))
         if old:
             await self._refuse_bare_mount_point(duty, archive)
         deleted = await self._maybe_deleted(duty, archive)
@@ -247,8 +253,8 @@ class Archiver:
                 self._member.found_damage(local, str(error))
                 continue
             may_have_moved = archive is not self.archive or not self._member.ready
-            if may_have_moved and ranges.contains(deleted, local.first_index):
-                continue  # The move may have looked for it before it arrived.
+            if (may_have_moved or not is_use_logged) and ranges.contains(deleted, local.first_index):
+                continue  # A move may have looked for it before it arrived, or may not insist on looking.
             shelf.add(marker)
             await duty.call(self._remove, local)
         # An archive that was emptied or swapped would otherwise be found out only by the next reader.
@@ -339,7 +345,8 @@ class Archiver:
         )
         await self._gathering.call(archive.check, self._voters)
         await self._refuse_bare_mount_point(self._gathering, archive)
-        await self._gathering.call(archive.copy_deletion_notes, member.members.forebears)
+        generation = member.members.generation
+        await self._gathering.call(archive.copy_deletion_notes, [*member.members.forebears, generation])
         failures, told_at = [], self._loop.time()
         for index in [
             one.first_index for one in store.shelf.segments if ranges.contains(left, one.first_index)
@@ -359,6 +366,8 @@ class Archiver:
         if failures:
             raise Unavailable(f"{len(failures)} segments cannot be copied to it. The first: {failures[0]}")
         if not left and await self._is_all_in(archive):
+            if deleted := await self._maybe_deleted(self._gathering, archive):
+                await self._gathering.call(archive.note_left_behind, generation, deleted[-1][1])
             self._record(ArchiveChange("gathered", archives.current, archives.position))
 
     async def _is_all_in(self, archive: Archive) -> bool:
