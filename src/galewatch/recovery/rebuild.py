@@ -5,7 +5,6 @@ takes any notice of the rest, so a recovery that was interrupted can simply be r
 """
 
 import contextlib
-import secrets
 import shutil
 import time
 from pathlib import Path
@@ -16,12 +15,12 @@ from galewatch.cluster.config import Cluster, Machine, token_digest
 from galewatch.cluster.folder import copy_tree, sync, write_cluster, write_file
 from galewatch.errors import Malformed
 from galewatch.gate.history import files
-from galewatch.gate.records import Grant, NewGeneration, Record, pack_record
+from galewatch.gate.records import Grant, NewGeneration, Record, Revoke, pack_record
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.generation import successor
 from galewatch.log.ledger.ledger import Members
-from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN
+from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, name_a_successor
 from galewatch.log.settings import Settings
 from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises, open_name
@@ -65,12 +64,16 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
         f"for certain up to position {found.committed.last}"
     )
     former = _left_behind(found.members, cluster) if found.members else []
-    orders: list[Record] = [
-        NewGeneration(cluster.generation, cause, cluster.machines, revoke_tokens, former, author=AUTHOR)
-    ]
     held = operators_grant(token, cluster, found)
-    if revoke_tokens or held is None:
-        name = held.name if held and held.name != FIRST_TOKEN else f"{FIRST_TOKEN}-{secrets.token_hex(4)}"
+    # No grant can have the first token's name. So if that one is kept, the others are revoked one by one.
+    revokes_all = revoke_tokens and not (held and held.name == FIRST_TOKEN)
+    orders: list[Record] = [
+        NewGeneration(cluster.generation, cause, cluster.machines, revokes_all, former, author=AUTHOR)
+    ]
+    if revoke_tokens and not revokes_all and (table := found.tokens):
+        orders += [Revoke(name, author=AUTHOR) for name in table.granted]
+    if revokes_all or held is None:
+        name = held.name if held else name_a_successor()
         orders.append(Grant(name, token_digest(token), held.roles if held else EVERY_RIGHT, author=AUTHOR))
     return orders
 

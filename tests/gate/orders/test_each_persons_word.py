@@ -85,6 +85,16 @@ def test_a_hold_that_ends_leaves_a_colleagues_veto_or_hold(rig, first, end):
     assert rig.offer("a")
 
 
+@pytest.mark.parametrize("former", ["admin", "admin-00c0ffee"])
+def test_a_token_that_took_anothers_place_lifts_only_that_ones_hold(rig, former):
+    rig.hold("ada")
+    rig.hold(former)
+    assert rig.hold("admin-0a1b2c3d", False).error is None
+    assert "only by ada" in rig.hold("admin-0a1b2c3d", False).message
+    rig.fill(a=1)
+    assert not rig.offer("a")
+
+
 def test_an_expired_approval_pages_beside_another_items_veto_and_a_thirds_turn(rig):
     rig.record(records.SetMode("seal", "approve", 5))
     rig.veto("ada", "a")

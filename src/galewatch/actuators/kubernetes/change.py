@@ -16,7 +16,9 @@ NAMES_SHOWN_MAX = 5
 PLACE_LABEL = "galewatch.io/written-on"
 """A hash of the path of the object that an action's labels were written on. A copy has another path."""
 
-_ACTIONS_LABEL = re.compile(r"galewatch\.io/(attempt|last-rollback|restarting|evicting|pinned-.*|scaled-.*)")
+_ACTIONS_LABEL = re.compile(
+    r"galewatch\.io/(attempt|began-on|last-rollback|restarting|evicting|pinned-.*|scaled-.*)"
+)
 _NAME = re.compile(r"[a-z0-9]([-.a-z0-9]{0,251}[a-z0-9])?")
 
 

@@ -24,7 +24,12 @@ from galewatch.actuators.kubernetes.change import (
 )
 from galewatch.actuators.kubernetes.eviction import Guard
 from galewatch.actuators.kubernetes.owners import EVICTING_LABEL, TURN_LABEL, Peers
-from galewatch.actuators.kubernetes.workloads import WorkloadChange
+from galewatch.actuators.kubernetes.workloads import (
+    BEGAN_ON_LABEL,
+    WorkloadChange,
+    note_template,
+    was_deployed_since,
+)
 
 GENERATED_PREFIX_MAX = 58
 """How much of its owner's name a pod's generated name keeps."""
@@ -63,6 +68,7 @@ class DeletePod(WorkloadChange):
         if is_last and await self._broken_beside(pod, target) >= target["spec"]["replicas"] - 1:
             raise Declined(f"{name} is its workload's last ready pod")
         labels(target)[EVICTING_LABEL] = pod["metadata"]["uid"]
+        note_template(target)
         return Reply(Outcome.RUNNING)
 
     async def advance(self, target: Object) -> Reply:
@@ -74,6 +80,8 @@ class DeletePod(WorkloadChange):
             await self._take_turn(target)
         guard = Guard(self, target)
         obstacle = await guard.evict(pod)
+        if obstacle and was_deployed_since(target):
+            return Reply(Outcome.FAILED, f"someone deployed another version while it waited: {obstacle}")
         if await self._waits_in_vain(guard, pod, target):
             return Reply(Outcome.FAILED, obstacle)
         return Reply(Outcome.RUNNING, f"{BLOCKED}{obstacle}" if obstacle else f"{self._pod_name} is ending")
@@ -82,7 +90,7 @@ class DeletePod(WorkloadChange):
         return await super().cut_short(target, reason) if await self._doomed(target) else Reply(Outcome.DONE)
 
     async def finish(self, target: Object) -> None:
-        for label in EVICTING_LABEL, TURN_LABEL, WAITING_LABEL:
+        for label in EVICTING_LABEL, TURN_LABEL, WAITING_LABEL, BEGAN_ON_LABEL:
             labels(target).pop(label, None)
 
     async def _broken_beside(self, pod: Object, target: Object) -> int:

@@ -10,7 +10,12 @@ from galewatch.actuators.kubernetes.change import (
     labels,
 )
 from galewatch.actuators.kubernetes.templates import RESTART_ANNOTATION, digest_of
-from galewatch.actuators.kubernetes.workloads import WorkloadChange
+from galewatch.actuators.kubernetes.workloads import (
+    BEGAN_ON_LABEL,
+    WorkloadChange,
+    note_template,
+    was_deployed_since,
+)
 
 RESTARTING_LABEL = "galewatch.io/restarting"
 """A digest of a running restart's time, which shows whether the template still has that."""
@@ -24,6 +29,7 @@ class Restart(WorkloadChange):
             raise Declined(standstill)
         annotations(target["spec"]["template"])[RESTART_ANNOTATION] = datetime.now(UTC).isoformat()
         labels(target)[RESTARTING_LABEL] = _restart_in(target)
+        note_template(target)
         return Reply(Outcome.RUNNING)
 
     async def advance(self, target: Object) -> Reply:
@@ -37,6 +43,8 @@ class Restart(WorkloadChange):
             return Reply(Outcome.DONE)
         if workload.standstill:
             return Reply(Outcome.OVERRULED, workload.standstill)
+        if was_deployed_since(target):
+            return Reply(Outcome.DONE, "someone deployed another version, whose rollout replaces the pods")
         if workload.has_stalled:
             return workload.as_stalled()
         broken = next((one.pod["metadata"]["name"] for one in leftovers if one.is_broken), None)
@@ -48,7 +56,8 @@ class Restart(WorkloadChange):
         return Reply(Outcome.FAILED, f"aborted, and the rollout is left to Kubernetes: {reason}")
 
     async def finish(self, target: Object) -> None:
-        labels(target).pop(RESTARTING_LABEL, None)
+        for label in RESTARTING_LABEL, BEGAN_ON_LABEL:
+            labels(target).pop(label, None)
 
 
 def _restart_in(workload: Object) -> str:

@@ -49,8 +49,9 @@ class Rollback(WorkloadChange):
         if workload.standstill:
             raise Declined(workload.standstill)
         # The same rollback can be needed twice only if something reverted the first. Give way once: the veto
-        # that follows holds the agent back, and a person who lifts it does want another try.
-        if labels(target).pop(LAST_ROLLBACK_LABEL, "").startswith(_pair(self._bad, self._good)):
+        # that follows holds the agent back, and a person who lifts it, or who asks, does want another try.
+        is_repeat = labels(target).pop(LAST_ROLLBACK_LABEL, "").startswith(_pair(self._bad, self._good))
+        if is_repeat and not self.attempt.by_person:
             return Reply(Outcome.OVERRULED, f"someone put version {self._bad!r} back after its last rollback")
         history = await workload.history()
         template = self._template_to_restore(history, workload.kind)

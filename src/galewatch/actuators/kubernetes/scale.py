@@ -34,6 +34,7 @@ class Scale(WorkloadChange):
         workload = await super().read()
         attempt, mark, pin = self.attempt, Mark.on(workload), Mark.on(workload, PIN_LABEL)
         self._is_pinned, self._is_on_workload = pin is not None, self._label in labels(workload)
+        self._is_stopped = not workload["spec"]["replicas"]
         if mark and mark.records(attempt):
             return workload
         pinned = labels(workload).get(AUTOSCALER_LABEL, "") if pin and pin.records(attempt) else None
@@ -70,7 +71,7 @@ class Scale(WorkloadChange):
             steps.remove(target, self._label, attempt.undone, step, by)
             if not by:
                 return Reply(Outcome.DONE, f"{field} is {old}, and nothing is left to undo")
-        if not old:
+        if not old or (self._is_stopped and not attempt.undoes):  # An idle autoscaler can still be put back.
             raise Declined("replicas is 0: someone has stopped the workload")
         new = min(old + by, most) if by > 0 else max(old + by, least)
         if (new - old) * by <= 0:  # A count that is beyond its bound already is never moved the other way.

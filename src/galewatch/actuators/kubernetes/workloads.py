@@ -21,11 +21,13 @@ from galewatch.actuators.kubernetes.change import (
 )
 from galewatch.actuators.kubernetes.mark import Mark, is_from_another_cluster, is_younger_than_its_mark
 from galewatch.actuators.kubernetes.owners import selector_of
-from galewatch.actuators.kubernetes.templates import HASH_LABEL
+from galewatch.actuators.kubernetes.templates import HASH_LABEL, Template
 
 REVISION_ANNOTATION = "deployment.kubernetes.io/revision"
 EARLIER_REVISIONS_ANNOTATION = "deployment.kubernetes.io/revision-history"
 REVISION_LABEL = "controller-revision-hash"
+BEGAN_ON_LABEL = "galewatch.io/began-on"
+"""The digest of the pod template that a running action found."""
 
 
 class Leftover(NamedTuple):
@@ -220,6 +222,16 @@ class StatefulSet(Workload):
 
 WORKLOADS: dict[str, type[Workload]] = {"Deployment": Deployment, "StatefulSet": StatefulSet}
 """By kind. If one of each has the same name, the first is the service."""
+
+
+def note_template(workload: Object) -> None:
+    labels(workload)[BEGAN_ON_LABEL] = Template.of(workload["spec"]["template"]).digest
+
+
+def was_deployed_since(workload: Object) -> bool:
+    """Since `note_template`. An action that then went on waiting would hold up that deploy's rollback."""
+    digest = Template.of(workload["spec"]["template"]).digest
+    return labels(workload).get(BEGAN_ON_LABEL, digest) != digest
 
 
 class WorkloadChange(Change):

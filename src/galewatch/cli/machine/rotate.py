@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import re
-import secrets
 from pathlib import Path
 from typing import get_args
 
@@ -19,15 +17,13 @@ from galewatch.cluster.rotation import LAST_STEP, Rotation
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import Role
 from galewatch.gateway.api.machines import Credentials, Listed
-from galewatch.log.ledger.tokens import FIRST_TOKEN
+from galewatch.log.ledger.tokens import FIRST_TOKEN, is_successor, name_a_successor
 
 POLL_S = 0.5
 ANSWER_S = 3.0
 
 _REPLACES = "a rotation put it in client.json, in place of "
 """With a token's name, this is the new token's reason. So the log says which tokens a folder has held."""
-_MADE_BY_0_8_0 = re.compile(rf"{FIRST_TOKEN}-[0-9a-f]{{8}}")
-"""A rotation that 0.8.0 began gave no reason, so only their names tell which tokens it replaces."""
 _STEPS = {
     1: "trust a new authority beside the old. Give every client the new client.json and ca.pem.",
     2: "show certificates from the new authority. Clients without the new ca.pem will fail.",
@@ -50,7 +46,7 @@ async def _rotate(folder: Path, token: str | None) -> None:
             await _check_machines(client, folder)
             reason = _REPLACES + await _name_of_token(folder)
             order = {
-                "name": f"{FIRST_TOKEN}-{secrets.token_hex(4)}",
+                "name": name_a_successor(),
                 "roles": get_args(Role),
                 "reason": reason,
             }
@@ -126,7 +122,8 @@ async def _revoke_old_tokens(client: Client) -> None:
         if name in replaced or why.startswith(_REPLACES):
             old.add(name)
             replaced.add(why.removeprefix(_REPLACES) if why.startswith(_REPLACES) else name)
-        elif ours in newer and not (reasons[ours] or why) and _MADE_BY_0_8_0.fullmatch(name):
+        elif ours in newer and not (reasons[ours] or why) and is_successor(name):
+            # A rotation that 0.8.0 began gave no reason, so only their names tell which tokens it replaces.
             old.add(name)
         newer.add(name)
     for name in reasons:

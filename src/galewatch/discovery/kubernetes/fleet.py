@@ -29,6 +29,8 @@ from galewatch.policy.inventory import Rollout, Service, Tenant
 BUDGET = "PodDisruptionBudget"
 NAME_CHARACTERS_MAX = 1024
 DEPENDENCIES_MAX = 1000
+EDITS_WAITING_MAX = 50
+"""Of one workload's template. Beyond that, the newest replaces the one before."""
 REVISIT_EVERY_S = 1.0
 """A rollout may pass its deadline, and a wait for a successor end, with no event."""
 REINSTALLED_WITHIN_S = 300.0
@@ -61,6 +63,8 @@ class Fleet:
         self._nodes = Nodes(keys)
         self._namespaces: dict[str, _Namespace] = {}
         self._workloads: dict[WorkloadKey, _Workload] = {}
+        self._later_edits: dict[WorkloadKey, list[_Workload]] = {}
+        """For each workload whose template no `find` has seen yet. Each is a deploy, and so gets its own."""
         self._revision_owners: dict[tuple[str, str], WorkloadKey] = {}
         self._revisions_of = defaultdict[WorkloadKey, dict[str, Revision]](dict)
         self._pods: dict[str, Pod] = {}
@@ -110,7 +114,8 @@ class Fleet:
         elif isinstance(found, objects.Revision):
             self._set_revision(kind, key, found)
         elif isinstance(found, objects.Workload):
-            old = self._workloads.get((kind, key))
+            later = self._later_edits.get((kind, key))
+            old = later[-1] if later else self._workloads.get((kind, key))
             spec = Spec.of(found, old.spec if old else None, now, is_news)
             # Many charts let a user label only the pods.
             of_pods = found.spec.template.get("metadata", {}).get("labels", {})
@@ -131,8 +136,7 @@ class Fleet:
             candidate = Candidate.of(name, operator, found.spec.template, spec.replicas)
             self._budgets.set_workload((kind, key), candidate)
             if workload != old:
-                self._workloads[kind, key] = workload
-                self._touch(key)
+                self._set_workload((kind, key), workload, bool(old and old.spec.template != spec.template))
         elif isinstance(found, objects.Budget):
             self._budgets.set_budget(key, found.spec.selector)
         elif isinstance(found, objects.Node):
@@ -159,12 +163,33 @@ class Fleet:
         elif kind in WORKLOADS:
             self._budgets.set_workload((kind, key), None)
             self._workloads.pop((kind, key), None)
+            self._later_edits.pop((kind, key), None)
             self._touch(key)
         else:
             self._set_revision(kind, key, None)
 
     def _touch(self, service: str, *pods: str) -> None:
         self._changed.services[service].update(pods)
+
+    def _set_workload(self, key: WorkloadKey, workload: _Workload, has_new_template: bool) -> None:
+        later = self._later_edits.get(key)
+        if later is not None and has_new_template and len(later) < EDITS_WAITING_MAX:
+            later.append(workload)
+        elif later:
+            later[-1] = workload
+        else:
+            self._workloads[key] = workload
+            self._touch(key[1])
+            if has_new_template:
+                self._later_edits[key] = []
+
+    def _take_next_edits(self) -> None:
+        for key, later in list(self._later_edits.items()):
+            if later:
+                self._workloads[key] = later.pop(0)
+                self._touch(key[1])
+            else:
+                del self._later_edits[key]
 
     def _set_pod(self, key: str, pod: Pod | None) -> None:
         if pod == self._pods.get(key):
@@ -224,6 +249,7 @@ class Fleet:
         }
         changed, self._changed = None if self._relisted else self._changed, Changed()
         self._relisted = False
+        self._take_next_edits()
         return Found(self._table, changed, deploys, node_conditions=self._nodes.conditions)
 
     def _work_out_hosts(self) -> None:

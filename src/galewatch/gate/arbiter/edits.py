@@ -107,14 +107,19 @@ def _without(trials: tuple[Trial, ...], dropped: set[str]) -> tuple[Trial, ...]:
     return tuple(replace(one, kind="", step=None) if one.kind in dropped else one for one in trials)
 
 
-def place_steps(policy: Policy, states: dict[str, TargetState]) -> None:
+def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: bool = False) -> None:
     """Gives each of the agent's actions that is now a step its place in an episode, if it has none.
 
     A step whose predecessor has been dropped follows the one that the policy now names, or begins an episode.
+    `may_be_merged`: a person's action may have begun as the agent's, wherever the agent could have taken it.
     """
     steps = {name for kind, one in policy.actions.items() if one.after for name in (kind, one.after)}
 
     def place(one: Trial | Past, is_agents: bool, earlier: list[Trial]) -> Step | None:
+        taken = [(each.kind, each.item) for each in earlier if each.step]
+        if may_be_merged and one.kind in steps and (one.kind, one.item) not in taken:
+            before = policy.actions[one.kind].after
+            is_agents |= not before or any(each.kind == before and each.calls_for_more for each in earlier)
         if not (one.step or (is_agents and one.kind in steps)):
             return None
         is_linked = one.step and (not one.step.after or one.step.after in [each.kind for each in earlier])

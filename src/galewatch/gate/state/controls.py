@@ -31,6 +31,7 @@ from galewatch.gate.records import (
     role_of,
 )
 from galewatch.gate.state.clock import LAG_S_MAX, Clock, Moment
+from galewatch.log.ledger.tokens import speaks_for
 from galewatch.policy.schema import Target
 
 REUSED_MAX = 4096
@@ -210,15 +211,18 @@ class Controls(msgspec.Struct):
     def released_by(self, order: Hold) -> list[Placed]:
         """Those of the author that it names, or else its sender's own. A sender who had none lifts all.
 
-        The agent's vetoes are nobody's own, and go with any person's veto.
+        The agent's vetoes are nobody's own, and go with any person's veto. A token that had none has those
+        of the token whose place it took.
         """
         every = self.holds.get(order.name, ())
         if order.placed_by is not None:
             return [one for one in every if one.hold.author == order.placed_by]
-        own = [one for one in every if one.hold.author == order.author]
+        authors = {name for one in every for name in (one.hold.author, *one.outlasted)}
+        names = {order.author} & authors or {name for name in authors if speaks_for(order.author, name)}
+        own = [one for one in every if one.hold.author in names]
         if any(one.hold.is_veto for one in own):
-            return [one for one in every if one.hold.author in (order.author, AGENT)]
-        return own if own or any(order.author in one.outlasted for one in every) else list(every)
+            return [one for one in every if one.hold.author in (*names, AGENT)]
+        return own if names else list(every)
 
     def release(self, order: Hold, position: int) -> None:
         """No retraction brings back a veto of those whose word it lifts."""

@@ -186,7 +186,7 @@ class Reopening:
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
         self._world.topology.former.expire(self.clock.time)
         memory.follows_unlabelled = self.ignored_labels or self.clock.index < self._unlabelled_through
-        give_steps_their_episodes(self._world.policy, self.targets)
+        give_steps_their_episodes(self._world.policy, self.targets, memory.controls)
         name_what_undos_undo(self._world.policy, self.targets)
         if self._is_up_to_0_7_0:
             look_for_second_exporters(self._shard.seen)

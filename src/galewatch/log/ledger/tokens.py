@@ -5,6 +5,8 @@ entry that holds the whole table, because snapshots that 0.5.0 wrote have none. 
 tokens, and nobody is let in on its word.
 """
 
+import re
+import secrets
 from typing import Literal
 
 import msgspec
@@ -19,6 +21,21 @@ _ALSO: dict[Role, tuple[Role, ...]] = {"operate": ("approve", "read"), "approve"
 FIRST_TOKEN = "admin"
 TOKENS_MAX = 10_000
 RECEIPTS_MAX = 40_000
+_SUCCESSOR = re.compile(rf"{FIRST_TOKEN}-[0-9a-f]{{8}}")
+
+
+def name_a_successor() -> str:
+    """For a token that a rotation or a recovery puts into `client.json`, in place of the first."""
+    return f"{FIRST_TOKEN}-{secrets.token_hex(4)}"
+
+
+def is_successor(name: str) -> bool:
+    return _SUCCESSOR.fullmatch(name) is not None
+
+
+def speaks_for(name: str, author: str) -> bool:
+    """Whether the token `name` is that author's, or has taken its place in `client.json`."""
+    return name == author or (is_successor(name) and (author == FIRST_TOKEN or is_successor(author)))
 
 
 class Grant(Order, frozen=True):
@@ -74,6 +91,8 @@ class Tokens(msgspec.Struct):
         is_first = name == FIRST_TOKEN
         if not is_first and name not in self.granted:
             return f"no token is named {name!r}"
+        if is_first and self.is_first_revoked:
+            return f"no token is named {name!r} any more: `token list` shows those that took its place"
         others_operate = any(one.operates_for_good and one.name != name for one in self.granted.values())
         if not others_operate and (is_first or self.is_first_revoked):
             return "that is the last token that can operate and has no expiry: create another first"
