@@ -12,4 +12,4 @@ Failed 2 of 2, and once with the expiry before the move. It passed with nothing 
 
 **Test.** `tests/recovery/test_damaged_and_old_backups.py`.
 
-**Cost.** While a former archive is away, a segment that retention had deleted reads as expired even if that archive still has a copy.
+**Cost.** While a former archive is away, a segment that retention had deleted reads as expired even if that archive still has a copy. That also let a move lose segments, so [bug 2433](bug-2433-a-move-in-an-outage-drops-recovered-segments.md) narrowed the rule.

@@ -10,4 +10,8 @@
 
 **Runs.** Two runs of two on a real control plane. If the restart had finished, the deploy was rolled back. 0.8.0 has it too.
 
-**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
+**Fix.** A restart notes the template's digest in the label `began-on`, and is done once that changes, as a rollback is. A `delete_pod` whose eviction is refused had the same fault, and now fails at a deploy.
+
+**Test.** `tests/actuators/kubernetes/test_beside_people.py`.
+
+**Cost.** One label while the action runs. A restart that a deploy ends is done before its pods are all replaced. One that begins after a bad deploy still has to end before that is rolled back.

@@ -10,4 +10,8 @@
 
 **Runs.** One workload of three, and one of one in another run, on a real control plane. Edits 0.1 s or more apart, and two `kubectl` commands, were all rolled back. 0.8.0 has it too.
 
-**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
+**Fix.** An edit that comes before the last one has been looked at waits, and each look takes one. A workload keeps up to 50.
+
+**Test.** `tests/discovery/test_quick_edits.py`, with seeded edits and looks.
+
+**Cost.** The last of several quick edits is logged 0.1 s later for each one before it. Its date is unchanged.

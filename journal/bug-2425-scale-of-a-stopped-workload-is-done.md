@@ -10,4 +10,8 @@
 
 **Runs.** Two runs of two on a real control plane. With no autoscaler each scale failed. 0.8.0 has it too.
 
-**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
+**Fix.** A scale looks at the workload's own replicas too. An undo may still put an idle autoscaler's bound back.
+
+**Test.** `tests/actuators/kubernetes/test_beside_people.py`.
+
+**Cost.** None: the workload was read already.

@@ -10,4 +10,8 @@
 
 **Runs.** Two runs of two on a real control plane. With v3 as the second deploy, the order was done. 0.8.0 has it too.
 
-**Test.** `tests/known_bugs/test_queries_and_workloads.py`.
+**Fix.** Only the agent's rollback gives way.
+
+**Test.** `tests/actuators/kubernetes/test_beside_people.py`.
+
+**Cost.** None.

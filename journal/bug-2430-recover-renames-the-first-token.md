@@ -8,4 +8,10 @@
 **Cause.** `_orders` in `recovery/rebuild.py` grants the kept token anew as `admin-` and eight digits, and nothing says so. Holds go by name, so its sender has had none, and lifts all.
 The ledger accepts a revocation of `admin` although that name is revoked already.
 
-**Test.** The expected failure is in `tests/known_bugs/test_recoveries_and_moves.py`.
+**Fix.** A recovery that keeps the first token leaves it as it is, and revokes the others one by one. The ledger refuses to revoke `admin` a second time.
+A rotation and `--revoke-tokens` must make a new token, which cannot be named `admin` in a ledger that 0.8.0 also folds. So where a token `admin-XXXXXXXX` has had no hold itself,
+its release lifts only those of `admin` and of other such tokens, if there are or were any.
+
+**Tests.** `tests/recovery/test_first_token.py`, and `tests/gate/orders/test_each_persons_word.py`.
+
+**Cost.** One entry for each revoked token, at a recovery.

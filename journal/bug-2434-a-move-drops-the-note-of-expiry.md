@@ -9,4 +9,8 @@ It passed with the move before the expiry.
 **Cause.** `Archiver._gather` copies only earlier generations' notes of deletion. The new archive gets this generation's at the next expiry.
 It is the half of [bug 2366](bug-2366-a-move-after-a-recovery-never-ends.md) that its fix left.
 
-**Test.** The expected failure is in `tests/known_bugs/test_recoveries_and_moves.py`.
+**Fix.** A move copies its own generation's note too. At its end it raises that to all that has expired, which covers inherited segments that were neither deleted nor copied.
+
+**Test.** `tests/log/archive/test_any_order.py`, by the step `recover_from_before_a_move`.
+
+**Cost.** A few small reads, and at most two writes, for each move.
