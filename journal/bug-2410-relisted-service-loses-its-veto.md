@@ -6,4 +6,8 @@
 
 **Cause.** `Vetoes.hear` in `gate/arbiter/vetoes.py` takes any other position of the current release for a new deploy. A returning service starts a new history, and the veto does not keep its version.
 
-**Runs.** It failed every time, also on 0.8.0, and passed without its trigger. `test_2410_*` in `tests/known_bugs/test_limits_that_lapse.py`.
+**Fix.** A rollback's veto keeps its version. Once its service has left, only a deploy of another version that is dated after the veto ends it. Finished rollbacks outlast the absence too, and apply to a resent notice of the version that they undid. They are dropped at 30 days if the service is away.
+
+**Test.** `tests/gate/orders/test_returned_services.py`.
+
+**Limits.** A rollback from before 0.9.0 has no version, so it is not recognised. Nor is such a veto, if its symptom had gone when the service left. The checker still takes the returned version for a new deploy. Not timed.

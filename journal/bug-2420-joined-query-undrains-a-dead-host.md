@@ -16,4 +16,8 @@
 
 **Test.** `tests/runbooks/test_generated_queries.py` puts 400 generated queries to a real Prometheus.
 
+Before the fix, 332 of them were wrong.
+
+**Cost.** The query above over 10,000 pods, asked and decoded three times at a load average of 85, rose from 0.8-1.6 s to 1.6-2.0 s. Where no side has all the labels, as with `group_right ()`, it rose from 0.8-1.1 s to 2.5-3.3 s. Over 40 pods, both take at most 0.04 s.
+
 **Limit.** In a sum over arithmetic that matches on all labels, as `sum by (host) (rate(a[5m]) / b)`, a host's unmatched series still date its value. Following that join would evaluate it twice more for each selector. A label that is made from `__name__` is not followed either.

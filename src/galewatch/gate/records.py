@@ -316,6 +316,10 @@ class Hold(Switch, frozen=True):
     """Of the one item that a veto covers, if its kind has items."""
     placed_by: str | None = None
     """For a release: whose holds and vetoes it lifts."""
+    version: str = ""
+    """For a rollback's veto: the version that is to stay. Releases before 0.9.0 did not record it."""
+    cast_at: float | None = None
+    """For a rollback's veto whose service has left the inventory: the log time of its placing."""
 
     @property
     def is_veto(self) -> bool:

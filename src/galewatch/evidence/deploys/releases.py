@@ -186,6 +186,10 @@ class Rollback(NamedTuple):
     """The position of its end, by which a redeploy of the same version is known."""
     earliest: float = math.inf
     """If its result came late: when it was claimed. It may have ended at any time since."""
+    version: str = ""
+    """The one that it undid. Releases before 0.9.0 did not record it."""
+    has_left: bool = False
+    """Its service has since left the inventory, and lost the history that `position` refers to."""
 
 
 class Release(msgspec.Struct, frozen=True, gc=False):
@@ -305,6 +309,10 @@ class _Walk:
 
     def roll_back(self, rollback: Rollback) -> None:
         old, undone = self.release, self._versions.get(rollback.position, self.release.version)
+        if rollback.has_left:  # It bears only on its own deploy, if that one's notice is sent again.
+            undone = rollback.version
+            if old.version != undone or old.ts == -math.inf:
+                return
         self._ready = self._ready - {undone} | {rollback.to}
         self._heard = self._heard - {undone} | {rollback.to}
         self._failed.pop(rollback.to, None)

@@ -154,11 +154,13 @@ class Lifecycle:
         if effect == "none":
             kept = (one for one in state.departures if not (one.is_tentative and one.action == act.id))
             state = replace(state, departures=tuple(kept))
+        if (rollback := self._rollback_of(act)) and effect == "all":
+            state = state.rolled_back(rollback, act.kind if is_shadow else None)
         effect = "none" if state.has_left else effect
         if ending != "cancelled" and not state.has_left:
             failure = act.id if ending == "failed" else ""
             past.append(replace(own, finished=clock.now, refused=refused, step=None, failure=failure))
-        in_force, rollback = dict(state.in_force), self._rollback_of(act)
+        in_force = dict(state.in_force)
         declared = self._outline.policy.actions.get(act.kind)
         name = (declared.undoes or act.kind if declared else act.kind) + act.item
         if declared and declared.undoes:
@@ -178,8 +180,6 @@ class Lifecycle:
             in_force[name] = replace(force, rollback=rollback) if force.half_done else force
         if declared and not is_shadow and (effect == "all" or (effect == "some" and declared.undoes)):
             in_force = switched(self._outline, in_force, act.kind, act.item)
-        if rollback and effect == "all":
-            state = state.rolled_back(rollback, act.kind if is_shadow else None)
         if spent := state.spent:
             spent = tuple(
                 replace(one, dated=clock.now, is_unfinished=False) if one.is_unfinished else one
@@ -245,7 +245,8 @@ class Lifecycle:
         if act.reverts is None:
             return None
         earliest = act.waiting_since if act.settling or act.state == "unknown" else NEVER
-        return Rollback(act.reverts, self._clock.time, str(act.params["to"]), self._clock.position, earliest)
+        clock, to, has_left = self._clock, str(act.params["to"]), self._targets[act.key].has_left
+        return Rollback(act.reverts, clock.time, to, clock.position, earliest, _reverted(act), has_left)
 
     # Whatever may have changed while it was unfinished
 
@@ -389,7 +390,7 @@ class Lifecycle:
 
     def decline(self, act: Act, by: str, note: str) -> None:
         """A person does not want it. If it may be running, it is aborted."""
-        self._vetoes.cast(act.need, by, note, act.reverts, act.item)
+        self._vetoes.cast(act.need, by, note, act.reverts, act.item, _reverted(act))
         if act.state == "pending":
             self.end(act, "cancelled", "none", note)
             return
@@ -552,7 +553,9 @@ class Lifecycle:
             case "failed":
                 self._fail(act, "some", act.note)
             case "overruled":
-                self._vetoes.cast(act.need, AGENT, "someone else changed the target", act.reverts, act.item)
+                self._vetoes.cast(
+                    act.need, AGENT, "someone else changed the target", act.reverts, act.item, _reverted(act)
+                )
                 self._fail(act, "none", note := act.note or "someone else changed the target", overruled=True)
                 earlier = self._targets[act.key].in_force.get(act.kind + act.item)
                 if earlier and not earlier.shadow and act.kind in self._outline.undos:
@@ -609,6 +612,11 @@ class Lifecycle:
             self._vetoes.hold(act.of, act.target, MAY_BE_FENCED)  # The next fence might pass a lost one.
             summary += f". It is on hold: {MAY_BE_FENCED}"
         self._pages.notify(Cause(f"failed {act.kind} {act.target}", summary, {"action": act.id}))
+
+
+def _reverted(act: Act) -> str:
+    """The version, if it is a rollback."""
+    return "" if act.reverts is None else str(act.params.get("from", ""))
 
 
 def _quoted(note: str) -> str:

@@ -537,6 +537,7 @@ class Targets(Standings):
         left = TargetState(
             act,
             past,
+            rollbacks=tuple((one._replace(has_left=True), kind) for one, kind in state.rollbacks),
             has_left=bool(act),
             departures=tuple(departures.values()),
             spent=spent,

@@ -11,10 +11,11 @@ remembered, and stands again if those samples are retracted, or if a failing ins
 """
 
 import math
+from itertools import pairwise
 
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.releases import current_release
+from galewatch.evidence.deploys.releases import changes, current_release
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.holds import Holds
@@ -46,13 +47,21 @@ class Vetoes:
         self._targets, self._cases, self._holds = targets, cases, holds
         self.changed = False
 
-    def cast(self, need: Need, by: str, reason: str, deploy: int | None = None, item: Item = WHOLE) -> None:
+    def cast(
+        self,
+        need: Need,
+        by: str,
+        reason: str,
+        deploy: int | None = None,
+        item: Item = WHOLE,
+        version: str = "",
+    ) -> None:
         if not self._outline.knows(need):
             return
         of, labels = self._outline.policy.actions[need.kind].target, dict(labels_in(item)) or None
         veto = Hold(of, need.target, True, need.kind, "recovery", labels=labels, author=by, reason=reason)
         if deploy is not None:
-            self._place(replace(veto, until="deploy", deploy=deploy), self._clock.time)
+            self._place(replace(veto, until="deploy", deploy=deploy, version=version), self._clock.time)
         elif self._cases[need].level.of(item).has_gone:
             # The recovery came first, at some time after the action.
             state = self._targets[self._outline.key_of(need)]
@@ -76,10 +85,20 @@ class Vetoes:
             if one.hold.until == "recovery":
                 if self._has_recovered(need, one, level):
                     self._end_by_recovery(one)
-            elif level.notices and within_s:
-                rollbacks = self._targets.standing_for(need).rollbacks
-                if current_release(level.notices, rollbacks, within_s).position != one.hold.deploy:
-                    self._end(one)
+            elif level.notices and within_s and self._has_next_deploy(need, one, level, within_s):
+                self._end(one)
+
+    def _has_next_deploy(self, need: Need, veto: Placed, level: Level, within_s: float) -> bool:
+        """A service that returns begins a new history, in which old deploys may be heard of again. So there
+        only versions and dates tell, and not positions."""
+        if veto.hold.cast_at is None:
+            rollbacks = self._targets.standing_for(need).rollbacks
+            return current_release(level.notices, rollbacks, within_s).position != veto.hold.deploy
+        return any(
+            old.version == veto.hold.version or (new.version != veto.hold.version and new.sent_ts is not None)
+            for old, new in pairwise([level.notices[0], *changes(level.notices)])
+            if new.ts > veto.hold.cast_at
+        )
 
     def _has_recovered(self, need: Need, veto: Placed, level: Level) -> bool:
         item, position = veto.hold.item, self._clock.position
@@ -138,7 +157,10 @@ class Vetoes:
             if is_unapproved(one.hold):
                 self._end(one)
         if staying := self._controls.holds.get(name := self._name(need)):
-            self._controls.holds[name] = tuple(replace(one, since=time) for one in staying)
+            last = "".join(one.version for one in self._cases[need].level.notices[-1:])
+            self._controls.holds[name] = tuple(
+                replace(one, since=time, hold=_departed(one, last)) for one in staying
+            )
             self.changed = True
 
     def _hold_part(self, part: str, change: OutlineChange) -> None:
@@ -192,6 +214,12 @@ class Vetoes:
     def _stir(self, veto: Hold) -> None:
         self._targets.changed.add(target_key(veto.of, veto.target))
         self.changed = True
+
+
+def _departed(one: Placed, last_version: str) -> Hold:
+    if (hold := one.hold).until != "deploy":
+        return hold
+    return replace(hold, version=hold.version or last_version, cast_at=hold.cast_at or one.since)
 
 
 def _need_of(veto: Hold) -> Need:

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import FIRING
 from galewatch.evidence.premises import AGENT
+from galewatch.gate.arbiter.aftermath.expiry import RETURN_AWAITED_S
 from galewatch.gate.arbiter.aftermath.trials import no_better
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.effects import OTHER_CAUSE
@@ -47,6 +48,11 @@ class Aftercare:
             return [], NEVER
         target = split_key(key)[1]
         time, wake_at, in_force, past = self._clock.time, NEVER, {}, []
+        if state.rollbacks and target not in self._outline.targets["service"]:
+            wake_at = state.rollbacks[-1][0].time + RETURN_AWAITED_S
+            if time >= wake_at:
+                state, wake_at = replace(state, rollbacks=()), NEVER
+                self._targets.put(key, state)
         for name, held in state.in_force.items():
             if not self._is_spent(held.kind(name), target, held):
                 in_force[name] = held

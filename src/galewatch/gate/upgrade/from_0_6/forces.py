@@ -68,6 +68,7 @@ def _completed(force: Force, act: Act) -> Force:
     if act.reverts is None or not force.half_done:
         return force
     rollback = Rollback(act.reverts, force.finished, str(act.params["to"]), act.finished_position or 0)
+    rollback = rollback._replace(version=str(act.params.get("from", "")))
     return replace(
         force, rollback=rollback._replace(earliest=act.waiting_since) if act.settling else rollback
     )
