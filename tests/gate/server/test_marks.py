@@ -17,6 +17,7 @@ from galewatch.gate.server.fold import Failed, Fold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal, Vote, Waiting
 from galewatch.log.ledger.orders import FORMAT
+from galewatch.watchdog import pulse
 
 
 def entry(index, kind=Kind.TICK, payload=b"", steady=0.0):
@@ -352,6 +353,14 @@ def test_a_gate_skips_to_a_seal_only_if_that_is_quicker(monkeypatch, entries_a_s
 
     monkeypatch.setattr(process.asyncio, "sleep", fold_for)
     assert asyncio.run(process.is_far_behind(lambda: folded[-1], 1000, loading_s)) == skips
+
+
+def test_a_gate_that_was_paused_while_it_loaded_does_not_sleep_so_long_that_it_seems_to_hang(monkeypatch):
+    async def sleep(seconds):
+        assert seconds < pulse.ASLEEP_S_MAX
+
+    monkeypatch.setattr(process.asyncio, "sleep", sleep)
+    assert asyncio.run(process.is_far_behind(lambda: 0, 1000, loading_s=3600))
 
 
 # Seals

@@ -195,3 +195,59 @@ def test_refusals_end_with_the_overload(clock):
 @pytest.mark.parametrize("pause_s", [0, 2, 5, 20, 1000])
 def test_ordinary_load_is_taken_by_gates_that_pause_or_hang(pause_s, clock):
     assert not Cluster(clock, 150_000, (10, 10 + pause_s)).run([(1200, 10, END_S)] * 5).refused
+
+
+class Scraped(Cluster):
+    """From 40 s on, a gateway of its own gets the versions of 40,000 services every 15 s."""
+
+    notice_s, scraping = 0.0, None
+
+    async def _append(self, kind, payload, batches, **options):
+        self.scraping = self.scraping or asyncio.create_task(self._scrape())
+        notices = sum(batch.count for batch in batches if batch.count == 2000)
+        self.done_at = await self.head_index() + notices * self.notice_s
+        return await super()._append(kind, payload, batches, **options)
+
+    async def _scrape(self):
+        self.running.append(asyncio.create_task((gateway := intake.Intake(self)).run()))
+        for due_at in 40, 55, 70:
+            await asyncio.sleep(due_at - self.clock.now)
+            for _ in range(20):
+                await store(gateway, 99, 2000, "deploy")
+                await asyncio.sleep(0.03)
+
+
+@pytest.mark.parametrize("notice_s", [100e-6, 125e-6])
+def test_a_scrape_of_every_version_is_taken_and_so_is_ordinary_load_beside_it(notice_s, clock, monkeypatch):
+    monkeypatch.setattr(pace.Window, "has_room", lambda *_: True)  # As if it came through many gateways.
+    (cluster := Scraped(clock, 600_000)).notice_s = notice_s
+    cluster.run([(1200, 10, 85)] * 5).scraping.result()
+    assert cluster.worst_lag() > admission.LATE_S
+    assert not cluster.refused
+
+
+def test_ordinary_load_is_taken_by_gates_that_falter_while_they_catch_up():
+    limit = (gateway := admission.Admission()).limit
+    for now in range(40):
+        gateway.take("sender", 12_000, now)
+        limit.probes.append(admission.Probe(now, 1, gateway.taken))
+    limit.folded(40)
+    limit.folded(41.5)
+    assert limit.per_s(41.5) < 12_000
+    gateway.take("sender", 12_000, 41.5)
+    with pytest.raises(Unavailable, match="overloaded"):
+        gateway.take("storm", 200_000, 41.5)
+
+
+class Slowed(Cluster):
+    """After 40 s its gates fold half of the ordinary load."""
+
+    async def head_index(self):
+        self.capacity = 30_000 if self.clock.now > 40 else self.capacity
+        return await super().head_index()
+
+
+def test_gates_that_become_too_slow_for_the_usual_load_soon_have_fresh_votes_again(clock):
+    cluster = Slowed(clock, 600_000).run([(1200, 10, 100)] * 5)
+    assert cluster.worst_lag() < 10
+    assert cluster.worst_lag(50) < LAG_S_MAX

@@ -378,7 +378,7 @@ async def is_far_behind(folded: Callable[[], int], sealed: int, loading_s: float
     it might never be current.
     """
     before = folded()
-    await asyncio.sleep(timed_s := max(BEHIND_A_SEAL_S, loading_s / 2))
+    await asyncio.sleep(timed_s := min(max(BEHIND_A_SEAL_S, loading_s / 2), pulse.ASLEEP_S_MAX / 2))
     return (sealed - folded()) * timed_s > (folded() - before) * loading_s
 
 

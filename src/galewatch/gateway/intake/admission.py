@@ -6,8 +6,11 @@ incidents, that is still too much, and the gates fall ever further behind until 
 
 So the gateway times how long the head of the log takes to be folded. If that lag is long and still growing,
 it takes only as much as the gates have lately folded, and less the further they are behind. That goes for
-samples, facts, notices and patches alike, and the largest senders are refused first. Gates that hang, or that
-are catching up after a pause, show no such lag, since refusing would not help those.
+samples, facts, notices and patches alike, and the largest senders are refused first. Gates that hang show no
+such lag, since refusing would not help those.
+
+The lag also grows for a moment in a burst that the ration allows, or while gates catch up after a pause. Both
+pass by themselves. So at first a limit spares what the ration has let by, and load that has not risen.
 
 All work is counted by its weight, in samples.
 """
@@ -16,7 +19,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection, Hashable
 from typing import NamedTuple, NoReturn
 
@@ -34,6 +37,9 @@ GROWTH_MAX = 1.2
 RATE_OVER_S, BEST_OF_S = 2.0, 10.0
 CALM_S = 10.0
 """The limit is lifted when, for so long, no probe has ended late or after a refusal."""
+GRACE_S = 6.0
+"""For so long a new limit spares them."""
+USUAL_OVER_S, USUAL_GROWTH_MAX = 15, 1.5
 HUNG_S = 30.0
 """It lasts up to so much longer while the gates are in one long pass, which more work would only follow."""
 PROBE_EVERY_S = 0.5
@@ -64,6 +70,9 @@ class Limit:
         """The `taken` of the last probe that was folded."""
         self.has_refused = False
         """Since the last probe was folded."""
+        self.began_at = -math.inf
+        self._was_needed = False
+        """Whether it has refused anything since it began."""
 
     def per_s(self, now: float) -> float:
         waited_s = now - self.probes[0].time if self.probes else 0.0
@@ -75,7 +84,9 @@ class Limit:
 
     def folded(self, now: float) -> None:
         """The oldest probe has been."""
-        is_needed = self.has_refused and self.per_s(now) < math.inf
+        is_in_force = self.per_s(now) < math.inf
+        is_needed = self.has_refused and is_in_force
+        self._was_needed = is_needed or (self._was_needed and is_in_force)
         probe, folded, rates = self.probes.popleft(), self._folded, self._rates
         self.passed, overlaps_the_last = probe.taken, bool(folded) and probe.time < folded[-1][0]
         folded.append((now, probe.taken))
@@ -87,30 +98,61 @@ class Limit:
         before_s, self._lag_s = self._lag_s, now - probe.time
         is_losing = overlaps_the_last and before_s > AIM_S and self._lag_s > max(before_s, LATE_S)
         if is_losing or is_needed:
-            self._until = now + CALM_S
+            self._until, self.began_at = now + CALM_S, self.began_at if is_in_force else now
+        elif self._lag_s < AIM_S and not self._was_needed:
+            self._until = -math.inf
         self.has_refused = False
+
+
+class Trend:
+    """Whether a gateway is offered much more than it was a little earlier."""
+
+    def __init__(self) -> None:
+        self._by_second = Counter[int]()
+
+    def note(self, count: int, now: float) -> None:
+        self._by_second[int(now)] += count
+        if len(self._by_second) > 2 * USUAL_OVER_S:
+            del self._by_second[min(self._by_second)]
+
+    def is_rising(self, now: float) -> bool:
+        by_age = Counter[int]()
+        for second, count in self._by_second.items():
+            by_age[(int(now) - second) // USUAL_OVER_S] += count
+        return by_age[0] > USUAL_GROWTH_MAX * by_age[1]
 
 
 class Admission:
     def __init__(self) -> None:
-        self.limit, self.taken = Limit(), 0
+        self.limit, self.taken, self._trend = Limit(), 0, Trend()
         self._used: dict[Hashable, float] = {}
         """By sender, under a limit: about what it took in the last second."""
         self._share, self._shared_at = 0.0, -math.inf
 
-    def take(self, sender: Hashable, weight: int, now: float) -> None:
-        """Raises `Unavailable` if there is no room. A request of any size gets in once little is unfolded."""
+    def take(
+        self, sender: Hashable, weight: int, now: float, events: int = 0, is_rationed: bool = False
+    ) -> None:
+        """Raises `Unavailable` if there is no room. A request of any size gets in once little is unfolded.
+
+        The trend goes by its `events`, if it has any, so that a burst's first few notices are not a rise.
+        """
+        if not is_rationed:
+            self._trend.note(events or weight, now)
         if (per_s := self.limit.per_s(now)) < math.inf:
             self._share_out(per_s, now)
             used = self._used.get(sender, 0.0)
             # Otherwise whoever tried most often would get all that is left.
             room = per_s * (ROOM_S if used < self._share else ROOM_PAST_A_SHARE_S)
-            if used + weight > self._share and self.taken - self.limit.passed >= room:
+            is_too_much = used + weight > self._share and self.taken - self.limit.passed >= room
+            if is_too_much and not self._is_spared(is_rationed, now):
                 self.limit.has_refused = True
                 raise Unavailable("overloaded: the cluster is taking as much as it can decide on in time")
             if sender in self._used or len(self._used) < SENDERS_MAX:
                 self._used[sender] = used + weight
         self.taken += weight
+
+    def _is_spared(self, is_rationed: bool, now: float) -> bool:
+        return now < self.limit.began_at + GRACE_S and (is_rationed or not self._trend.is_rising(now))
 
     def _share_out(self, per_s: float, now: float) -> None:
         if now >= self._shared_at + SHARE_EVERY_S:

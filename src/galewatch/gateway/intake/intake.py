@@ -80,6 +80,7 @@ class _Waiting(msgspec.Struct, frozen=True):
     """The bytes of its texts, labels and names."""
     is_modest: bool
     """In both respects."""
+    is_rationed: bool
     is_hurried: bool
     basis: Basis
     since: float
@@ -153,13 +154,21 @@ class Intake:
         weight = batch.count + STATEMENT_WEIGHT * count
         shards = self.pace.window.shards  # They share a gate's deploy notices, whereas each folds every fact.
         work_s = {role: its / shards if role == "deploy" else its for role, its in estimate.work_s.items()}
-        async with self._statements.turn(sender, work_s, self.pace.machines, key, estimate.is_release):
-            stored = await self._store(sender, rows, batch, weight, size, basis)
+        turn = self._statements.turn(sender, work_s, self.pace.machines, key, estimate.is_release)
+        async with turn as is_rationed:
+            stored = await self._store(sender, rows, batch, weight, size, basis, is_rationed)
         self._statements.stored(estimate)
         return stored
 
     async def _store(
-        self, sender: int, rows: Rows, batch: Batch, weight: int, size: int, basis: Basis
+        self,
+        sender: int,
+        rows: Rows,
+        batch: Batch,
+        weight: int,
+        size: int,
+        basis: Basis,
+        is_rationed: bool = False,
     ) -> Stored:
         now, bulk = time.monotonic(), len(rows.packed_details) + len(rows.label_table)
         bulk += len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
@@ -172,7 +181,18 @@ class Intake:
         is_modest, answer = is_light and not is_bulky, asyncio.get_running_loop().create_future()
         with self.haste.request(sender) as is_hurried:
             waiting = _Waiting(
-                sender, rows, batch, weight, size, bulk, is_modest, is_hurried, basis, now, answer
+                sender,
+                rows,
+                batch,
+                weight,
+                size,
+                bulk,
+                is_modest,
+                is_rationed,
+                is_hurried,
+                basis,
+                now,
+                answer,
             )
             with self._lane_for(waiting, is_bulky) as lane:
                 (lane.modest if is_light else lane.others).append(waiting)
@@ -248,7 +268,9 @@ class Intake:
     def _is_admitted(self, waiting: _Waiting) -> bool:
         """If not, it gets its answer. This is asked last, since the gates may fall behind while it queues."""
         try:
-            self.admission.take(waiting.sender, waiting.weight, time.monotonic())
+            self.admission.take(
+                waiting.sender, waiting.weight, time.monotonic(), waiting.batch.count, waiting.is_rationed
+            )
         except Unavailable as error:
             if not waiting.answer.done():
                 waiting.answer.set_result(_Failure(Unavailable, str(error)))

@@ -122,10 +122,11 @@ class Statements:
         gateways: int,
         key: str | None = None,
         is_release: bool = False,
-    ) -> AsyncIterator[None]:
+    ) -> AsyncIterator[bool]:
         """For the block that stores them. Raises `Unavailable` if the wait would be long.
 
         Copies of one batch have the same `key`. It `is_release` if any notice names a new version.
+        It yields whether they were booked.
         """
         now, per_s = time.monotonic(), RESERVED_EVENTS * gateways / UNBOOKED_SHARE
         owed_s = {
@@ -139,7 +140,7 @@ class Statements:
         else:
             await self._wait(owed_s, key)
         try:
-            yield
+            yield bool(owed_s)
         except Outdated:
             for role, its in owed_s.items():
                 self._unused_s[role] = max(self._unused_s[role], its)
