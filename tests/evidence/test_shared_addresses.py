@@ -5,7 +5,7 @@ import random
 import pytest
 
 from galewatch.evidence.facts.book import FactBook
-from tests.evidence.test_exporters import A, B, Site, each_sort, hand_over
+from tests.evidence.test_exporters import POLICY, A, B, Site, each_sort, hand_over
 
 
 def local(host):
@@ -109,3 +109,21 @@ def test_one_exporters_retries_and_backlog_are_not_taken_for_many_agents(signal)
 def test_only_its_own_clusters_up_holds_an_alert(signal, order, own):
     ups = [("up", BARE | {"cluster": "east"}, own), ("up", BARE | {"cluster": "west"}, 1 - own)][::order]
     assert after_an_alert(signal, local("h0") | {"cluster": "east"}, [ups] * 12).has_ended(signal) == own
+
+
+@each_sort
+@pytest.mark.parametrize("seed", range(12))
+def test_its_own_clusters_up_counts_among_many_and_after_a_gap(signal, seed):
+    rng, own = random.Random(seed), seed % 2
+    clusters, missed = [(20, 0), (60, 0), (6, 30)][seed % 3]
+    others = [("up", BARE | {"cluster": f"c{n}"}, 1 - own) for n in range(1, clusters)]
+    before, after = ([*others, ("up", BARE | {"cluster": "c0"}, up)] for up in (1, own))
+    site = Site(POLICY.replace("signal: heat,", "signal: heat, samples: 1,"))
+    labels = local("h0") | {"cluster": "c0"}
+    for ups in [before] * 2 + [others] * missed + [before] * 2:
+        site.alert(signal, labels, is_firing=True)
+        site.scrape(*rng.sample(ups, len(ups)))
+    site.scrape(*after)
+    site.alert(signal, labels, is_firing=False)
+    site.scrape(*after, times=6)
+    assert site.has_ended(signal) == own

@@ -213,3 +213,14 @@ def test_a_backlog_with_a_missing_sample_keeps_its_rate():
     count(gateway, *range(0, 1500, 150), ago_s=30)
     count(gateway, 1350 + 330, gap_s=0)
     assert gateway.value() == pytest.approx(10.5)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("batch", [2, 5])
+def test_a_sender_that_batches_uneven_samples_keeps_its_rate(batch, seed):
+    rng, gateway = random.Random(seed), Gateway(RATE)
+    for turn in range(40):
+        gaps_s = [rng.uniform(1, 20) for _ in range(batch)]
+        for n in range(batch):
+            count(gateway, turn * batch + n, gap_s=0 if n else sum(gaps_s), ago_s=sum(gaps_s[n + 1 :]))
+        assert turn < 8 or gateway.value()

@@ -12,7 +12,7 @@ from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.native.fold import WATCHED_PLACES
 from galewatch.native.layouts import OWES, Records
-from galewatch.native.succession import Scrapes, Up, key_of
+from galewatch.native.succession import Scrapes, Up, keys_of
 from galewatch.native.table import Table
 
 _COLUMNS = [f"scrapes_{name}" for name in Scrapes._fields]
@@ -27,12 +27,12 @@ def _are_wanting(rows: Records) -> Records:
 class Exporters:
     def __init__(self) -> None:
         self._series: dict[int, set[int]] = {}
-        """By `key_of` their targets."""
+        """By `keys_of` their targets."""
         self.watched = np.zeros(WATCHED_PLACES, np.int32)
         """How many of those keys have each remainder. The fold passes over the `up` of all others."""
 
     def watch(self, target: int, namesakes: int, series: int) -> None:
-        if key := key_of(target, namesakes):
+        for key in filter(None, keys_of(target, namesakes)):
             self.watched[key % WATCHED_PLACES] += key not in self._series
             self._series.setdefault(key, set()).add(series)
 
@@ -69,7 +69,7 @@ def tell_rows(table: Table, slot: int, up: Up, settles_s: float) -> bool:
     if not table.has_scrapes or table.is_calm(slot):
         return False
     for row, wants in zip(table.rows_of(slot), _are_wanting(table.copy_rows(np.array([slot]))), strict=True):
-        if wants and key_of(*(row[name].item() for name in _KEY)) in up.keys:
+        if wants and not up.keys.isdisjoint(keys_of(*(row[name].item() for name in _KEY))):
             old = Scrapes(*(row[name].item() for name in _COLUMNS))
             new = old.with_up(up, row["heard"].item(), settles_s, silence_s)
             for name, field in zip(_COLUMNS, new, strict=True):

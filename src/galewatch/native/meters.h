@@ -113,12 +113,19 @@ static inline enum step step_of(const struct table *t, struct row *row, const st
     return may_have_crossed(row, newest, ts, value, start) ? STALE : RESET;
 }
 
+#define LAG_CREEP 0.05  // The least lag rises by this share of each gap, so that it follows a clock which falls behind.
+
+// The shortest time lately from a sample's date to its arrival, or NaN. It lies in the unused buffer.
+static inline double *least_lag_of(struct row *row) { return row->value; }
+
 // Whether the sender's clock may have stepped forwards since the newest mark, by enough to matter. The gap is then
 // longer than the last one, and than that between the two arrivals, and the counter has not risen to match.
-// A backlog can look the same, if it lacks a sample just as the rate falls. `ahead_from` dates the last arrival, or is 0.
+// A batch of uneven samples can look the same, but its lag is no shorter than the earlier batches' was.
+// `ahead_from` dates the last arrival, or is 0.
 static inline bool may_have_stepped(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double time) {
     const double gap_s = ts - newest->ts, real_s = larger(counter_of(row)->gap_s, time - row->ahead_from);
-    if (!newest[-1].ts || gap_s - real_s <= larger(t->rule.window_s / 10, 1)) return false;
+    const double slack_s = larger(t->rule.window_s / 10, 1);
+    if (!newest[-1].ts || gap_s - real_s <= slack_s || *least_lag_of(row) - (time - ts) <= slack_s) return false;
     const double rate = (newest->value - newest[-1].value) / (newest->ts - newest[-1].ts);
     return value - newest->value < rate * (gap_s + real_s) / 2;
 }
@@ -139,6 +146,8 @@ static inline bool measure_rate(const struct table *t, struct row *row, double t
         enum step step = step_of(t, row, newest, ts, *value, start);
         if (step == STALE) return false;
         if (step == RISEN && may_have_stepped(t, row, newest, ts, *value, time)) step = UNTOLD;
+        const double least_s = *least_lag_of(row) + LAG_CREEP * (time - row->ahead_from);
+        *least_lag_of(row) = least_s < time - ts ? least_s : time - ts;
         row->ahead_from = time;
         counter->gap_s = newest->ts ? ts - newest->ts : 0;
         counter->start = step == RISEN && newest->ts ? larger(counter->start, start) : start;

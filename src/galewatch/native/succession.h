@@ -22,7 +22,7 @@ struct scrapes {
     double removed;  // The stale marker of its `up`.
     double failed_from, failed_to;  // The first and the last failed scrape of its newest outage.
     // Only Python reads the rest.
-    int64_t namesakes;  // Which other `up` series have its address, or -1 once only its owner's counts.
+    int64_t namesakes;  // Which other `up` series have its address, or negative once only its owner's or site's counts.
     int64_t witness;  // The sender of an `up` whose scrapes have all succeeded between these two times, or 0.
     double witness_from, witness_to;
 };

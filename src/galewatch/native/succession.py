@@ -25,6 +25,8 @@ _PLACES = 27
 """`Scrapes.namesakes` has so many bits for other owners' `up` series, each at a hash of its labels. As many
 more mark those that were heard beside the owner's. The top bits are the weight of the present burst."""
 _HEARD, _OWNER_HEARD, _BURST, _OWNERS_ONLY = (1 << _PLACES) - 1, 1 << 2 * _PLACES, 2 << 2 * _PLACES, -1
+_OWNERS_OR_SITES = -2
+"""From here down, `Scrapes.namesakes` is this less the weight of its own site's burst."""
 
 
 class Succession(enum.IntEnum):
@@ -41,9 +43,10 @@ class Up(NamedTuple):
     value: float
 
     @property
-    def keys(self) -> tuple[int, int]:
-        """It may bear on the series whose `key_of` is among these."""
-        return self.target & ADDRESS, self.target & (ADDRESS | OWNER)
+    def keys(self) -> set[int]:
+        """It may bear on the series whose `keys_of` has one of these."""
+        address, owner = self.target & ADDRESS, self.target & OWNER
+        return {address, address | owner, address | within(SITE, owner)}
 
 
 def within(mask: int, number: int) -> int:
@@ -52,9 +55,12 @@ def within(mask: int, number: int) -> int:
     return number * lowest % mask + lowest
 
 
-def key_of(target: int, namesakes: int) -> int:
-    """What an `up` must have in common with a series."""
-    return target & (ADDRESS | OWNER if namesakes == _OWNERS_ONLY else ADDRESS)
+def keys_of(target: int, namesakes: int) -> tuple[int, ...]:
+    """An `up` must have one of these in common with a series."""
+    if namesakes >= 0:
+        return (target & ADDRESS,)
+    owners = target & (ADDRESS | OWNER)
+    return (owners,) if namesakes == _OWNERS_ONLY else (owners, target & (ADDRESS | SITE))
 
 
 class Scrapes(NamedTuple):
@@ -73,14 +79,22 @@ class Scrapes(NamedTuple):
 
         An exporter may report on other hosts than its own, or be relabelled. So every `up` at the series'
         address counts, except those heard beside one that has the series' owner or site. If there are too
-        many for the address to mean one exporter, only the owner's counts.
+        many for the address to mean one exporter, only the owner's counts, or the site's until that is heard.
         """
-        if key_of(self.target, self.namesakes) not in up.keys:
+        if up.keys.isdisjoint(keys_of(self.target, self.namesakes)):
             return self
-        known, counts = (self, True) if self.namesakes == _OWNERS_ONLY else self._with_namesake(up)
+        known, counts = self._with_own(up) if self.namesakes < 0 else self._with_namesake(up)
         if not counts:
             return known
         return known._with_scrape(up.ts, up.value, heard, settles_s)._with_witness(up, settles_s, silence_s)
+
+    def _with_own(self, up: Up) -> tuple["Scrapes", bool]:
+        """And whether that `up` counts. One site too may have many agents at the address."""
+        if up.target & OWNER == self.target & OWNER:
+            return self._replace(namesakes=_OWNERS_ONLY), True
+        if (burst := self._burst_with(up.ts, _OWNERS_OR_SITES - self.namesakes)) < BURST_MAX:
+            return self._replace(namesakes=_OWNERS_OR_SITES - burst), True
+        return Scrapes(self.target, namesakes=_OWNERS_ONLY), False
 
     def _with_namesake(self, up: Up) -> tuple["Scrapes", bool]:
         """And whether that `up` counts."""
@@ -99,7 +113,8 @@ class Scrapes(NamedTuple):
         if (names & _HEARD).bit_count() <= NAMESAKES_MAX and burst < BURST_MAX:
             return known._replace(namesakes=names + burst * _BURST), counts
         is_mixed = not names & _OWNER_HEARD or (counts and burst >= BURST_MAX)
-        return (Scrapes(self.target) if is_mixed else self)._replace(namesakes=_OWNERS_ONLY), False
+        narrowed = _OWNERS_OR_SITES if self.target & SITE else _OWNERS_ONLY
+        return (Scrapes(self.target) if is_mixed else self)._replace(namesakes=narrowed), False
 
     def _burst_with(self, ts: float, burst: int) -> int:
         """An older sample, as from a scraper that is catching up, says nothing of the pace."""
