@@ -102,7 +102,7 @@ def test_a_version_that_was_put_back_is_left_alone_until_a_person_asks_again(pla
     plane.kubectl("set", "image", "deployment/web", "*=registry.test:5000/web:v2", "-n", name)
     plane.kubectl("rollout", "status", "deployment/web", "-n", name)
 
-    assert execute(plane, replace(roll_back(name, "v2", "v1"), by_person=False)) == Outcome.OVERRULED
+    assert execute(plane, roll_back(name, "v2", "v1")) == Outcome.OVERRULED
     assert image(plane, name).endswith(":v2")
     assert execute(plane, roll_back(name, "v2", "v1")) == Outcome.RUNNING
     assert image(plane, name).endswith(":v1")
