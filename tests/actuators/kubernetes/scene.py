@@ -13,7 +13,7 @@ fences = itertools.count(1_799_000_000_000)  # Fences are milliseconds since 197
 
 def action(kind, target, **params):
     fence = next(fences)
-    return Attempt(f"action/{fence}", 1, fence, kind, target, params)
+    return Attempt(f"an/action-{fence}", 1, fence, kind, target, params)
 
 
 async def ask(plane, verb, *arguments):
