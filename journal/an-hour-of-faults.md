@@ -22,7 +22,9 @@ The copy grows with the log, so no fixed time can hold for a cluster with no arc
 ## Bug 1122: an hour's record is too large to load
 
 After each fault of a disk, the harness reads all decisions again from all five members. So the record held 6.8 million copies of 116,374 decisions, in about 4 GB, and late rereads took most of a minute, which thinned the faults.
-`Record.load` keeps every copy. I ended the command once its record was complete, and called the unchanged checker with a loader that shares byte-identical decisions. That loaded in 18 s. It is not in the repository.
+`Record.load` kept every copy. I ended the command once its record was complete, and called the unchanged checker with a loader that shares byte-identical decisions. That loaded in 18 s.
+
+**Fix.** `Record.load` reads a line at a time, and keeps one object for equal decisions. A copy that differs is kept. A made-up record of 6.8 million copies (2.7 GB) loads in 21 s and 300 MB. The test is `tests/check/test_long_records.py`. The record on disk is as large as before, and the rereads as slow.
 
 ## Also seen
 

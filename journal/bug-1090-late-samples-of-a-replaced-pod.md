@@ -7,6 +7,7 @@ A pod that leaves while firing counts against its successor until that has three
 
 **Cause.** The checker's `_with_stand_ins` takes only pods with a sample that arrived while they were listed. So it never asks `_fired_by_late_samples` of the first pod.
 
-**Fix.** None yet. The seed is an expected failure in `tests/simulation/test_seeds_that_failed.py`.
+**Fix.** It also takes a pod that fired by late samples alone.
 
-Without [the tuning that was left out](tuning-left-out.md), that seed takes another course and passes, so it is an ordinary test again. The cause is still there.
+**Test.** The seed has since taken another course, so `tests/check/test_heirs_in_verdicts.py` scripts it. With healthy late samples, the same verdict is still caught.
+The first scripts passed without the fix, because a service that has just shrunk is read in more ways.

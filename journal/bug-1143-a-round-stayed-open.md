@@ -5,4 +5,6 @@
 **Cause.** `_check_round` holds just after a leader has acted. But `retention._keep_judging` also calls it on a timer, here at 3.65 s, while n4 was paused from 2.67 to 4.30 s.
 All nine objections in that run come from the timer, and without them the run passes.
 
-**Fix.** None yet: the timer should leave that check out. The seed passes at 71cb2081, so it has no expected failure.
+**Fix.** The timer leaves that check out. It still runs whenever a leader acts.
+
+**Test.** `tests/simulation/test_paused_leader.py`.

@@ -52,6 +52,7 @@ The three loosened stories of `experiments/instances_trial` are as they first we
 ## Not done
 
 - The checker knows no stale markers, moving exporters, alerts or unlisted pods. No attempt was made. `tests/known_bugs/test_unjudged_input.py` shows the last.
+  `/v1/log` shows a stale marker as an event with no value, so the log or the sender's record must first tell the two apart. No sender in the lab sends one.
 - Chaos runs on real processes do not use the checker after a restore.
 - A failed call leaves nothing in the log, so a real model's outage fails `NEED_MET`.
 - Tests whose expectations followed a documented change, and the benchmark's scoring of outages, are as they were.

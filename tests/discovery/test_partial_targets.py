@@ -71,8 +71,18 @@ def following(monkeypatch):
     return Following(monkeypatch)
 
 
+def described(fleet, with_labels):
+    """A follower with no notes takes its first list as whole, so it may keep a label that is disputed."""
+    subjects = [
+        {name: one if with_labels else replace(one, labels={}) for name, one in each.items()}
+        for each in (fleet.hosts, fleet.services)
+    ]
+    return subjects, fleet.instances
+
+
 @pytest.mark.parametrize("seed", range(40))
-def test_gaps_restarts_and_failovers_add_no_risk_and_leave_no_trace(following, seed):
+@pytest.mark.parametrize("has_notes", [True, False])
+def test_gaps_restarts_and_failovers_add_no_risk_and_leave_no_trace(following, seed, has_notes):
     rng = random.Random(seed)
     fleet = [*nodes(), *apps(), *(target("disks", f"10.0.0.{n}:9633") for n in range(20))]
     fleet += [
@@ -88,7 +98,7 @@ def test_gaps_restarts_and_failovers_add_no_risk_and_leave_no_trace(following, s
 
     for _ in range(30):
         if rng.random() < 0.2:
-            following.fail_over(has_notes=True)
+            following.fail_over(has_notes)
         late = rng.sample(["node", "app", "disks", "pods"], rng.randrange(3))
         lost, unknown = rng.choice([0, 0.1, 0.6]), rng.choice([0, 0.5, 1])
         listed = [one for one in fleet if one["labels"]["job"] not in late and rng.random() >= lost]
@@ -105,8 +115,7 @@ def test_gaps_restarts_and_failovers_add_no_risk_and_leave_no_trace(following, s
                 whole.services[name].protected,
             )
             assert set() < following.ready(name) <= were_ready[name]
-    now = following.read(fleet)
-    assert (now.hosts, now.services, now.instances) == (whole.hosts, whole.services, whole.instances)
+    assert described(following.read(fleet), has_notes) == described(whole, has_notes)
 
 
 @pytest.mark.parametrize("health", ["unknown", "down"])
@@ -243,7 +252,8 @@ def instances_of(table, name):
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_late_jobs_take_nothing_from_the_inventory_and_probes_revive_nothing(following, seed):
+@pytest.mark.parametrize("has_notes", [True, False])
+def test_late_jobs_take_nothing_from_the_inventory_and_probes_revive_nothing(following, seed, has_notes):
     rng, has_pods = random.Random(seed), seed % 2
     fleet = [target(f"node{n // 2}", f"box{n}:9100") for n in range(20)] + apps()
     fleet.append(target("lab", "box19:9000", tenant="lab"))
@@ -259,7 +269,7 @@ def test_late_jobs_take_nothing_from_the_inventory_and_probes_revive_nothing(fol
 
     for _ in range(60):
         if rng.random() < 0.2:
-            following.fail_over(has_notes=True)
+            following.fail_over(has_notes)
         late = rng.sample(jobs, rng.choice([0, 1, 2, 4, 12]))
         listed = [one for one in fleet if one["labels"]["job"] not in late]
         now = following.read(listed)
@@ -268,8 +278,7 @@ def test_late_jobs_take_nothing_from_the_inventory_and_probes_revive_nothing(fol
         assert set() < following.ready("web") <= live
         if scraped := {one["labels"]["host"] for one in listed if "web" in one["labels"]["job"]} & live:
             assert following.ready("web") == scraped
-    now = following.read(fleet)
-    assert (now.hosts, now.services, now.instances) == (whole.hosts, whole.services, whole.instances)
+    assert described(following.read(fleet), has_notes) == described(whole, has_notes)
 
 
 @pytest.mark.parametrize(("job", "stays_s"), [("east", 30), ("west", UNLISTED_S)])

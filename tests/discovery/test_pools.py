@@ -176,6 +176,17 @@ def test_a_host_that_members_share_counts_once(third, outcome):
     assert rig.vote("drain_host", "h20") == [outcome]
 
 
+@pytest.mark.parametrize(("is_ready", "outcome"), [(False, "last_host"), (True, "act")])
+def test_a_member_that_is_not_ready_stands_in_for_none(is_ready, outcome):
+    rig, (first, second) = Rig(), daemons("h20", "h30")
+    del second["hosts"]
+    for ready in True, is_ready:
+        instances = [{"id": "pod", "host": "h30", "ready": ready}]
+        rig.patch(tenants=[{"id": "t0"}], services=[first, second | {"instances": instances}])
+    rig.fail("h20")
+    assert rig.vote("drain_host", "h20") == [outcome]
+
+
 def test_a_drain_that_waits_for_a_service_goes_ahead_once_it_is_redundant():
     rig = Rig()
     daemon = {"id": "disk", "group": "g", "tenant": "t0", "version": "v1", "hosts": ["h20"]}

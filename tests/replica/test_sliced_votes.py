@@ -231,7 +231,8 @@ def test_a_slice_votes_on_the_same_needs_and_they_are_decided_at_about_the_same_
     story.add([draw.randrange(2, 30)], Cluster.edit, narrowed(draw.choice(EDITS)))
     whole, sliced = (story.told_to(Cluster(its, narrowed(POLICY))) for its in (None, group))
     expected = {need: pytest.approx(times, abs=SCRAPE_S + 1) for need, times in whole.acted(group).items()}
-    assert expected and sliced.acted(group) == expected
+    assert {kind for kind, _ in expected} >= ({"restart"} if plot is silences else {"mend_host", "free_host"})
+    assert sliced.acted(group) == expected
     assert not {need for need in whole.voted ^ sliced.voted if whole.owner(*need) == group}
 
 

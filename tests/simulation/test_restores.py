@@ -10,7 +10,7 @@ BRAKED_THROUGHOUT = Scope.SIGNALS, 2
 
 
 @pytest.mark.parametrize(
-    ("scope", "seed"), [*product([Scope.RESTORES, Scope.SIGNALS], range(6)), (Scope.SIGNALS, 6)]
+    ("scope", "seed"), [*product([Scope.RESTORES], range(14)), *product([Scope.SIGNALS], range(7))]
 )
 def test_a_gate_that_is_restored_or_reopened_is_the_same_gate(scope, seed):
     outcome = simulate(scope, seed)

@@ -467,7 +467,10 @@ class Deploys:
             if each.version in {one.version for one in new}
             and lately < each.left.date
             and each.left < dated
-            and self._kept(service, condition.signal, each).all
+            and (
+                self._kept(service, condition.signal, each).all
+                or self._fired_by_late_samples(service, condition, each)
+            )
         )
         if replaced := list(islice(takewhile(may_fire, gone), len(new))):
             yield [each for each in members if each not in new[: len(replaced)]] + replaced
