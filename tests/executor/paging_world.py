@@ -21,6 +21,7 @@ from galewatch.gateway.backend import settings
 from tests.gate.test_receivers import rig_with
 from tests.known_bugs.staging import run_in_virtual_time
 
+GENERATION = 7
 _CALLER = contextvars.ContextVar("caller")
 
 
@@ -32,7 +33,7 @@ class Executor:
             machine=Machine(self.name, "localhost", 1, zone, True),
             folder=world.folder,
             data=data,
-            cluster=SimpleNamespace(machines=[]),
+            cluster=SimpleNamespace(machines=[], generation=GENERATION),
         )
         self._settings = SimpleNamespace(pager="", receivers={}, console="https://console")
         self.is_cut_off, self.holds_groups, self.troubles, self._task = False, True, [], None
@@ -47,7 +48,9 @@ class Executor:
 
     async def _run(self):
         _CALLER.set(self)
-        self.paging = pages = paging.Paging(self._site, self, self, self._settings)
+        self.paging = pages = paging.Paging(
+            self._site, self, self, self._settings, drill_began_at=lambda: self._world.drill_began_at
+        )
         async with asyncio.TaskGroup() as tasks:
             for job in (
                 pages.follow_gate(lambda _: self._world.turns.index(self)),
@@ -88,6 +91,7 @@ class World:
         self.folder, self.rig, self.logged, self._edits = folder, rig_with(protected=True), {}, 0
         self.executors = [Executor(self, zone) for zone in range(3)]
         self.turns = list(self.executors)
+        self.drill_began_at = 0
         self.open = set()
         """(host, routing key, dedup key) for an incident, and (host, labels as JSON) for an alert."""
         self.arrived, self.dead_hosts = [], set()

@@ -27,8 +27,9 @@ RECOVERED_AT = 1000
 class OldMembers:
     """Their log, as each of them shows it to a visitor. It has entries at these times."""
 
-    def __init__(self, up, times, is_readable=True):
-        self.up, self._times, self._is_readable, self.was_written = up, times, is_readable, False
+    def __init__(self, up, times, unreadable=0):
+        """So many of the oldest are `unreadable`."""
+        self.up, self._times, self._unreadable, self.was_written = up, times, unreadable, False
 
     async def greet(self):
         return self.up and SimpleNamespace(name="n", generation=0)
@@ -39,7 +40,7 @@ class OldMembers:
         if method is log_api.STATUS:  # It counts members for some seconds after they have gone.
             return SimpleNamespace(fewest_copies=5, expired=SimpleNamespace(index=0))
         if method is log_api.READ:
-            if not self._is_readable:
+            if request.span.start <= self._unreadable:
                 raise Expired("that part of the log was deleted")
             return [SimpleNamespace(time=self._times[request.span.start - 1])]
         if self.up < 3:
@@ -87,7 +88,15 @@ def test_a_drill_that_would_not_act_stops_nobody_and_leaves_a_running_clusters_a
 
 
 def test_the_recovered_cluster_yields_if_their_log_does_not_tell():
-    assert who_yields(OldMembers(5, range(2000), is_readable=False)) == ["new"]
+    assert who_yields(OldMembers(5, range(2000), unreadable=2000)) == ["new"]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_members_that_return_are_stopped_whenever_the_entries_around_their_outage_can_be_read(seed):
+    draw = random.Random(seed)
+    times = [*range(900), *range(1100, 1101 + draw.choice([0, 1, 30, 700, 5000]))]
+    unreadable = draw.choice([draw.randrange(900), 899, 900, len(times)])
+    assert who_yields(OldMembers(5, times, unreadable)) == ["old" if unreadable < 900 else "new"]
 
 
 @pytest.mark.parametrize("is_receiver_edited", [False, True])

@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.trouble import Trouble
 from tests.executor import paging_world
@@ -278,3 +279,25 @@ def test_receivers_end_up_with_what_stands_whatever_happens_on_the_way(world, se
     world.run(tell())
     assert not world.open
     assert refolded(world.rig.entries, lambda: 50) == world.rig.gate.checkpoint()
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_a_drills_own_pages_close_no_incident_that_its_original_may_share(world, is_moved):
+    async def tell():
+        set_duty(world)
+        world.rig.record(records.NewGeneration(paging_world.GENERATION, "it was recovered"))
+        world.drill_began_at = world.rig.gate.memory.controls.generation_at
+        world.rig.record(records.Stop(False))
+        world.executors[0].troubles = [Trouble("disk_full", "Its disk is full")]
+        await stay_faulty(world, {"h0"}, 30)
+        set_duty(world, "k2", "duty" if is_moved else "own")
+        await stay_faulty(world, {"h0"}, 30)
+        assert ("duty", "k2", KEY) in world.open
+        world.executors[0].troubles = []
+        await stay_faulty(world, (), 90)
+        assert world.open == {INCIDENT, ("duty", "k1", "trouble disk_full n1")}
+        world.drill_began_at = 0  # The original has been shut down.
+        await stay_faulty(world, (), 60)
+
+    world.run(tell())
+    assert not world.open

@@ -45,7 +45,7 @@ _TROUBLE_LABELS = {"page": "trouble"}
 
 
 class _Unsent(NotTaken):
-    """The message was out of date when it was to leave, or the receiver had asked for a pause."""
+    """The message was out of date when it was to leave, or had to wait."""
 
 
 class Channel:
@@ -56,9 +56,11 @@ class Channel:
         place: str,
         save: Callable[[Trace], Awaitable[None]],
         on_paged: Callable[["Channel", Page], None],
+        drill_began_at: Callable[[], int] = int,
     ) -> None:
         """`name` is a receiver's or `pager`. A pager whose `place` is empty takes every page."""
         self._site, self.name, self.place, self._save, self._on_paged = site, name, place, save, on_paged
+        self._drill_began_at = drill_began_at
         self.setting: str | None = None
         """None if the receiver is no longer at this place."""
         self._is_pager = name == "pager"
@@ -283,6 +285,13 @@ class Channel:
     def _stands(self, page: Page, is_trouble: bool) -> bool:
         return self._identity(page) in (self._standing_troubles if is_trouble else self._standing)
 
+    def _may_be_originals(self, page: Page) -> bool:
+        """An incident goes by its key alone, so a drill's own page may share one with its original's."""
+        if not self._keeps_incidents or not (began_at := self._drill_began_at()):
+            return False
+        is_inherited = self.setting is None or (self._edited or 0) < began_at
+        return is_inherited and str(self._site.cluster.generation) not in page.key.split()
+
     async def _send(
         self, call: Step, page: Page, is_trouble: bool, is_wanted: Callable[[], bool]
     ) -> NotTaken | None:
@@ -294,6 +303,8 @@ class Channel:
             keeps_pages = bool(sender and sender.keeps_pages)
 
             def objection() -> _Unsent | None:
+                if not opens and self._may_be_originals(page):
+                    return _Unsent("the original of this drill may need the incident")
                 is_known = is_trouble or not keeps_pages or self._knows_enough(opens)
                 is_paused = sender and sender.is_paused
                 return None if is_wanted() and is_known and not is_paused else _Unsent("it was not sent")

@@ -65,6 +65,11 @@ class FormerMembers:
         is_former = self._settings is None or actuator in self._settings.controls.former_actuators
         return is_former and self.has_original()
 
+    def drill_began_at(self) -> int:
+        """The position of the recovery, if an original has been found and still runs. Otherwise 0."""
+        settings = self._settings if self._are_original and self.has_original() else None
+        return settings.controls.generation_at if settings else 0
+
     async def watch(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -194,13 +199,26 @@ class _Visitor:
         return await self._link.call(log_api.FEWEST_COPIES, None, ANSWER_S)
 
     async def ran_at(self, time: float, head: int) -> bool | None:
-        """Whether its log has no gap at that time. None if the entries that it keeps do not span that."""
-        before, after = (await self._link.call(log_api.STATUS, None, ANSWER_S)).expired.index + 1, head
+        """Whether its log has no gap at that time. None if the entries that it keeps do not span that.
+
+        The search works back from the head, since older entries may be only in an archive that is down.
+        """
+        first = (await self._link.call(log_api.STATUS, None, ANSWER_S)).expired.index + 1
+        before, after, stride = head, head, 1
+        while before > first and not await self._may_precede(before, time):
+            before, after, stride = max(first, before - stride), before, 2 * stride
         while after - before > 1:
             middle = (before + after) // 2
-            before, after = (middle, after) if await self._time_at(middle) <= time else (before, middle)
+            before, after = (middle, after) if await self._may_precede(middle, time) else (before, middle)
         began, ended = await self._time_at(before), await self._time_at(after)
         return ended - began < OUTAGE_S if began <= time < ended else None
+
+    async def _may_precede(self, index: int, time: float) -> bool:
+        """One that cannot be read is taken to. That only steers the search, which checks where it ends."""
+        try:
+            return await self._time_at(index) <= time
+        except Unavailable:
+            return True
 
     async def _time_at(self, index: int) -> float:
         read = log_api.Read(Span(index, None, 1), ANSWER_S / 2)

@@ -51,7 +51,9 @@ class Paging:
         gates: GateClient,
         settings: Settings,
         has_original: Callable[[], bool] = bool,
+        drill_began_at: Callable[[], int] = int,
     ) -> None:
+        self._drill_began_at = drill_began_at
         self._has_original, self._had_original = has_original, False
         self._site, self._log, self._gates, self._settings = site, log_client, gates, settings
         self._by_place: dict[tuple[str, str], Channel] = {}
@@ -88,7 +90,9 @@ class Paging:
 
     def _channel(self, name: str, place: str) -> Channel:
         if (name, place) not in self._by_place:
-            self._by_place[name, place] = Channel(self._site, name, place, self._save, self._note_paged)
+            self._by_place[name, place] = Channel(
+                self._site, name, place, self._save, self._note_paged, self._drill_began_at
+            )
             self._listed_index = 0
         return self._by_place[name, place]
 

@@ -59,7 +59,14 @@ class ExecutorServer:
         )
         self._settings = Settings(site, self._log)
         self._health = Health(site, self._log, self._gates)
-        self._paging = Paging(site, self._log, self._gates, self._settings, self._former.has_original)
+        self._paging = Paging(
+            site,
+            self._log,
+            self._gates,
+            self._settings,
+            self._former.has_original,
+            self._former.drill_began_at,
+        )
         self._view = View(site.machine.name, self._log, self._gates)
         self._tending = Tending(self._log, self._gates, self._view, self._settings, self._targets)
         self._bell, self._news = Bell(), False
