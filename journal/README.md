@@ -417,7 +417,7 @@ Redesigns and checks that came of them:
 | [234](bug-234-protected-pods-and-refusals.md) | protected pods were evicted, refusals used up the attempts, and a person's cordon is lifted |
 | [235](bug-235-clocks-full-disks-and-gates-down.md) | Three fast clocks blind the agent, a stop can wait for room, and with the gates down a patch stopped evidence |
 | [236](bug-236-admitted-leaks.md) | An actuator URL's path was logged, a revoked token reads metrics in a minority, and an unknown name was taken at its word |
-| [237](bug-237-lenient-checks.md) | The checks could not see missed actions, retractions or labelled series |
+| [237](bug-237-lenient-checks.md) | # 237. The checks could not see missed actions, retractions or labelled series |
 | [238](bug-238-documents-promise-less.md) | the documents promised less than the brief, and contradicted one another |
 | [301](bug-301-token-made-again-is-the-revoked-one.md) | A token that is made again under the same key brings the revoked secret back |
 | [302](bug-302-group-churn-keeps-dead-claim.md) | a dead executor's action was never taken over while groups came and went |
@@ -776,6 +776,7 @@ Redesigns and checks that came of them:
 | [1113](bug-1113-an-unread-refusal.md) | a log that was put back goes on, if nobody reads the refusal |
 | [1131](bug-1131-an-election-ends-a-conversion.md) | an election in a hand-over makes every member convert again |
 | [1140](bug-1140-withheld-actions.md) | actions that the gate withholds, with bugs 1141, 1142 and a case of 157 |
+| [1142](bug-1142-ayes-after-a-dismissal.md) | the checker required actions that the gate rightly withheld |
 | [1143](bug-1143-a-round-stayed-open.md) | the simulator says that a stalled leader left a round open |
 | [1150](bug-1150-two-histories-with-rivals.md) | the checker objects to an action in two random histories |
 | [1162](bug-1162-recover-vouched-for-too-much.md) | `recover` vouched for entries that never committed |
@@ -856,6 +857,7 @@ Redesigns and checks that came of them:
 | [2105](bug-2105-console-hides-a-stop-or-a-dead-machine.md) | the console hid a stop or a dead machine, and gave false reasons |
 | [2106](bug-2106-the-manual-contradicted-itself.md) | the manual contradicted itself |
 | [2121](bug-2121-a-status-that-was-not-written-yet.md) | a Kubernetes test failed now and then |
+| [2122](bug-2122-lenient-checks.md) | the chaos tests ignored missed actions, and some checks were eased |
 | [2131](bug-2131-old-members-act-after-a-recovery.md) | three old members acted beside the recovered cluster |
 | [2132](bug-2132-rejoin-grows-with-the-log.md) | a wiped member's rejoin grows with the log |
 | [2201](bug-2201-slow-gateway-clock-loses-a-look-alike.md) | 2201. One slow clock misdates undated OTLP records, and the agent acts wrongly |
@@ -981,3 +983,8 @@ Redesigns and checks that came of them:
 | [2441](bug-2441-an-outcome-overlooks-a-newcomer.md) | an outcome overlooks a newcomer's healthy samples (open) |
 | [2445](bug-2445-a-drill-stopped-its-original.md) | a drill stopped its original, and resolved its incidents |
 | [2455](bug-2455-late-message-from-a-dead-machine.md) | a late message from a machine that then dies is not put right (open) |
+| [2485](bug-2485-an-archives-outage-made-a-recovery-yield.md) | an archive's outage made a real recovery yield to the old members |
+| [2486](bug-2486-a-drills-own-page-closed-an-incident.md) | a drill's own page closed its original's incident |
+| [2495](bug-2495-a-passing-lag-refuses-ordinary-load.md) | a lag that would pass made gateways refuse ordinary load |
+| [2506](bug-2506-many-clusters-hide-a-failed-scrape.md) | among many clusters, a series ignored its own cluster's `up` |
+| [2507](bug-2507-uneven-batches-have-no-rate.md) | a counter that came in uneven batches had no rate |
