@@ -130,6 +130,7 @@ class Observations(Readings):
         if changed:
             self._changes.note_all(changed, position)
         self.deploys.review(self.time, position)
+        self.histories.by_series.tidy(self.time)
 
     def _is_in_touch(self, series: int, since: float) -> bool:
         return self._surveyor.signs.is_in_touch(self.tables, series, since, self.time)
@@ -356,7 +357,6 @@ class Observations(Readings):
         rest = Observed(
             facts=self.facts.copy(),
             labels=self._changes.labels.copy(),
-            notices=histories.by_series.copy(),
             ledgers=histories.ledgers.copy(),
             time=self.time,
             answers=self.answers,
@@ -368,7 +368,7 @@ class Observations(Readings):
             dropped=self._waiting.save_dropped(),
             absent=list(self._absent),
         )
-        return Capture(self.tables, self.changed.copy(), rest, self.numbers, only)
+        return Capture(self.tables, self.changed.copy(), rest, histories.by_series.copy(), self.numbers, only)
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
         """As one part."""
@@ -386,7 +386,8 @@ class Observations(Readings):
             for series, its in self._owned(saved.facts):
                 self._book.keep(series, its)
             self._changes.labels.update(self._owned(saved.labels))
-            self.histories.by_series.update(self._owned(saved.notices))
+            for series, history in self._owned(saved.notices):
+                self.histories.by_series.put_away(series, history)
             for series, ledger in self._owned(saved.ledgers):
                 self.histories.put(series, ledger)
             changed, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T

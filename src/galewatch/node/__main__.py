@@ -16,7 +16,7 @@ import uvloop
 from galewatch.cluster.config import Site
 from galewatch.node.children import MODULES, label
 from galewatch.node.logs import start_logging
-from galewatch.node.memory import keep_giving_back
+from galewatch.node.memory import keep_collecting, keep_giving_back
 from galewatch.node.scheduling import hint
 from galewatch.watchdog import pulse
 
@@ -38,6 +38,8 @@ def main(role: str, folder: str, name: str, data: str, number: str = "0") -> Non
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # This ends even a process that hangs.
     threading.Thread(target=_end_with_parent, daemon=True).start()
     threading.Thread(target=keep_giving_back, args=[role == "gateway"], daemon=True).start()
+    if role in WITH_HEAVY_STEPS:  # These hold the fleet.
+        threading.Thread(target=keep_collecting, daemon=True).start()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent stops its children in order.
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(files_max, 65536), files_max))
@@ -47,7 +49,7 @@ def main(role: str, folder: str, name: str, data: str, number: str = "0") -> Non
 
         use_huge_pages()  # Before the imports, so that their code is on those pages too.
     serve = importlib.import_module(MODULES[role]).serve
-    # The hot paths make no cycles, and a full collection would walk the whole inventory.
+    # The hot paths make no cycles, so collections can be rare.
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)
 

@@ -8,17 +8,35 @@ import gc
 import resource
 import time
 from collections import deque
+from typing import NoReturn
 
 LOOK_EVERY_S, LOOKS = 4.0, 3
 WORTH_BYTES = 24 << 20
 CREEP_BYTES = 4 << 20
 """A peak that rose by less over those looks has passed. A working process always grows a little."""
+COLLECT_EVERY_S, COLLECTING_SHARE_MAX = 30.0, 0.002
+"""A full collection stops the process, so a larger heap is collected less often."""
 
 
 class _Usage(ctypes.Structure):
     """glibc's `mallinfo2`."""
 
     _fields_ = ("others", ctypes.c_size_t * 8), ("free", ctypes.c_size_t), ("at_the_top", ctypes.c_size_t)
+
+
+def keep_collecting() -> NoReturn:
+    """Frees old objects that were dropped in a cycle. Python's own collector counts new objects and not
+    bytes, so it would take weeks to look at those.
+
+    One cycle can hold the whole fleet: a failed call's exception refers to the frames that it passed through,
+    and one of those refers to the call.
+    """
+    spent_s = 0.0
+    while True:
+        time.sleep(max(COLLECT_EVERY_S, spent_s / COLLECTING_SHARE_MAX))
+        began = time.thread_time()
+        gc.collect()
+        spent_s = time.thread_time() - began
 
 
 def keep_giving_back(collects_itself: bool = False) -> None:

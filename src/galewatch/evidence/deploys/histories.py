@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.ledger import BLANK, Echo, Ledger, Lingering, Rollout, Stay
 from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares, Standard, bounded, longest
+from galewatch.evidence.deploys.shelf import Shelf
 from galewatch.evidence.deploys.unasked import Unasked
 from galewatch.evidence.deploys.unlisted import Unlisted
 from galewatch.evidence.rations import Rations
@@ -51,7 +52,7 @@ class Histories:
 
     def __init__(self, world: World, rations: Rations) -> None:
         self.world, self.rations = world, rations
-        self.by_series: dict[int, History] = {}
+        self.by_series = Shelf()
         self.ledgers: dict[int, Ledger] = {}
         self.unlisted = Unlisted(rations)
         self._reviews: list[_Review] = []

@@ -4,7 +4,7 @@ Invariant: a part's bytes depend only on the log and on which series it has. The
 own numbers, of where rows lay, or of restores on the way.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Mapping
 from functools import cached_property, reduce
 from typing import Any, TypeVar
 
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
+from galewatch.evidence.deploys.shelf import Shelf
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.evidence.stored.observed import Observed
 from galewatch.native.frozen import FrozenTable, Scratch
@@ -31,12 +32,13 @@ class Capture:
         tables: Tables,
         changed: Numbers,
         rest: Observed,
+        timelines: Shelf,
         numbers: FleetNumbers,
         only: NDArray[np.bool_] | None,
     ) -> None:
-        """`changed` and `rest` are copies of all but the tables, still in the fold's own numbers."""
+        """`changed`, `rest` and `timelines` are copies of all but the tables, in the fold's own numbers."""
         world, self._changed, self._rest = tables.world, changed, rest
-        self._signals = world.policy.signals
+        self._signals, self._timelines = world.policy.signals, timelines
         self._fleet_series = numbers.fleet_numbers(np.arange(len(changed)))
         self._fleet_slots = {
             of: numbers.fleet_slots(of, np.arange(world.catalog.subjects(of))) for of in SUBJECTS
@@ -68,7 +70,7 @@ class Capture:
             records=records,
             facts=self._among(rest.facts, series),
             labels=self._among(rest.labels, series),
-            notices=self._among(rest.notices, series),
+            notices=self._among(self._timelines, series, self._timelines.peek),
             ledgers=self._among(rest.ledgers, series),
             changes=memoryview(changes.tobytes()),
         )
@@ -77,7 +79,9 @@ class Capture:
     def _rooms(self) -> dict[int, Observed]:
         return self._rest.rooms()
 
-    def _among(self, by_series: dict[int, T], series: Numbers) -> dict[int, T]:
+    def _among(
+        self, by_series: Mapping[int, T], series: Numbers, read: Callable[[int], T] | None = None
+    ) -> dict[int, T]:
         if not by_series:
             return {}
         if (is_key := self._keys.get(id(by_series))) is None:
@@ -85,7 +89,7 @@ class Capture:
             is_key[np.fromiter(by_series, np.int64)] = True
             self._keys[id(by_series)] = is_key
         own = series[is_key[series]]
-        values = map(by_series.__getitem__, own.tolist())
+        values = map(read or by_series.__getitem__, own.tolist())
         return dict(zip(self._fleet_series[own].tolist(), values, strict=True))
 
     def _stored_tables(self, series: Numbers) -> tuple[list[StoredTable], memoryview]:

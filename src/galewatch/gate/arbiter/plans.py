@@ -14,6 +14,8 @@ from galewatch.policy.world import Need
 
 NEEDS_MAX = 16_384
 """More than a storm has in play at once."""
+KEPT_S = 60.0
+"""All answers are dropped this often, since each holds on to its arguments, even after its target has left."""
 
 T = TypeVar("T")
 
@@ -23,6 +25,7 @@ class Plans:
         self._actions, self._clock = outline.policy.actions, clock
         self._plans: dict[Need | str, tuple[object, Plan | None]] = {}
         self._releases: dict[Need | str, tuple[object, Release]] = {}
+        self._emptied_at = clock.steady
 
     def plan(self, need: Need, standing: Standing, notices: History) -> Plan | None:
         """The action as it would be taken now. Time can only end a plan, so what is kept ignores it."""
@@ -30,7 +33,7 @@ class Plans:
         kept = self._plans.get(key)
         if kept is None or kept[0] != (standing, notices):
             planned = plan(need.kind, self._actions[need.kind], standing, notices, -math.inf)
-            _keep(self._plans, key, kept := ((standing, notices), planned))
+            self._keep(self._plans, key, kept := ((standing, notices), planned))
         return None if kept[1] is None or self._clock.time > kept[1].expires else kept[1]
 
     def release(
@@ -45,11 +48,12 @@ class Plans:
         if kept is None or kept[0] != (notices, rollbacks, unheeded):
             within_s = self._actions[need.kind].reverts_deploy_within_s or 0
             release = current_release(notices, rollbacks, within_s, unheeded)
-            _keep(self._releases, need, kept := ((notices, rollbacks, unheeded), release))
+            self._keep(self._releases, need, kept := ((notices, rollbacks, unheeded), release))
         return kept[1]
 
-
-def _keep(table: dict[Need | str, T], key: Need | str, value: T) -> None:
-    if len(table) >= NEEDS_MAX:
-        table.clear()
-    table[key] = value
+    def _keep(self, table: dict[Need | str, T], key: Need | str, value: T) -> None:
+        if len(table) >= NEEDS_MAX or self._clock.steady > self._emptied_at + KEPT_S:
+            self._emptied_at = self._clock.steady
+            self._plans.clear()
+            self._releases.clear()
+        table[key] = value

@@ -344,8 +344,8 @@ class Shard:
         self._examine_rollouts(slot for slot, one in topology.rollouts.items() if one.stalled)
         self._examine_scrapes([*topology.version_by_label, *topology.unconfirmed])
 
-        for series, history in self.seen.histories.by_series.items():
-            if Level(notices=history).ailing_since < NEVER:
+        for series in (timelines := self.seen.histories.by_series):
+            if Level(notices=timelines.peek(series)).ailing_since < NEVER:
                 self.examine(self.seen.world.needs_reading(series))
 
     def _examine_rollouts(self, services: Iterable[int]) -> None:

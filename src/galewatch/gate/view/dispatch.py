@@ -23,7 +23,8 @@ from galewatch.gate.view.view import View
 from galewatch.gate.work import Edit, Pages, PagesWanted, Work, WorkWanted
 
 NOTICES_LISTED_MAX = 1000
-ACT_CHANGES_KEPT = 20_000
+ACT_CHANGES_KEPT, ACT_CHANGES_KEPT_S = 20_000, 60.0
+"""An executor that is further behind gets all its unfinished actions afresh."""
 RESERVE_AFTER_S = 5.0
 """Every zone's worker has had its turn by then."""
 _RESERVES = ""
@@ -33,7 +34,8 @@ _RESERVES = ""
 class Dispatcher:
     def __init__(self, view: View) -> None:
         self._view = view
-        self._changes: deque[tuple[int, str, Act]] = deque()
+        self._changes: deque[tuple[int, float, str, Act]] = deque()
+        """Each after its entry's index and steady time, and its group."""
         self._placement = view.roster.placements
         self._changes_from = self._paged_index = self.newest_index = view.clock.index
         self._due_at: dict[str, float] = {}
@@ -44,13 +46,16 @@ class Dispatcher:
 
     def publish(self, output: Output) -> None:
         index, placement = self._view.clock.index, self._view.roster.placements
+        now = self._view.clock.steady
         if placement != self._placement:
             self._changes.clear()
             self._placement, self._changes_from, self._paged_index = placement, index, index
-        self._changes.extend((index, self._group_of(act.id), act) for act in output.acts.values())
+        self._changes.extend((index, now, self._group_of(act.id), act) for act in output.acts.values())
         lasted = self._newly_lasted(output.acts.values())
-        self._changes.extend((index, _RESERVES, act) for act in lasted)
-        while len(self._changes) > ACT_CHANGES_KEPT:
+        self._changes.extend((index, now, _RESERVES, act) for act in lasted)
+        while self._changes and (
+            len(self._changes) > ACT_CHANGES_KEPT or self._changes[0][1] + ACT_CHANGES_KEPT_S < now
+        ):
             self._changes_from = self._changes.popleft()[0]
         if output.paged:
             self._paged_index = index
@@ -81,7 +86,7 @@ class Dispatcher:
             if is_reserve:
                 held.update(action for action, at in self._due_at.items() if at <= view.clock.time)
             acts = {a.id: a for a in view.live.values() if a.id in held or self._group_of(a.id) in groups}
-        for index, group, act in () if whole else reversed(self._changes):
+        for index, _, group, act in () if whole else reversed(self._changes):
             if index <= after:
                 break
             if group == _RESERVES:

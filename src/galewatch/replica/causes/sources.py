@@ -182,7 +182,7 @@ class Sources:
         """When it began, and when it last made progress."""
         world = self.seen.world
         if world.deploy_signal:
-            history = self.seen.histories.by_series.get(world.series[world.deploy_signal].item(own_service))
+            history = self.seen.histories.by_series.peek(world.series[world.deploy_signal].item(own_service))
             for deploy in changes(history)[-1:] if history else ():
                 return deploy.ts, deploy.progress
         return -math.inf, -math.inf

@@ -154,7 +154,7 @@ class Fingerprints:
     def _take(self, series: int) -> int:
         """0 for no belief."""
         seen = self.beliefs.seen
-        if notices := seen.histories.by_series.get(series):
+        if notices := seen.histories.by_series.peek(series):
             gist: object = [(one.position, one.ts, one.version, one.failing) for one in notices]
         elif (gist := facts.gist(seen.facts.get(series, ()))) == facts.gist(()):
             return 0

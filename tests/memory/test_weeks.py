@@ -1,0 +1,85 @@
+"""Once its windows have filled, no part of a gate, a feeder or a worker grows with the log."""
+
+from collections import Counter, defaultdict
+
+import pytest
+
+from benchmarks.beliefs.census import census
+from galewatch.gate.arbiter import fences
+from galewatch.gate.gate import Gate
+from galewatch.gate.view import view
+from galewatch.gate.work import WorkWanted
+from galewatch.native import adjacency
+from galewatch.policy import slots
+from tests.gate.rig import WORKERS
+from tests.memory.ageing import LASTING, Ageing
+
+FILLING_DAYS, DAYS = 32, 24
+"""The longest window is 30 days."""
+SWING_DAYS = 8
+"""Retired names gather until an epoch frees them, so a field's size is its greatest in so many days."""
+BYTES_A_DAY_MAX = 100
+"""For any one field: a name and its place in a table."""
+
+
+@pytest.fixture(autouse=True)
+def small_tables(monkeypatch):
+    """These are bounded by a count, which so small a fleet would take years to reach."""
+    monkeypatch.setattr(slots, "SPARE_MIN", {"host": 12, "tenant": 4, "service": 4, "instance": 72})
+    monkeypatch.setattr(view, "ANSWERS_MAX", 20)
+    monkeypatch.setattr(adjacency, "_SPARE_MIN", 16)
+    monkeypatch.setattr(fences, "TARGETS_MAX", 20)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_no_field_grows_though_no_name_is_ever_used_again(seed):
+    fleet, sizes = Ageing(seed), []
+    parts = {
+        "gate": (fleet.gate, fleet.dispatcher),
+        "feeder": fleet.zone.shares,
+        "worker": fleet.workers["whole"],
+        "slices": fleet.zone.workers,
+    }
+    for days in FILLING_DAYS, DAYS - SWING_DAYS:
+        fleet.live(days)
+        sizes.append(most := defaultdict(Counter))
+        for _ in range(SWING_DAYS):
+            fleet.live(1)
+            for name, part in parts.items():
+                most[name] |= census(part)
+    early, late = sizes
+    grown = {
+        (name, field): size
+        for name in parts
+        for field, size in (late[name] - early[name]).items()
+        if size > DAYS * BYTES_A_DAY_MAX
+    }
+    assert not grown
+
+
+def test_a_deploy_of_long_ago_takes_few_bytes_even_just_after_a_restart():
+    fleet = Ageing(3)
+
+    def sizes():
+        gates = fleet.gate, Gate(fleet.gate.checkpoint())
+        folds = *(gate.seen for gate in gates), fleet.workers["whole"].beliefs.seen
+        return [census(seen.histories.by_series).total() for seen in folds]
+
+    fleet.live(1)
+    early = sizes()
+    fleet.live(4)
+    deploys = 4 * 3 * len(LASTING)
+    assert len(fleet.gate.seen.notices("web")) == 16
+    fleet.rest(60, 1)
+    assert max(after - before for before, after in zip(early, sizes(), strict=True)) < 100 * deploys
+
+
+def test_an_executor_that_missed_forgotten_changes_gets_its_actions_afresh():
+    fleet = Ageing(4)
+    before = fleet.gate.clock.index
+    fleet.request("drain_host", "h10")
+    told = fleet.gate.clock.index
+    fleet.rest(61)
+    works = [fleet.dispatcher.work(WorkWanted(name, before, [])) for name in WORKERS]
+    assert all(work.whole and [act.target for act in work.acts] == ["h10"] for work in works)
+    assert not fleet.dispatcher.work(WorkWanted("n1", told, [])).whole
