@@ -3,6 +3,7 @@
 import gc
 import sys
 from collections import Counter, deque
+from collections.abc import Callable
 from types import ModuleType
 
 import msgspec
@@ -11,7 +12,7 @@ import numpy as np
 FIELDS_NAMED = 3
 
 
-def census(root: object) -> Counter[str]:
+def census(root: object, size_of: Callable[[object], int] = sys.getsizeof) -> Counter[str]:
     """Bytes, by the last few fields on the shortest way to them.
 
     An array counts whole, even if it was never written. Functions and their caches do not count.
@@ -24,7 +25,7 @@ def census(root: object) -> Counter[str]:
         if id(item) in seen or callable(item) or isinstance(item, ModuleType):
             continue
         seen[id(item)] = item
-        sizes[" ".join(path)] += sys.getsizeof(item) + (item.nbytes if isinstance(item, memoryview) else 0)
+        sizes[" ".join(path)] += size_of(item) + (item.nbytes if isinstance(item, memoryview) else 0)
         for name, value in _fields(item).items():
             queue.append((value, (*path[1 - FIELDS_NAMED :], f"{type(item).__name__}.{name}")))
         queue.extend((each, path) for each in _contents(item))

@@ -1,5 +1,6 @@
 """Once its windows have filled, no part of a gate, a feeder or a worker grows with the log."""
 
+import sys
 from collections import Counter, defaultdict
 
 import pytest
@@ -31,6 +32,11 @@ def small_tables(monkeypatch):
     monkeypatch.setattr(fences, "TARGETS_MAX", 20)
 
 
+def steady_size(item):
+    """A hash table counts by its items, since it may double at any time while they come and go."""
+    return 40 * len(item) if isinstance(item, dict | set) else sys.getsizeof(item)
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_no_field_grows_though_no_name_is_ever_used_again(seed):
     fleet, sizes = Ageing(seed), []
@@ -46,7 +52,7 @@ def test_no_field_grows_though_no_name_is_ever_used_again(seed):
         for _ in range(SWING_DAYS):
             fleet.live(1)
             for name, part in parts.items():
-                most[name] |= census(part)
+                most[name] |= census(part, steady_size)
     early, late = sizes
     grown = {
         (name, field): size
