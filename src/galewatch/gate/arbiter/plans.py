@@ -15,7 +15,7 @@ from galewatch.policy.world import Need
 NEEDS_MAX = 16_384
 """More than a storm has in play at once."""
 KEPT_S = 60.0
-"""All answers are dropped this often, since each holds on to its arguments, even after its target has left."""
+"""All answers are dropped this often, since each holds on to its arguments, even once its target has left."""
 
 T = TypeVar("T")
 
