@@ -8,7 +8,7 @@ Invariant: a read gives a timeline equal to the one that was stored, with the sa
 
 from collections import OrderedDict
 from collections.abc import Iterator, MutableMapping
-from typing import Any
+from typing import Any, TypeVar, overload
 
 import msgspec
 import zstandard
@@ -20,6 +20,7 @@ OPEN_S = 30.0
 CLOSED_AT_ONCE = 64
 """So that a call takes a few milliseconds at most."""
 
+T = TypeVar("T")
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(History).decode
 _FIELD_NAMES = zstandard.ZstdCompressionDict(
     _encode([one.__struct_fields__ for one in (Failure, Proof, Headcount, Verdict, Notice)]),
@@ -61,7 +62,13 @@ class Shelf(MutableMapping[int, History]):
         new._all = self._all.copy()
         return new
 
-    def get(self, series: int, default: Any = None) -> Any:
+    @overload
+    def get(self, series: int, /) -> History | None: ...
+
+    @overload
+    def get(self, series: int, /, default: T) -> History | T: ...
+
+    def get(self, series: int, /, default: Any = None) -> Any:
         found = self._all.get(series, default)
         return self[series] if type(found) is bytes else found
 
