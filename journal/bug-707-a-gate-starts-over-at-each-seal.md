@@ -24,4 +24,20 @@ One run each, with two shards, on cores that other work shared. The chaos runs' 
 | 1 | A first start with 50,000 hosts and no load, and then a restart of all | Ready after 62 s, and after 48 s |
 
 In the second, the log had a leader 13 s after the stop began, and the gates were current after 29 to 33 s. None started over or was killed. Acknowledgements came back with the gates, since a gateway that has just started needs one for its names.
-So no loop was found, but the gap stays open. No fix was built. The first start of [bug 903](bug-903-slow-first-start.md) that never became ready did not recur.
+So no loop was found, but the gap stays open. The first start of [bug 903](bug-903-slow-first-start.md) that never became ready did not recur.
+
+## No acknowledgement until a gate is current
+
+**Open.** A gateway keeps nothing on disk, and only a current gate can tell it the policy. It cannot store events without that, even by name: the policy says which other signals get a copy of an event, and which events are facts, and the frame records both.
+To acknowledge them anyway would store evidence that those signals never count.
+
+**Test.** `tests/known_bugs/test_new_gateways.py` pauses all five gates. A gateway that was running acknowledges, and the drain follows once they resume. One that was restarted answers 503, which is the expected failure.
+
+**The attempt.** In `experiments/saved-names.patch` a gateway saves each whole catalog with the settings, and starts from that file. The leader declines its frames if the policy has changed since, as for a gateway that was paused. It passes that test, but is not in the product. By reading:
+
+- The file is renewed only with a whole catalog, so after most edits of the policy it no longer helps.
+- Nothing ties the file to its cluster, and queries and the roster would run on settings of any age.
+- While no gate answers, a gateway soon refuses all but modest senders. So it would not close the gap under the load that showed it.
+- If the inventory has changed, events carry their names, which gives starved gates more to do.
+
+It was not run on starved cores.

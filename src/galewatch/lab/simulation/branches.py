@@ -39,7 +39,12 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     ),
     (Leader, "resign", "log: a leader stepped down", None),
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
-    (Upkeep, "_stored", "log: a segment was copied from a peer", lambda _, segments, error: not error),
+    (
+        Upkeep,
+        "_stored",
+        "log: a segment was copied from a peer",
+        lambda _, source, segments, error: not error,
+    ),
     (Repair, "_fetch", "gate: a sealed file was asked of a peer", None),
     (Stances, "start", "replicas: beliefs started from the gate's fold", lambda _, beliefs: beliefs.groups),
     (Share, "take", "replicas: events came from a feeder", None),

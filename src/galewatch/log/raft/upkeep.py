@@ -2,7 +2,7 @@
 
 A gap left by a snapshot and a segment lost to damage are the same problem. Files are read and written by
 chores, which the driver runs one at a time, apart from the store's jobs, so that neither holds up the other.
-One segment is fetched while the last is being checked and stored. Expired segments are deleted here too.
+Segments are fetched while the last is being checked and stored. Expired segments are deleted here too.
 
 Invariant: a copy goes on the shelf only after every byte of it has been checked, and it is on disk.
 """
@@ -19,6 +19,7 @@ from galewatch.errors import Malformed
 from galewatch.log import ranges, segment
 from galewatch.log.messages import Markers, Piece, Scrub, WantPiece
 from galewatch.log.raft.census import Census
+from galewatch.log.raft.fetcher import Fetcher
 from galewatch.log.raft.state import State
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
@@ -46,12 +47,9 @@ class Upkeep:
         self._census = census
         self._chores: deque[Chore] = deque()
         self._running = False
-        self._source: str | None = None
-        self._wanted = 0
-        self._pieces: list[bytes] = []
-        self._received_bytes = 0
+        self._fetcher = Fetcher(state, census)
         self._ask_at = -math.inf
-        """When to ask, and then another peer: the last request has had its time, or there is none."""
+        """Nothing is asked for until then, after a copy that could not be used."""
         self._storing: list[tuple[int, int]] = []
         self._swept_index = 0
         """No expired segment up to here is known to be on the disk."""
@@ -78,8 +76,7 @@ class Upkeep:
 
     def tick(self) -> None:
         state, local = self._state, self._state.store.shelf.local
-        if state.now >= self._ask_at:
-            self._ask(another=True)
+        self._ask()
         if state.now >= self._list_at and not self._chores:
             self._list_at = state.now + state.settings.listing_s
             nowhere = ranges.difference(self._census.missing, self._census.obtainable)
@@ -110,58 +107,37 @@ class Upkeep:
             self._chores.append(partial(self._scrub, held))
 
     def on_piece(self, piece: Piece) -> None:
-        """Every member has the same bytes, so a late piece from an earlier source is as good as any."""
-        state = self._state
-        if (piece.index, piece.offset) != (self._wanted, self._received_bytes):
-            return
-        offered = Segment.named(piece.name or "")
-        if offered is None or offered.first_index != self._wanted or not piece.data:
-            self._ask_at = min(self._ask_at, state.now + state.settings.resend_s)
-            return
-        self._source = piece.sender
-        self._pieces.append(piece.data)
-        self._received_bytes += len(piece.data)
-        if self._received_bytes >= piece.size:
-            self._store([offered], partial(self._store_copy, offered, self._pieces))
+        if whole := self._fetcher.on_piece(piece):
+            offered, pieces = whole
+            self._store(piece.sender, [offered], partial(self._store_copy, offered, pieces))
         self._ask()
 
     def on_markers(self, answer: Markers) -> None:
-        if answer.markers[0].first_index == self._wanted:
-            last_missing = next((last for first, last in self._census.missing if first == self._wanted), 0)
+        if self._fetcher.is_fetching(wanted := answer.markers[0].first_index):
+            last_missing = next((last for first, last in self._unstored() if first <= wanted <= last), 0)
             if markers := [marker for marker in answer.markers if marker.last_index <= last_missing]:
-                self._store(markers, partial(self._store_markers, markers))
+                self._store(answer.sender, markers, partial(self._store_markers, markers))
                 self._ask()
 
-    def _ask(self, another: bool = False) -> None:
-        state = self._state
-        wanted = ranges.difference(self._census.obtainable, ranges.union(self._storing))
-        if not wanted or len(self._storing) >= _STORING_MAX or state.store.short_of_room:
-            self.lacks_room &= bool(wanted or self._storing)
-            self._want(0)
-            self._ask_at = -math.inf
-            return
-        if wanted[0][0] != self._wanted:
-            self._want(wanted[0][0])
-        # Each peer that has it is tried in turn. The leader has enough to do, so it comes last.
-        sources = sorted(self._census.sources(self._wanted), key=lambda name: name == state.leader)
-        at = sources.index(self._source) + another if self._source in sources else 0
-        self._source = sources[at % len(sources)]
-        self._ask_at = state.now + state.settings.copy_timeout_s
-        state.send(self._source, WantPiece(state.name, state.term, self._wanted, self._received_bytes))
+    def _unstored(self) -> Ranges:
+        return ranges.difference(self._census.obtainable, ranges.union(self._storing))
 
-    def _want(self, index: int) -> None:
-        self._wanted, self._pieces, self._received_bytes = index, [], 0
+    def _ask(self) -> None:
+        state, wanted = self._state, self._unstored()
+        self.lacks_room &= bool(wanted or self._storing)
+        self._fetcher.want([] if state.store.short_of_room else wanted)
+        if len(self._storing) < _STORING_MAX and state.now >= self._ask_at:
+            self._fetcher.ask()
 
     def _give(self, want: WantPiece, name: str | None, size: int, data: bytes) -> None:
         state = self._state
         state.send(want.sender, Piece(state.name, state.term, want.index, want.offset, name, size, data))
 
-    def _store(self, segments: list[Segment], write: Callable[[], None]) -> None:
+    def _store(self, source: str, segments: list[Segment], write: Callable[[], None]) -> None:
         self._storing.append((segments[0].first_index, segments[-1].last_index))
-        self._chores.append(partial(self._try_storing, segments, write))
-        self._want(0)
+        self._chores.append(partial(self._try_storing, source, segments, write))
 
-    def _stored(self, segments: list[Segment], error: Malformed | DiskFull | None) -> None:
+    def _stored(self, source: str, segments: list[Segment], error: Malformed | DiskFull | None) -> None:
         state, first = self._state, segments[0]
         self._storing.remove((first.first_index, segments[-1].last_index))
         self.lacks_room = isinstance(error, DiskFull)
@@ -169,15 +145,14 @@ class Upkeep:
             for stored in segments:
                 state.store.shelf.add(stored)
             self._swept_index = min(self._swept_index, first.first_index - 1)  # It may have just expired.
-            if not self._wanted:
-                self._ask()
+            self._ask()
             return
         logger.warning("cannot use the copy of %s: %s", first.name, error)
-        self._want(0)
         self._ask_at = state.now + (
             state.settings.copy_timeout_s if self.lacks_room else state.settings.resend_s
         )
         if isinstance(error, Malformed):  # Whoever has the bad copy should stop offering it.
+            self._fetcher.distrust(source)
             for name in self._census.sources(first.first_index):
                 state.send(name, Scrub(state.name, state.term, first.first_index))
 
@@ -214,13 +189,13 @@ class Upkeep:
             return partial(self.discard, held, str(error))
         return partial(self._give, want, held.name, size, data)
 
-    def _try_storing(self, segments: list[Segment], write: Callable[[], None]) -> Outcome:
+    def _try_storing(self, source: str, segments: list[Segment], write: Callable[[], None]) -> Outcome:
         try:
             write()
         except (Malformed, DiskFull) as error:
             self._remove_if_there(segments[0].name + PARTIAL)
-            return partial(self._stored, segments, error)
-        return partial(self._stored, segments, None)
+            return partial(self._stored, source, segments, error)
+        return partial(self._stored, source, segments, None)
 
     def _store_copy(self, offered: Segment, pieces: list[bytes]) -> None:
         data = b"".join(pieces)
