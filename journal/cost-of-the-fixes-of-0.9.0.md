@@ -28,3 +28,15 @@ After the fixes to series, discovery, clocks and fences, the same was run three 
 | Acknowledgement, p99, ms | 116, 138, 87 | 87, 163, 155 |
 | Cores | 3.47, 3.58, 2.98 | 3.30, 3.22, 3.30 |
 | Memory, MB | 949, 914, 927 | 948, 933, 953 |
+
+After the fixes to hangs, pages and overloads, `hard-leader-killed` was run in the same way, with seed 3703.
+
+| | 0.8.0, `39ed4a0` | `5719290d` |
+|---|---|---|
+| Promises | Kept | Kept |
+| Missed; look-alikes acted on | 0 of 6,836; 0 of 249 | 0 of 6,813; 0 of 250 |
+| Time to decision, p99, s | 3.11, 3.06, 3.02 | 3.16, 2.98, 3.41 |
+| p99 on fast series, s | 2.78, 3.74, 3.33 | 3.59, 3.02, 4.12 |
+| Acknowledgement, p99, ms | 92, 83, 140 | 107, 149, 154 |
+| Cores | 4.20, 3.95, 4.11 | 4.00, 3.78, 4.16 |
+| Memory, MB | 969, 947, 959 | 987, 988, 999 |

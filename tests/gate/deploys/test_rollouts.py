@@ -559,3 +559,20 @@ def test_instances_that_go_down_with_their_hosts_are_no_failing_deploy(web, host
     web.update(V2[4:], ready=False)
     web.wait(65)
     assert "deploy not ready" in web.paged
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_version_that_was_never_ready_is_passed_over_whenever_its_notice_comes(is_late):
+    web = Web(1, V1[:1])
+    web.scrape(V1[:1])
+    web.patch(updates=[{"service": "web", "instances": [{"id": V1[0], "host": "h0", "ready": False}]}])
+    web.wait(1)
+    began = web.time
+    if not is_late:
+        web.deploy("v2")
+    web.scrape(V1[:1])
+    web.deploy("v3")
+    if is_late:
+        web.deploy("v2", age_s=web.time - began)
+    web.scrape(bad=V1[:1])
+    assert web.proposed == ("v3", "v1")
