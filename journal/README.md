@@ -256,6 +256,8 @@ Redesigns and checks that came of them:
 - [Two releases, one log](two-releases-one-log.md)
 - [A series that fired owes a healthy run](a-debt-of-a-healthy-run.md)
 - [Testing holds, retention and Kubernetes's verbs](testing-holds-retention-and-verbs.md)
+- [Testing the watch on hangs, refusals by lag, and the log's time](testing-hangs-lag-and-time.md)
+- [Testing the fixes of recoveries, drills and receivers](testing-recoveries-and-receivers.md)
 - [Testing the work on speed](testing-the-speed-work.md), and [the checks that it changed](review-of-checks-changed-for-speed.md)
 - [Why the same storms required fewer actions](fewer-required-actions.md)
 - [A ledger of versions](a-ledger-of-versions.md)
@@ -856,6 +858,7 @@ Redesigns and checks that came of them:
 | [2104](bug-2104-short-dates-are-guessed.md) | `send` read `27/1/6` as 2006 |
 | [2105](bug-2105-console-hides-a-stop-or-a-dead-machine.md) | the console hid a stop or a dead machine, and gave false reasons |
 | [2106](bug-2106-the-manual-contradicted-itself.md) | the manual contradicted itself |
+| [2112](bug-2112-memory-does-not-level-off.md) | memory does not level off |
 | [2121](bug-2121-a-status-that-was-not-written-yet.md) | a Kubernetes test failed now and then |
 | [2122](bug-2122-lenient-checks.md) | the chaos tests ignored missed actions, and some checks were eased |
 | [2131](bug-2131-old-members-act-after-a-recovery.md) | three old members acted beside the recovered cluster |
@@ -979,6 +982,7 @@ Redesigns and checks that came of them:
 | [2435](bug-2435-the-upgrade-forgets-a-cancelled-step.md) | the upgrade forgets that a person cancelled a step, or asked for it |
 | [2436](bug-2436-a-clocks-step-lowers-a-rate.md) | a step of a sender's clock lowered its rates, and undrained a faulty host |
 | [2437](bug-2437-a-lost-historys-prefix-lifts-a-hold.md) | a prefix from a lost history lifted a newer hold |
+| [2438](bug-2438-a-late-notice-passes-for-ready.md) | a rollback went back to a version that was never ready, if its notice came late |
 | [2440](bug-2440-a-flap-passes-for-a-rollbacks-echo.md) | a flapping inventory passed for the echo of an earlier rollback |
 | [2441](bug-2441-an-outcome-overlooks-a-newcomer.md) | an outcome overlooks a newcomer's healthy samples (open) |
 | [2445](bug-2445-a-drill-stopped-its-original.md) | a drill stopped its original, and resolved its incidents |
@@ -986,5 +990,6 @@ Redesigns and checks that came of them:
 | [2485](bug-2485-an-archives-outage-made-a-recovery-yield.md) | an archive's outage made a real recovery yield to the old members |
 | [2486](bug-2486-a-drills-own-page-closed-an-incident.md) | a drill's own page closed its original's incident |
 | [2495](bug-2495-a-passing-lag-refuses-ordinary-load.md) | a lag that would pass made gateways refuse ordinary load |
+| [2497](bug-2497-a-slow-load-looks-like-a-hang.md) | a sound gate was killed after a slow load |
 | [2506](bug-2506-many-clusters-hide-a-failed-scrape.md) | among many clusters, a series ignored its own cluster's `up` |
 | [2507](bug-2507-uneven-batches-have-no-rate.md) | a counter that came in uneven batches had no rate |
