@@ -166,3 +166,30 @@ def test_a_persons_drain_stands_in_for_one_that_an_edit_added():
     rig.request("drain", "h1")
     rig.finish()
     assert climb(rig) == ["kick", "reboot", "drain", "fence"]
+
+
+@pytest.mark.parametrize("params", ["", ", params: {card: {label: card}}"], ids=["whole", "items"])
+@pytest.mark.parametrize("neighbour", ["none", "is silent", "leaves later", "reports again"])
+def test_the_failing_instances_departure_does_not_show_that_its_host_came_back(params, neighbour):
+    text = FAULTY.replace("busy: {of: host}", "busy: {of: instance}")
+    when = "target: host, when: [{condition: busy, is: firing, on_more_than: 0.4}]"
+    reboot = f"reboot: {{{when}{params}, settles_s: 60}}"
+    rig = Rig(f"{text}  drain: {{{WHEN}}}\n  {UNDRAIN}\n  {reboot}\n".encode())
+    rig.patch(hosts=[{"id": "new", "rack": "r0"}])
+    failing, well = sorted(rig.gate.world.targets["service"])[:2]
+    rig.fail("new")
+    rig.do("drain", "new")
+    for service, value in [(failing, 50), (well, 0)][: 1 + (neighbour != "none")]:
+        rig.move(service, "new", "h1")
+        rig.send("busy", *[value] * 3, service=service, host="new", labels={"card": service})
+    assert rig.vote("reboot", "new", params={"card": failing} if params else {}) == ["act"]
+    rig.finish(rig.last_act())
+    for service in [failing, well][: 1 + (neighbour == "leaves later")]:
+        rig.wait(5)
+        rig.move(service, "h1", "h2")
+    rig.wait(5)
+    if neighbour == "reports again":
+        rig.send("busy", 0, 0, 0, service=well, host="new", labels={"card": well})
+    rig.wait(11)
+    rig.heal("new")
+    assert rig.vote("undrain", "new") == ["act" if neighbour == "reports again" else "other_cause"]

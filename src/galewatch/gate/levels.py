@@ -74,7 +74,7 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     last_heard: float = -math.inf
     """If it is a host's and blind: the `ts` of its symptom's newest sample, or infinity if none is left."""
     leavers_heard: float = -math.inf
-    """Likewise, of the instances that have left it."""
+    """The same, as it was when its instances last changed. It is told until samples show a recovery."""
     unsettled_since: float = NEVER
     """Since when some premise has been unknown on every instance though samples arrive, as after an edit."""
     other_causes: tuple[DrainCause, ...] = ()
@@ -155,6 +155,7 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
             and self.shows is CLEAR
             and not (self.is_stalled or self.items)
             and self.ailing_since == NEVER
+            and self.leavers_heard == -math.inf
         )
 
     @property

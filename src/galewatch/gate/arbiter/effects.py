@@ -63,6 +63,12 @@ def undone_by(kinds: Needs, state: TargetState, kind: str, item: Item) -> Force 
     return state.in_force.get(declared.undoes + item) if declared and declared.undoes else None
 
 
+def came_back(heard: float, force: Force, drain: Force | None, settling_s: float) -> bool:
+    """Whether an instance's sample of that date shows that its drained host has returned from an action."""
+    was_drained_later = drain is not None and drain.finished >= force.finished
+    return heard - force.finished > (0 if was_drained_later else settling_s)
+
+
 class Effects:
     def __init__(self, kinds: Needs, targets: Targets, cases: Cases, controls: Controls) -> None:
         self._kinds, self._targets, self._cases, self._controls = kinds, targets, cases, controls
@@ -146,14 +152,11 @@ class Effects:
         """
         policy, level = self._kinds.policy, self._cases[need].level.of(force.item)
         is_emptied = level.last_heard == NEVER
-        heard_for_s = (level.leavers_heard if is_emptied else level.last_heard) - force.finished
-        if drain is not None and drain.finished >= force.finished:
-            came_back = heard_for_s > 0
-        else:
-            came_back = is_emptied and heard_for_s > policy.actions[need.kind].settling_s
+        heard = level.leavers_heard if is_emptied else level.last_heard
+        settling_s = policy.actions[need.kind].settling_s if is_emptied else NEVER
         return (
             level.is_silent
-            and came_back
+            and came_back(heard, force, drain, settling_s)
             and level.shows is not FIRING
             and all(
                 policy.signals[policy.conditions[member].signal].of == "instance"

@@ -211,6 +211,9 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             shows = State.FIRING if symptoms and not is_rollback else ailments.shown(found, has_gone)
         is_unknown = not (symptoms or has_gone) and found.is_blind()
         is_unsettled = is_unknown and not is_rollback and _is_only_unsettled(found)
+        is_unproven = found.need.kind not in found.seen.world.lasting and (
+            self.absent_since < NEVER or not (symptoms or has_gone)
+        )
         return Level(
             symptoms=symptoms,
             has_gone=has_gone,
@@ -219,7 +222,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             owed_since=self.owed_since,
             is_blind=is_unknown and not is_unsettled,
             last_heard=ailments.last_heard(found) if is_unknown and not is_unsettled else QUIET.last_heard,
-            leavers_heard=self.leavers_heard if is_unknown else QUIET.leavers_heard,
+            leavers_heard=self.leavers_heard if is_unproven else QUIET.leavers_heard,
             unsettled_since=min(self.told.unsettled_since, found.time) if is_unsettled else NEVER,
             other_causes=other_causes(found) if symptoms else (),
             look_alike=because,

@@ -7,10 +7,11 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.aftermath.expiry import RETURN_AWAITED_S
 from galewatch.gate.arbiter.aftermath.trials import no_better
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.effects import OTHER_CAUSE
+from galewatch.gate.arbiter.effects import OTHER_CAUSE, came_back
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.targets import Force, Targets, TargetState, Undone
+from galewatch.gate.levels import QUIET
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
@@ -210,4 +211,17 @@ class Aftercare:
             kind not in self._outline.undos
             and not force.half_done
             and self._cases.level(kind, target).of(force.item).has_gone
+            and not self._may_be_down(Need(kind, target), force)
+        )
+
+    def _may_be_down(self, need: Need, force: Force) -> bool:
+        """Whether a drained host's symptom went only with its failing instances, as it does if it is dead."""
+        level, outline = self._cases[need].level, self._outline
+        heard = level.leavers_heard
+        if heard == QUIET.leavers_heard or (force.item and level.of(force.item).left_at == NEVER):
+            return False
+        return any(
+            not came_back(heard, force, drain, outline.policy.actions[need.kind].settling_s)
+            for name, drain in self._targets[outline.key_of(need)].in_force.items()
+            if drain.kind(name) in outline.taking_out and drain.kind(name) in outline.undos
         )

@@ -294,10 +294,20 @@ class World:
                 is_observed = self.evidence.is_observed(kind, subject, self._position())
                 if vetoed:
                     self._see_symptom_go(remedy, subject, time, is_observed)
-                if holds and is_observed:
+                if holds and is_observed and not self._may_be_down(holders[subject.id]):
                     self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
         return freed
+
+    def _may_be_down(self, taken: Taken) -> bool:
+        """Whether a drained host's symptom went with its failing instances, and the rest have shown nothing."""
+        policy, kind, host = self.policy, self.policy.kind_of(taken.remedy), taken.subject
+        if not (policy.takes_out(taken.action.kind) and self.evidence.debts(kind, host)):
+            return False
+        drains = (name for name in policy.kinds_on("host") if policy.takes_out(name) and policy.undo_of(name))
+        is_drained = any(self.ledger.holders_of(name, host.id) for name in drains)
+        left_time = self.evidence.absences.left_time[host]
+        return is_drained and not self.evidence.has_recovered(kind, host, left_time)
 
     def _outlasts_its_symptom(self, taken: Taken) -> bool:
         """Of an action with no undo: a failed one does, and so does a person's that an undo could lift."""
