@@ -27,4 +27,5 @@ Each ran once.
 - After a signal is renamed, its earlier samples cannot be retracted: the old name is refused, and the new one lists no decision, with `complete: true`.
 - `why` says `unknown` for a host with four clear instances and a silent one, although the action needs over 40% to fire.
 - Four rehearsals failed before these fixes, and were not traced: `307 instances` (a need is never decided), `3 blinks` (an undo after 19.4 s), `33 rivals labels instances` (a need is taken for a look-alike) and `6 items instances` (an action stays pending).
+- With `rivals labels instances`, seeds 39 and 49 act "against an operator", with and without 2505's fix. That fix shifts seed 48, which then has a wrong `unknown` outcome, and two undos that wait 23 s before its rule applies to their host.
 - Not tried: 2440, 2380's load, and the console beyond its own tests.
