@@ -300,7 +300,7 @@ class World:
         return freed
 
     def _may_be_down(self, taken: Taken) -> bool:
-        """Whether a drained host's symptom went with its failing instances, and the rest have shown nothing."""
+        """Whether a drained host's symptom went with its failing instances, and the rest show nothing."""
         policy, kind, host = self.policy, self.policy.kind_of(taken.remedy), taken.subject
         if not (policy.takes_out(taken.action.kind) and self.evidence.debts(kind, host)):
             return False
