@@ -11,4 +11,5 @@
 **Cost.** One comparison for each notice. Not timed.
 
 **The checker.** Seed 0 of `discovery` failed in the same run, and there the checker was wrong. A version's only sample came three seconds before its pod was listed. The gate counts that, and the checker took the version for unheard.
-It now leaves that case open, as it does for other samples of unlisted pods. So it is looser by that much.
+So it did in `system` seed 1005492, where the samples were taken while their instance was listed, and its removal overtook them.
+It now leaves both cases open, as it does for other samples of unlisted pods. So it is looser by that much.

@@ -606,7 +606,7 @@ class Deploys:
     def _was_heard(self, service: str, deploy: Release, successor: Release) -> Answers:
         """Whether a sample speaks of it.
 
-        It is open if that has no value, or came after the next notice or before its pod was listed.
+        It is open if that has no value, or came after the next notice or while its instance was not listed.
         """
         first, last = _moment(deploy), _moment(successor)
         maybe = self._log.first_at(deploy.date) < self._log.all_kept_from(deploy.position)
@@ -620,8 +620,8 @@ class Deploys:
                 if member in self._members(service, each, [member])
             )
             until = NEVER if member.version else last
-            early = self._log.unplaced.get((service, signal, member.name.id or ""), [])
-            maybe |= any(first.date <= each.date < min(until, member.joined).date for each in early)
+            unplaced = self._log.unplaced.get((service, signal, member.name.id or member.name.host), [])
+            maybe |= any(first.date <= each.date < min(until, member.left).date for each in unplaced)
             if count_between(self._kept(service, signal, member).all, first, until):
                 maybe, timely = True, self._kept(service, signal, member, successor.position)
                 if not may_be_old and count_between(timely.valued, first, until):
