@@ -124,6 +124,7 @@ def test_only_three_scrapes_in_a_row_change_the_state_however_answers_repeat_lag
         ("histogram_quantile(0.5, sum by (le, host) (rate(took_bucket[5m])))", [(11, 11)]),
         ('sum by (node) (label_replace(a, "node", "$1", "host", "(.*)"))', [(7, 20), (40, 40)]),
         ('sum by (node) (label_join(a + a, "node", "", "host"))', [(7, 20), (40, 40)]),
+        ('sum by (host, kind) (label_replace(a, "kind", "ecc", "", ""))', [(7, 20), (40, 40)]),
     ],
 )
 def test_each_element_has_the_oldest_and_newest_scrape_behind_it(ask, text, dates):

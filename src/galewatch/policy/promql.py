@@ -195,6 +195,7 @@ def _of_call(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> Needs
 def _of_relabelling(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> Needs:
     name, operand, texts, kept = node.func.name, node.args[0], strings_of(node), outer.grouping
     made, sources = ALL.by(texts[:1]), ALL.by(texts[2:] if name == "label_join" else texts[2:3])
+    sources = sources.without([""])  # The source of a constant label, which no `by` may name.
     if not kept.covers(made) or NAME in texts:  # Dates have no metric's name.
         return _needs(operand, outer._replace(grouping=kept & ~made), subqueries)
     read = (made | sources) & possible_labels(operand)
