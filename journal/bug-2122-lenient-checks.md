@@ -57,3 +57,16 @@ Seeds 200 to 207, plain and with `rivals` and `instances`, require 350 actions b
 | `Trials._wants_page` (read only) | Right where the gate may have ended the episode. But `may_be_over` is never taken back, so one doubtful moment waives that step's page. Still looser |
 
 Not reviewed again: the throttle test's wait, the limits of `test_pace.py`, and older allowances of the checker and the simulator.
+
+## A second review, of these changes
+
+It is model-run, by one who wrote none of them. It read the changes against the manual and ran their scripted tests, but not the random histories or the counts.
+
+| change | was the old check wrong? | is the new one as strict as the manual allows? |
+|---|---|---|
+| `verdicts.kept` | Yes: it ignored three checks | Nearly. After `restart all`, the first acknowledgement stands for a majority being up, though it may come later. So an action may take 30 s from the launch |
+| `_was_dismissed` | Yes: four noes dismiss a need, and a later majority does not undo that | Yes. It needs both the decision and the votes, and a page is still owed. A miss is excused even if all four then say yes, but so it is with no dismissal, as a wrong vote |
+| `_went_unapproved` | Yes: the approval had run out before the stop | Yes. Only the stop's own entry is judged otherwise |
+| `inspect_at_rest` | Yes: a paused leader cannot tick | Yes. The round is still checked whenever a leader acts |
+| `_unless_it_has_gone` | Yes: an undo waits until both symptoms have cleared | **No.** By reading, the conflict is not binding, so a gate that took that undo would still pass, as it did before. Only a random seed tests the change |
+| `_with_stand_ins` | Yes: a pod that leaves while firing counts against its successor | Yes. The late samples must fire, and healthy ones are still caught |

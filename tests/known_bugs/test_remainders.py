@@ -1,0 +1,142 @@
+"""What is left of six bugs in rollbacks, queries and recoveries."""
+
+import asyncio
+
+import msgspec
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from galewatch.actuators.base import Outcome
+from galewatch.actuators.http import Caller
+from galewatch.actuators.prometheus import TooLong, send_query
+from galewatch.gate import records
+from galewatch.gateway.api.promql import fetch
+from galewatch.ingest.queries import elements_of
+from galewatch.ingest.scrape_dates import Query
+from tests.actuators.kubernetes.test_beside_people import on_db
+from tests.actuators.kubernetes.test_delete_pod import server as server
+from tests.executor.paging_world import GENERATION
+from tests.executor.paging_world import world as world
+from tests.executor.test_drills import OldMembers, who_yields
+from tests.executor.test_what_receivers_have import INCIDENT, set_duty, stay_faulty
+from tests.gate.orders.test_returned_services import leave_and_return, vote
+from tests.gate.rig import Rig, policy_with
+from tests.known_bugs.staging import given, with_control
+from tests.runbooks.asking import START, serving
+
+NOW = START + 901
+
+
+@with_control("is_by_0_8_0", False, True, "2410: a rollback from before 0.9.0 has no version")
+def test_2410_a_resent_notice_repeats_no_rollback_of_a_service_that_returned(monkeypatch, is_by_0_8_0):
+    (rig := Rig()).bad_deploy("s4", "v2")
+    rig.wait(10)
+    given(vote(rig) == ["act"])
+    with monkeypatch.context() as patch:
+        if is_by_0_8_0:
+            patch.setattr("galewatch.gate.arbiter.lifecycle._reverted", lambda _: "")
+        rig.finish()
+    leave_and_return(rig)
+    rig.wait(1)
+    rig.send("deploy", None, service="s4", text="v2", age_s=13)
+    rig.errors("s4")
+    assert vote(rig).count("act") == 1
+
+
+@with_control("is_deploy_first", False, True, "2423: only a later deploy ends a restart")
+def test_2423_a_restart_holds_up_no_rollback(server, is_deploy_first):
+    """The gate's `s4` stands for the StatefulSet, whose rollout never ends."""
+
+    def deploy():
+        server.edit("statefulsets", "db")["spec"]["template"]["spec"]["containers"][0]["image"] = "app:v2"
+        rig.send("deploy", None, service="s4", text="v2")
+
+    rig = Rig(
+        policy_with(actions=["restart: {target: service, when: [{condition: service_slow, is: firing}]}"])
+    )
+    if is_deploy_first:
+        deploy()
+    for host in rig.gate.world.topology["s4"].hosts:
+        rig.send("latency_ms", 900, 900, 900, service="s4", host=host)
+    given(rig.vote("restart", "s4") == ["act"])
+    rig.claim(act := rig.last_act())
+    given(server.ask("execute", restart := on_db("restart")).outcome == Outcome.RUNNING)
+    if not is_deploy_first:
+        deploy()
+    for _ in range(12):  # Longer than the hold-down that follows a restart.
+        rig.wait(5)
+        rig.errors("s4")
+        if act.state != "done" and server.ask("settle", restart).outcome == Outcome.DONE:
+            rig.result(act, "done")
+    given(outcomes := vote(rig))
+    assert "act" in outcomes
+
+
+@pytest.fixture(scope="module")
+def ask(tmp_path_factory):
+    """A real Prometheus. The disk `own` of `h0` is last scraped at 300 s. A `spare` has no `size`."""
+    history = {}
+    for host, scrapes in ("h0", 21), ("h1", 61):
+        history[f'errors{{host="{host}",disk="own"}}'] = range(scrapes)
+        history[f'errors{{host="{host}",disk="spare"}}'] = range(61)
+        history[f'size{{host="{host}",disk="own"}}'] = [1] * 61
+    with serving(tmp_path_factory.mktemp("prometheus"), history) as ask:
+        yield ask
+
+
+@with_control("selectors", 6, 16, "2422: one piece of a query's dates is longer than the query")
+def test_2422_a_query_that_fits_a_url_passes_a_proxy_that_takes_only_get(ask, selectors):
+    """aiohttp takes a URL of 8 KiB, as nginx does."""
+    terms = " + ".join(f'errors{{job!="{n}{"x" * 300}"}}' for n in range(selectors))
+    query = Query(f"max by (host) ({terms})", 15, 120, None)
+
+    async def answer(request):
+        if request.method != "GET":
+            return web.Response(status=403)
+        data = {"resultType": "vector", "result": ask(request.query["query"], NOW)}
+        return web.Response(body=msgspec.json.encode({"status": "success", "data": data}))
+
+    async def scenario():
+        async with RawTestServer(answer) as proxy:
+            caller, url = Caller(), proxy.make_url("/")
+            given(await send_query(caller, url, query.text, elements_of))
+            try:
+                return query.measurements(await fetch(caller, url, query), NOW)
+            except TooLong:
+                return []
+            finally:
+                await caller.close()
+
+    assert {one.labels["host"] for one in asyncio.run(scenario())} == {"h0", "h1"}
+
+
+@with_control("selector", 'errors{disk="own"}', "errors", "2420: an unmatched series dates a division")
+def test_2420_a_division_whose_series_has_ended_gives_no_reading(ask, selector):
+    query = Query(f"sum by (host) (rate({selector}[20m]) / size)", 15, 120, None)
+    measured = query.measurements(ask(query.with_dates(), NOW), NOW)
+    fresh = {one.labels["host"] for one in measured if one.ts - one.span_s > NOW - 90}
+    given("h1" in fresh)
+    assert "h0" not in fresh
+
+
+@with_control("is_edited", False, True, "2486: an edited receiver counts as the drill's own")
+def test_2486_a_drill_resolves_no_incident_under_its_originals_routing_key(world, is_edited):
+    async def tell():
+        set_duty(world)
+        world.rig.record(records.NewGeneration(GENERATION, "it was recovered"))
+        world.drill_began_at = world.rig.gate.memory.controls.generation_at
+        world.rig.record(records.Stop(False))
+        if is_edited:
+            set_duty(world)
+        await stay_faulty(world, {"h0"}, 30)
+        given(INCIDENT in world.open)
+        await stay_faulty(world, (), 90)
+
+    world.run(tell())
+    assert INCIDENT in world.open
+
+
+@with_control("unreadable", 899, 900, "2485: the entry before their outage must be read")
+def test_2485_a_recovered_cluster_does_not_yield_to_members_that_return(unreadable):
+    assert who_yields(OldMembers(5, [*range(900), *range(1100, 1130)], unreadable)) == ["old"]
