@@ -258,6 +258,7 @@ Redesigns and checks that came of them:
 - [Testing holds, retention and Kubernetes's verbs](testing-holds-retention-and-verbs.md)
 - [Testing the watch on hangs, refusals by lag, and the log's time](testing-hangs-lag-and-time.md)
 - [Testing the fixes of recoveries, drills and receivers](testing-recoveries-and-receivers.md)
+- [Testing the fixes of absences, brakes, shared drains and clock steps](testing-absences-and-brakes.md)
 - [Testing the work on speed](testing-the-speed-work.md), and [the checks that it changed](review-of-checks-changed-for-speed.md)
 - [Why the same storms required fewer actions](fewer-required-actions.md)
 - [A ledger of versions](a-ledger-of-versions.md)
@@ -700,7 +701,7 @@ Redesigns and checks that came of them:
 | [698](bug-698-new-policy-drops-a-rounds-results.md) | a new policy drops the claims and results of the round that it ends |
 | [700](bug-700-a-brief-recovery-frees-no-budget.md) | a recovery on a short-lived instance frees no budget |
 | [705](bug-705-dealer-fills-a-core.md) | a hard storm at ten times fills the dealer's core |
-| [707](bug-707-a-gate-starts-over-at-each-seal.md) | a restarted gate starts over at each new seal |
+| [707](bug-707-a-gate-starts-over-at-each-seal.md) | a restarted gate starts over at each new seal (open) |
 | [730](bug-730-stale-census-after-a-restore.md) | after a restore, a wide target's count of failing instances never changes |
 | [786](bug-786-up-at-one-gateway.md) | a machine's gateways read one series differently |
 | [795](bug-795-only-the-leader-asked.md) | only the leader sent queries |
@@ -983,6 +984,7 @@ Redesigns and checks that came of them:
 | [2436](bug-2436-a-clocks-step-lowers-a-rate.md) | a step of a sender's clock lowered its rates, and undrained a faulty host |
 | [2437](bug-2437-a-lost-historys-prefix-lifts-a-hold.md) | a prefix from a lost history lifted a newer hold |
 | [2438](bug-2438-a-late-notice-passes-for-ready.md) | a rollback went back to a version that was never ready, if its notice came late |
+| [2439](bug-2439-untraced-histories.md) | the gate and the checker disagree on six random histories (open) |
 | [2440](bug-2440-a-flap-passes-for-a-rollbacks-echo.md) | a flapping inventory passed for the echo of an earlier rollback |
 | [2441](bug-2441-an-outcome-overlooks-a-newcomer.md) | an outcome overlooks a newcomer's healthy samples (open) |
 | [2445](bug-2445-a-drill-stopped-its-original.md) | a drill stopped its original, and resolved its incidents |
@@ -991,5 +993,7 @@ Redesigns and checks that came of them:
 | [2486](bug-2486-a-drills-own-page-closed-an-incident.md) | a drill's own page closed its original's incident |
 | [2495](bug-2495-a-passing-lag-refuses-ordinary-load.md) | a lag that would pass made gateways refuse ordinary load |
 | [2497](bug-2497-a-slow-load-looks-like-a-hang.md) | a sound gate was killed after a slow load |
+| [2505](bug-2505-a-departure-passes-for-a-return.md) | a failing instance's departure passed for its host's return from a reboot |
 | [2506](bug-2506-many-clusters-hide-a-failed-scrape.md) | among many clusters, a series ignored its own cluster's `up` |
 | [2507](bug-2507-uneven-batches-have-no-rate.md) | a counter that came in uneven batches had no rate |
+| [2520](bug-2520-constant-label-breaks-a-query.md) | a query that adds a constant label gets no answer |
