@@ -9,3 +9,8 @@ So it levels off at 10 to 16% more, of which about half is spare slots and half 
 Fewer spare slots would mend it, but epochs would come more often, and each is [a pause](slices.md#what-failed-and-what-is-left) and a stored catalog. So cheap epochs come first.
 
 The test is the expected failure in `tests/known_bugs/test_spare_slots.py`.
+
+## Fewer spare slots, tried
+
+That test's world grows by 41%, in 5 epochs. With a sixteenth more slots in place of a quarter it grew by 32% in 24 epochs, and with a fiftieth by 29% in 98. So that alone does not mend it, and it was left.
+Over half of the test's growth is `Leavers`: the names of instances that left in the last three minutes, which their late samples need.
