@@ -27,7 +27,7 @@ A model-run tester saw workers grow 41%, a feeder 58% and a gate's history 45% i
 | A worker, after | 61 | 63 | 65 | 66 |
 | Dealer, after | 52 | 56 | 62 | 66 |
 
-That "after" has every change but the collection. Both were stopped within half an hour, and were not checked.
+That "after" has every change but the collection. By minute 34 its history had 102 MB, its feeder 57 and its worker 66. The answers of neither run were checked.
 
 | one machine's gate killed every 28 s, times | 0 | 1 | 3 | 5 | 10 | 20 |
 |---|---|---|---|---|---|---|
