@@ -259,6 +259,7 @@ Redesigns and checks that came of them:
 - [Testing the watch on hangs, refusals by lag, and the log's time](testing-hangs-lag-and-time.md)
 - [Testing the fixes of recoveries, drills and receivers](testing-recoveries-and-receivers.md)
 - [Testing the fixes of absences, brakes, shared drains and clock steps](testing-absences-and-brakes.md)
+- [Testing the fixes of queries, archives and late notices](testing-queries-archives-and-late-notices.md)
 - [Testing the work on speed](testing-the-speed-work.md), and [the checks that it changed](review-of-checks-changed-for-speed.md)
 - [Why the same storms required fewer actions](fewer-required-actions.md)
 - [A ledger of versions](a-ledger-of-versions.md)
@@ -997,3 +998,4 @@ Redesigns and checks that came of them:
 | [2506](bug-2506-many-clusters-hide-a-failed-scrape.md) | among many clusters, a series ignored its own cluster's `up` |
 | [2507](bug-2507-uneven-batches-have-no-rate.md) | a counter that came in uneven batches had no rate |
 | [2520](bug-2520-constant-label-breaks-a-query.md) | a query that adds a constant label gets no answer |
+| [2521](bug-2521-late-notice-after-a-recovery.md) | a version that was never ready still passes for ready, if its notice comes after a recovery (open) |
