@@ -20,4 +20,15 @@ Before the fix, 332 of them were wrong.
 
 **Cost.** The query above over 10,000 pods, asked and decoded three times at a load average of 85, rose from 0.8-1.6 s to 1.6-2.0 s. Where no side has all the labels, as with `group_right ()`, it rose from 0.8-1.1 s to 2.5-3.3 s. Over 40 pods, both take at most 0.04 s.
 
-**Limit.** In a sum over arithmetic that matches on all labels, as `sum by (host) (rate(a[5m]) / b)`, a host's unmatched series still date its value. Following that join would evaluate it twice more for each selector. A label that is made from `__name__` is not followed either.
+## Arithmetic that matches on all labels
+
+**How it showed.** In `sum by (instance) (rate(errs[40s]) / size)`, a disk with no `size` still dated the sum. With a real Prometheus, a drained host whose bad disk stopped being exported was undrained, with no page.
+
+**Fix.** Taking each selector's dates through such a join would evaluate it four times more for each selector. So a whole chain of arithmetic gets one question, a *match*: whether any of its elements still has all its series.
+With none, the value is missing. With only overdue ones, it is dated by those. Now that host stays drained and pages, and in the control, whose errors stop, it is undrained.
+
+**Test.** `test_a_series_with_no_partner_dates_no_sum` in the same file. All 16 forms failed before, and one has 24 ranges.
+
+**Cost.** A ratio of two rates over 10,000 disks, asked and decoded four times at a load average of 100, took 1.4-2.0 s before and 1.4-2.3 s after. Its request grew from 534 to 1,133 characters.
+
+**Limit.** A label that is made from `__name__` is not followed. A sum that has both an ended series and a live one that count still falls as the range slides on.

@@ -75,7 +75,7 @@ def test_2423_a_restart_holds_up_no_rollback(server, is_deploy_first):
 
 @pytest.fixture(scope="module")
 def ask(tmp_path_factory):
-    """A real Prometheus. The disk `own` of `h0` is last scraped at 300 s. A `spare` has no `size`."""
+    """A real Prometheus. The disk `own` of `h0` is last scraped at 300 s."""
     history = {}
     for host, scrapes in ("h0", 21), ("h1", 61):
         history[f'errors{{host="{host}",disk="own"}}'] = range(scrapes)
@@ -109,15 +109,6 @@ def test_2422_a_query_that_fits_a_url_passes_a_proxy_that_takes_only_get(ask, se
                 await caller.close()
 
     assert {one.labels["host"] for one in asyncio.run(scenario())} == {"h0", "h1"}
-
-
-@with_control("selector", 'errors{disk="own"}', "errors", "2420: an unmatched series dates a division")
-def test_2420_a_division_whose_series_has_ended_gives_no_reading(ask, selector):
-    query = Query(f"sum by (host) (rate({selector}[20m]) / size)", 15, 120, None)
-    measured = query.measurements(ask(query.with_dates(), NOW), NOW)
-    fresh = {one.labels["host"] for one in measured if one.ts - one.span_s > NOW - 90}
-    given("h1" in fresh)
-    assert "h0" not in fresh
 
 
 @with_control("is_edited", False, True, "2486: an edited receiver counts as the drill's own")

@@ -2,6 +2,7 @@
 
 The exporter of `h0` stops at 300 s, that of `h1` at 720 s, and that of `h2` goes on. At 900 s, ranges find
 the first's samples, and plain selectors the second's. `about` and `team` come from a central exporter.
+So do `size`, `quota`, and each pod's `spare` disk, which has no `size`.
 """
 
 import random
@@ -24,6 +25,24 @@ OF_A_POD = [
     "histogram_quantile(0.5, rate(took[20m]))",
     "sum by (pod) (rate(disk[20m]) and on (id) chosen)",
     'sum by (pod) (rate(disk[20m]) unless disk{id="spare"})',
+]
+DIVISIONS = [
+    "rate(disk[20m]) / size",
+    "size * rate(disk[20m]) * 2",
+    "rate(disk[20m]) / (quota > 0)",
+    "rate(disk[20m]) > bool size",
+    "rate(disk[20m]) / rate(disk[10m] offset 30s) / size",
+    "max_over_time(rate(disk[1m])[20m:1m]) / size",
+    "max_over_time((disk / size)[20m:1m])",
+    "(rate(missing[20m]) or rate(disk[20m])) / size",
+    "(rate(missing[20m]) * on (pod) group_left () about or rate(disk[20m])) / size",
+    "(rate(disk[20m]) or on () vector(0)) / size",
+    "(rate(disk[20m]) unless missing) / size",
+    "rate(disk[20m]) / size / scalar(count(about))",
+    "sum by (pod, id) (rate(disk[20m])) / sum by (pod, id) (size)",
+    "sum by (pod) (rate(disk[20m]) / size) / count by (pod) (about)",
+    "rate(disk[20m]) / last_over_time(size[1h])",
+    " + ".join(f'rate(disk{{other!="{n}"}}[20m])' for n in range(24)) + " + size",
 ]
 KEEPING = [
     "-(%s) * 2",
@@ -57,14 +76,15 @@ def ask(tmp_path_factory):
     for n, scrapes in enumerate([21, 49, 61]):
         history[f'about{{pod="p{n}",node="h{n}"}}'] = history[f'team{{node="h{n}",of="t{n}"}}'] = [1] * 61
         history[f'disk{{pod="p{n}",id="spare"}}'] = range(61)
+        history[f'size{{pod="p{n}",id="own"}}'] = history[f'quota{{pod="p{n}",id="own"}}'] = [1] * 61
+        history[f'quota{{pod="p{n}",id="spare"}}'] = [0] * 61
         for series in "errors{", "boot{", 'took{le="1",', 'took{le="+Inf",', 'disk{id="own",':
             history[f'{series}pod="p{n}"}}'] = range(scrapes)
     with serving(tmp_path_factory.mktemp("prometheus"), history) as ask:
         yield ask
 
 
-def generated(rng):
-    text = rng.choice(OF_A_POD)
+def generated(rng, text):
     for label, namings in ("pod", NAMING), ("node", ["sum by (of) ((%s) * on (node) group_left (of) team)"]):
         for form in rng.choices(KEEPING, k=rng.randrange(3)):
             text = form.replace("LABEL", label) % text
@@ -74,13 +94,29 @@ def generated(rng):
     return text
 
 
+def fresh_hosts(ask, text):
+    query = Query(text, 15, 120, None)
+    measured = query.measurements(ask(query.with_dates(), NOW), NOW)
+    fresh = [one for one in measured if one.ts - one.span_s > NOW - 90]
+    return {value[-1] for one in fresh for value in one.labels.values()}
+
+
 def test_only_the_live_host_gives_new_readings(ask):
-    wrong = []
-    for seed in range(400):
-        query = Query(generated(random.Random(seed)), 15, 120, None)
-        measured = query.measurements(ask(query.with_dates(), NOW), NOW)
-        fresh = [one for one in measured if one.ts - one.span_s > NOW - 90]
-        hosts = {value[-1] for one in fresh for value in one.labels.values()}
-        if hosts != {"2"}:
-            wrong.append((query.text, hosts))
+    texts = [generated(rng, rng.choice(OF_A_POD)) for rng in map(random.Random, range(400))]
+    wrong = [(text, hosts) for text in texts if (hosts := fresh_hosts(ask, text)) != {"2"}]
     assert not wrong, f"{len(wrong)} are wrong, such as {sorted(wrong, key=lambda one: len(one[0]))[:8]}"
+
+
+@pytest.mark.parametrize("number", range(len(DIVISIONS)))
+def test_a_series_with_no_partner_dates_no_sum(ask, number):
+    plain = f"sum by (pod) ({DIVISIONS[number]})"
+    for text in plain, *(generated(random.Random(100 * number + n), plain) for n in range(8)):
+        assert fresh_hosts(ask, text) == {"2"}, text
+
+
+def test_the_questions_about_a_chain_of_ranges_grow_no_faster_than_it():
+    def asked(count):
+        chain = " + ".join(f"rate(errors_{n}[5m])" for n in range(count))
+        return len(Query(f"sum by (pod) ({chain})", 15, 120, None).with_dates())
+
+    assert asked(32) < 2.1 * asked(16)

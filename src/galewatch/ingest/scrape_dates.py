@@ -10,6 +10,7 @@ counts it only if even that one is newer than the series' last reading. So no sc
 asks and however often, and whoever asks needs to remember nothing.
 
 The dates go through the query's joins and relabellings, so no host is dated by another's scrapes.
+Arithmetic under a sum is asked once whether any of its elements still has all its series.
 
 Two copies of the query may go with it: one that reads no series, which gives its constants, and one that
 leaves out the last scrape of each series that has ended.
@@ -25,8 +26,8 @@ import msgspec
 import promql_parser as ast
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.promql import LINGERS_S, Input, outline_of
-from galewatch.policy.promql_labels import ALL
+from galewatch.policy.promql import LINGERS_S, Input, Needs, outline_of
+from galewatch.policy.promql_labels import ALL, Grouping
 from galewatch.policy.promql_text import NAME, instant, parsed, written
 from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
 
@@ -119,14 +120,17 @@ class Query(NamedTuple):
             parts[LIVE] = live
         if reads & {"nothing", "age", "date"}:
             parts[ROUND] = "time()-min(timestamp(up))"
+        may_be_stale = bool(live) or "match" in reads
         for number, one in enumerate(inputs):
-            parts |= {f"{tag} {number}": text for tag, text in self._dates_of(one, bool(live))}
+            parts |= {f"{tag} {number}": text for tag, text in self._dates_of(one, may_be_stale)}
         tagged = (f'label_replace({part},"{TAG}","{tag}","","")' for tag, part in parts.items())
         return [f"({self.text}\n)", *tagged]  # The text may end in a comment.
 
-    def _dates_of(self, one: Input, has_live: bool) -> Iterator[tuple[str, str]]:
-        offset = f" offset {round(one.offset_s * 1000)}ms" if one.offset_s else ""
-        dates = f"timestamp({one.selector}{offset})" + (f"+{one.offset_s}" if offset else "")
+    def _dates_of(self, one: Input, may_be_stale: bool) -> Iterator[tuple[str, str]]:
+        if one.reads == "match":
+            yield "newest", one.carried("max", _liveness(one, self.awaited_s))
+            return
+        offset, dates = _offset(one), _timestamps(one)
         yield "newest", one.carried("max", dates)
         if one.range_s and one.reads in ("age", "date"):
             samples = f"count_over_time({one.selector}[{round(one.range_s * 1000)}ms]{offset})"
@@ -136,7 +140,7 @@ class Query(NamedTuple):
             # its sum. But where all are old, their exporter may be dating them back.
             due = f"time()-{self.awaited_s}"
             yield "oldest", one.carried("min", f"{dates}>{due} or {dates}+{_LAST:g}") + f"%{_LAST:g}"
-            for end in ("min", "max") if has_live else ():
+            for end in ("min", "max") if may_be_stale else ():
                 yield f"overdue {end}", one.carried(end, f"{dates}<={due}")
 
     def measurements(self, elements: Sequence[Element], asked_at: float) -> list[Measurement]:
@@ -179,7 +183,7 @@ class _Dating:
         self._is_held = all(one.reads in ("held", "nothing") for one in inputs)
         self._has_live = bool(_on_live_series(query.text, query.awaited_s))
         # A recording rule's samples are dated when it is evaluated, which may be several times a scrape.
-        has_rule = any(":" in one.selector.partition("{")[0] for one in inputs)
+        has_rule = any(":" in one.selector.partition("{")[0] for one in inputs if one.is_selector)
         self._least_s = 0.9 * query.scrape_s if has_rule and query.scrape_s else 0.0
         # That a series is still missing is news once every target has been scraped again.
         self._round_s = query.scrape_s or max(0.0, min([query.assumed_scrape_s, *dates[ROUND].values()]))
@@ -187,10 +191,10 @@ class _Dating:
     def date(self, it: Measurement) -> bool:
         """Returns whether it is a reading at all."""
         it.is_held = self._is_held
-        scrapes, is_age = self._scrapes_behind(it.labels)
+        scrapes, is_age, is_matched = self._scrapes_behind(it.labels)
         if scrapes:
             it.ts, it.span_s = max(scrapes), max(round(max(scrapes) - min(scrapes), 3), self._least_s)
-            if self._has_live and min(scrapes) > self._due and not self._reads_alike_if_live(it):
+            if min(scrapes) > self._due and not (is_matched and self._reads_alike_if_live(it)):
                 self._date_by_overdue(it)
         elif is_age or self._dates[CONSTANT].get(_UNTAGGED.of(it.labels)) == it.value:
             it.span_s = self._round_s
@@ -200,10 +204,11 @@ class _Dating:
             return False
         return True
 
-    def _scrapes_behind(self, labels: dict[str, str]) -> tuple[list[float], bool]:
-        """Also whether the element rests on an age or a date, which needs no scrape to be news."""
+    def _scrapes_behind(self, labels: dict[str, str]) -> tuple[list[float], bool, bool]:
+        """Also whether the element rests on an age or a date, which needs no scrape to be news,
+        and whether each of its matches has an element with no overdue series."""
         keys = {grouping: grouping.of(labels) for grouping in self._groupings}
-        found, ages = dict[int, tuple[float, ...]](), set[int]()
+        found, ages, overdue = dict[int, tuple[float, ...]](), set[int](), set[int]()
         for number, (one, newest, oldest) in enumerate(self._inputs):
             last = newest.get(key := keys[one.grouping], -math.inf)
             if one.reads == "date" or (one.reads == "age" and last < self._due):
@@ -211,11 +216,16 @@ class _Dating:
                     found[number] = ()
                     ages.add(number)
             elif key in newest:
-                found[number] = () if one.reads == "nothing" else (last, min(last, oldest.get(key, last)))
+                found[number] = (last, min(last, oldest.get(key, last))) if one.is_selector else ()
+                if one.reads == "match" and not last:
+                    overdue.add(number)
         used = _used(self._query.text, tuple(found))
-        return [date for number in used for date in found[number]], not ages.isdisjoint(used)
+        scrapes = [date for number in used for date in found[number]]
+        return scrapes, not ages.isdisjoint(used), overdue.isdisjoint(used)
 
     def _reads_alike_if_live(self, it: Measurement) -> bool:
+        if not self._has_live:
+            return True
         live = self._dates[LIVE].get(_UNTAGGED.of(it.labels))
         if live is None or live == it.value:
             return live is not None
@@ -233,6 +243,43 @@ class _Dating:
             it.ts, it.span_s = max(overdue), max(max(overdue) - min(overdue), self._least_s)
         else:
             it.span_s += self._outline.look_back_s + LINGERS_S
+
+
+def _offset(one: Input) -> str:
+    return f" offset {round(one.offset_s * 1000)}ms" if one.offset_s else ""
+
+
+def _timestamps(one: Input) -> str:
+    return f"timestamp({one.selector}{_offset(one)})" + (f"+{one.offset_s}" if one.offset_s else "")
+
+
+def _liveness(match: Input, awaited_s: float) -> str:
+    """For each element of a join: 1, or 0 if it needs a series that is overdue, or none if one has ended."""
+
+    def times(first: str, factors: Sequence[tuple[Grouping, str]]) -> str:
+        return first + "".join(
+            f"*({text})" if labels == ALL else f"*{labels.matching}group_left()({text})"
+            for labels, text in factors
+        )
+
+    def factors_of(part: Input | Needs) -> list[tuple[Grouping, str]]:
+        if isinstance(part, Input):
+            if part.reads not in ("value", "nothing", "match"):
+                return []  # These are meant to outlast their scrapes.
+            is_live = f"{_timestamps(part)}>bool time()-{awaited_s}"
+            text = _liveness(part, awaited_s) if part.reads == "match" else is_live
+            return [(part.grouping, part.carried("max", text) if part.is_aggregated else text)]
+        each = [factors_of(one) for one in part.parts]
+        factors = [one for its in each for one in its]
+        if not part.is_any:
+            return factors
+        if not all(each):
+            return []
+        if len({labels for labels, _ in factors}) == 1:
+            return [(factors[0][0], " or ".join("*".join(f"({text})" for _, text in its) for its in each))]
+        return [(ALL, " or ".join(times(match.selector, its) for its in each))]
+
+    return times(match.selector, factors_of(match.operands or Needs()))
 
 
 @lru_cache(maxsize=4096)
@@ -253,7 +300,7 @@ def _on_no_series(query: str) -> str:
 @lru_cache(maxsize=4096)
 def _on_live_series(query: str, awaited_s: float) -> str:
     """Empty if no element can have the last scrape of an ended series beside the dates of live ones."""
-    inputs, tree = [one for one in outline_of(query).inputs or () if one.reads != "nothing"], parsed(query)
+    inputs, tree = [one for one in outline_of(query).inputs or () if one.is_selector], parsed(query)
     is_mixed = len(inputs) > 1 or any(one.is_aggregated for one in inputs)
     if not (tree and is_mixed and all(one.reads == "value" for one in inputs)):
         return ""

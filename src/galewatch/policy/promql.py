@@ -24,7 +24,6 @@ from galewatch.policy.promql_text import (
     NAME,
     TOKEN,
     bare,
-    label_list,
     metric_of,
     parsed,
     quoted,
@@ -65,10 +64,19 @@ class Input(NamedTuple):
     range_s: float = 0.0
     steps: tuple[Step, ...] = ()
     """They come before `grouping` applies, the innermost first."""
-    reads: Literal["value", "age", "date", "held", "nothing"] = "value"
+    reads: Literal["value", "age", "date", "held", "nothing", "match"] = "value"
     """`time() - x` reads an age, which grows on when `x` stops. `timestamp(x)` reads only a date.
     `last_over_time(x[1d])` holds one sample's value for longer than Prometheus would.
-    `vector(0)` reads nothing, and stands in a selector's place."""
+    `vector(0)` reads nothing, and stands in a selector's place.
+    A *match* has the elements of a join for a selector. It has no dates, but ends when all of those have."""
+    operands: "Needs | None" = None
+    """Of a match: what each element of its join needs."""
+    is_in_match: bool = False
+    """While the query is read: a match around it speaks for its joins too."""
+
+    @property
+    def is_selector(self) -> bool:
+        return self.reads not in ("nothing", "match")
 
     @property
     def is_aggregated(self) -> bool:
@@ -127,7 +135,7 @@ def outline_of(query: str) -> Outline:
         return unknown
     try:
         needs = _needs(tree, Input("", ALL), ()) if _is_vector(tree) else Needs()
-        inputs = [one for one in needs.inputs() if one.reads != "nothing"]
+        inputs = [one for one in needs.inputs() if one.is_selector]
         # Ranges of one selector have the same dates, so the longest stands for all.
         longest = {one._replace(range_s=0.0): one for one in sorted(inputs, key=lambda one: one.range_s)}
         needs = needs.changed(lambda one: longest.get(one._replace(range_s=0.0), one))
@@ -233,6 +241,9 @@ def _of_join(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) ->
     # Once a sum has dropped the labels that were matched, only the join can tell which series went into it.
     is_hidden = not kept.covers(matched) and (matched != ALL or operator in ("and", "unless"))
 
+    if matched == ALL and not is_hidden and _needs_match(node, outer):
+        return _with_match(node, outer, subqueries)
+
     def of_side(side: ast.Expr, given: Grouping) -> Needs:
         if not is_hidden:
             return _needs(side, outer._replace(grouping=kept & given), subqueries)
@@ -247,13 +258,39 @@ def _of_join(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) ->
     return Needs((left, Needs((right, Needs()), is_any=True) if operator == "unless" else right))
 
 
-def _spread(one: Input, link: ast.Expr, labels: Grouping, subqueries: tuple[str, ...]) -> Input:
-    """Gives its dates to the elements of `link` that agree with them. Grouping rules out duplicates."""
-    elements = f"group {labels}({written(link)})"
+def _needs_match(node: ast.BinaryExpr, outer: Input) -> bool:
+    """Whether a sum hides which series found a partner."""
+    is_join = not outer.is_in_match and _is_vector(node.rhs) and _is_vector(node.lhs)
+    return is_join and not outer.grouping.covers(possible_labels(node))
+
+
+def _with_match(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+    """In `sum by (host) (rate(a[5m]) / b)`, an `a` with no `b` must not stand in for one that has ended.
+
+    One match serves a whole chain of arithmetic. To take each selector's dates through the chain
+    would evaluate it several times for each of them.
+    """
+    needs = _of_join(node, outer._replace(is_in_match=True), subqueries)
+    needs = needs.changed(lambda one: one._replace(is_in_match=False))
+    if not any(one.reads == "value" and one.range_s for one in needs.inputs()):
+        return needs  # With no range, an element ends with its series.
+    operands = _of_join(node, outer._replace(grouping=ALL), subqueries)
+    match = Input(_elements(node, ALL, subqueries), outer.grouping, reads="match", operands=operands)
+    return Needs((needs, match))
+
+
+def _elements(node: ast.Expr, labels: Grouping, subqueries: tuple[str, ...]) -> str:
+    """PromQL that gives 1 for each, at any step of the subqueries around it."""
+    elements = f"group {labels}({written(node)})"
     for steps in subqueries:
         elements = f"max_over_time({elements}{steps})"
-    matching = ("on" if one.grouping.is_by else "ignoring") + label_list(one.grouping.names)
-    step = Step(one.grouping, after=f"*{matching}group_right(){elements}")
+    return elements
+
+
+def _spread(one: Input, link: ast.Expr, labels: Grouping, subqueries: tuple[str, ...]) -> Input:
+    """Gives its dates to the elements of `link` that agree with them. Grouping rules out duplicates."""
+    elements = _elements(link, labels, subqueries)
+    step = Step(one.grouping, after=f"*{one.grouping.matching}group_right(){elements}")
     return one._replace(steps=(*one.steps, step), grouping=labels)
 
 

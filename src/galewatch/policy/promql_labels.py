@@ -41,6 +41,11 @@ class Grouping(NamedTuple):
         names, is_by = self
         return frozenset([one for one in labels.items() if (one[0] in names) == is_by and one[0] != NAME])
 
+    @property
+    def matching(self) -> str:
+        """For a join on these labels."""
+        return ("on" if self.is_by else "ignoring") + label_list(self.names)
+
     def __str__(self) -> str:
         return ("by" if self.is_by else "without") + label_list(self.names)
 
