@@ -36,9 +36,18 @@ If these are the last disks of three members that were ready, and not backups, t
 def backup(
     data: Annotated[Path, Argument(metavar="DATA", help="A log member's data folder. It may be running.")],
     target: Annotated[Path, Argument(metavar="BACKUP", help="A folder that does not exist yet.")],
+    folder: Annotated[
+        Path | None,
+        Option(
+            "--cluster",
+            "-c",
+            envvar="GALEWATCH_CLUSTER",
+            help="The machine's folder, which has its witness. By default, the one whose data/ holds DATA.",
+        ),
+    ] = None,
 ) -> None:
     """Copy a log member's data as it is at one moment, for `recover`."""
-    back_up(data, target.resolve())
+    back_up(data, target.resolve(), [folder] if folder else [])
     typer.echo(f"Wrote {target}. Copy the machine's secrets/ into it, if it has one.")
 
 

@@ -27,6 +27,10 @@ class Torn(Malformed):
     """The record looks the way a crash leaves an unsynced write: cut short, or with a sector of zeros."""
 
 
+class CutShort(Torn):
+    """The data ends inside the record. Only this is also how a write that is under way looks to a reader."""
+
+
 def encode(value: object) -> bytes:
     record = bytearray()
     append(record, value)
@@ -60,7 +64,7 @@ def decode(decoder: "msgspec.msgpack.Decoder[T]", data: bytes, offset: int = 0) 
 
 def _diagnose(data: bytes, start: int, end: int) -> Malformed:
     if end > len(data):
-        return Torn(f"the record at byte {start} is cut short")
+        return CutShort(f"the record at byte {start} is cut short")
     for sector in range(start - start % _SECTOR_BYTES, end, _SECTOR_BYTES):
         if not any(data[max(sector, start) : sector + _SECTOR_BYTES]):
             return Torn(f"the record at byte {start} was only partly written")

@@ -8,7 +8,7 @@ until a listing shows nothing new.
 import contextlib
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
@@ -17,17 +17,20 @@ from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files
 from galewatch.log import records, segment
 from galewatch.log.ledger.ledger import Ledger
+from galewatch.log.messages import LogEnd
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
-from galewatch.log.storage.disk import PARTIAL
+from galewatch.log.storage.disk import PARTIAL, identity_of, is_same_file
 from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.survey import IDENTITY, PROMISES, SNAPSHOT
+from galewatch.log.storage.witness import testimony_in
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import has_survived
 
 
-def back_up(data: Path, backup: Path) -> None:
-    """`backup` appears only once it is whole and on disk."""
+def back_up(data: Path, backup: Path, folders: Sequence[Path] = ()) -> None:
+    """`backup` appears only once it is whole and on disk. The machine's folder may be among `folders`."""
+    folders = [*folders, data.absolute().parent.parent, data.resolve().parent.parent]
     log, draft = data / "log", backup.with_name(backup.name + PARTIAL)
     if not (log / PROMISES).exists():
         raise InvalidInput(f"{data} is no log member's data folder: it has no log/{PROMISES}")
@@ -44,30 +47,57 @@ def back_up(data: Path, backup: Path) -> None:
             _copy_all(data / files.FOLDER, seals_copy, lambda name: not name.endswith(PARTIAL))
 
         copy_seals()  # The bulk, so that the next pass is over before a seal that the log names is removed.
+        before = _witnessed_end(log, folders)
         held = _hold_changing_files(log, stack)
         copy_seals()
         for name, file in held.items():
             _write(file, log_copy / name)
+        reached = _unless_dropped(before, _witnessed_end(log, folders))
         end = _sealed_index(log_copy)
         _copy_all(
             log, log_copy, lambda name: (one := Segment.named(name)) is not None and one.last_index <= end
         )
         for file in _open(log, [EXPIRED], stack).values():  # Last, so that it covers all that has vanished.
             _write(file, log_copy / EXPIRED)
-        _require_no_damage(draft)
-        _require_a_seal(Remains.read(draft))
+        _require_no_damage(draft, is_witnessed=reached is not None)
+        _require_the_end(remains := Remains.read(draft), reached or 0)
+        _require_a_seal(remains)
         for path in log_copy, seals_copy, draft:
             sync(path)
         draft.rename(backup)
     sync(backup.parent)
 
 
-def _require_no_damage(copy: Path) -> None:
+def _witnessed_end(log: Path, folders: Sequence[Path]) -> LogEnd | None:
+    """How far this very folder has been synced, if its witness is in one of those."""
+    for path in (path for folder in folders for path in sorted(folder.glob("witness/*"))):
+        with contextlib.suppress(OSError):
+            said = testimony_in(path.read_bytes())
+            if said and is_same_file(identity_of((log / IDENTITY).stat()), said.proofs):
+                return said.end
+    return None
+
+
+def _unless_dropped(before: LogEnd | None, after: LogEnd | None) -> int | None:
+    """The index that the log had reached throughout. A new leader may have had some of it dropped."""
+    return before.last_index if before and after and before.term == after.term and before <= after else None
+
+
+def _require_the_end(copy: Remains, witnessed: int) -> None:
+    """An open segment that has lost its end, or is gone, looks sound by itself."""
+    last, reached = copy.latest().last.index, max([witnessed, *copy.unsealed])
+    if last < reached:
+        raise InvalidInput(
+            f"this member's log ends at entry {last}, but had reached {reached}, so back up another"
+        )
+
+
+def _require_no_damage(copy: Path, is_witnessed: bool) -> None:
     """A member finds rot only when it next reads the file, and a recovery would find it too late."""
     for path in sorted(copy.glob("*/*")):
         try:
             if path.suffix == ".open":
-                _check_open_segment(path.read_bytes())
+                _check_open_segment(path.read_bytes(), is_witnessed)
             elif (sealed := Segment.named(path.name)) and not sealed.archived:
                 segment.verify_is(sealed, path.read_bytes())
             elif path.parent.name == files.FOLDER and path.suffix == ".zst":
@@ -77,14 +107,20 @@ def _require_no_damage(copy: Path) -> None:
             raise InvalidInput(f"this member's {name} is damaged, so back up another: {error}") from None
 
 
-def _check_open_segment(contents: bytes) -> None:
-    """It may end in the middle of a write, or have been sealed since it was opened."""
+def _check_open_segment(contents: bytes, is_witnessed: bool) -> None:
+    """It may end in the middle of a write, or have been sealed since it was opened.
+
+    Zeros are left by a power cut and by rot alike. Only the witness knows whether they had been synced.
+    """
     offset = 0
     try:
         while offset < len(contents):
             _, offset = records.decode(segment.ENTRY, contents, offset)
-    except records.Torn:
+    except records.CutShort:
         return
+    except records.Torn:
+        if not is_witnessed:
+            raise
     except Malformed:
         segment.verify(contents)
 

@@ -106,12 +106,7 @@ class Folder:
         return usage.free, usage.total
 
     def identity(self, name: str) -> str:
-        status = os.fstat(self._open(name))
-        untouched = f"{status.st_ino}:{status.st_ctime_ns}"
-        # A second link may be a backup, from which the file could come back with its brand.
-        if _is_branded(status) and status.st_nlink == 1:
-            return f"{untouched}|{status.st_ino}:{status.st_mtime_ns}:branded"
-        return untouched
+        return identity_of(os.fstat(self._open(name)))
 
     def brand(self, name: str) -> None:
         """The brand is room that is allocated past the file's end.
@@ -181,6 +176,14 @@ class Folder:
     def _close(self, name: str) -> None:
         if name in self._written:
             os.close(self._written.pop(name))
+
+
+def identity_of(status: os.stat_result) -> str:
+    untouched = f"{status.st_ino}:{status.st_ctime_ns}"
+    # A second link may be a backup, from which the file could come back with its brand.
+    if _is_branded(status) and status.st_nlink == 1:
+        return f"{untouched}|{status.st_ino}:{status.st_mtime_ns}:branded"
+    return untouched
 
 
 def _is_branded(status: os.stat_result) -> bool:

@@ -35,6 +35,15 @@ class Testimony(msgspec.Struct, frozen=True, array_like=True):
 _TESTIMONY = msgspec.msgpack.Decoder(Testimony)
 
 
+def testimony_in(data: bytes) -> Testimony | None:
+    """The later of those that a witness's file holds."""
+    sound = []
+    for slot in (0, 1):
+        with contextlib.suppress(Malformed):
+            sound.append(records.decode(_TESTIMONY, data, slot * _SLOT_BYTES)[0])
+    return max(sound, key=lambda one: one.serial, default=None)
+
+
 class Witness:
     """The file has two slots. Writes go to each in turn, so a crash cannot tear both."""
 
@@ -50,12 +59,9 @@ class Witness:
         data = b""
         with contextlib.suppress(FileNotFoundError):
             data = read_file(disk, name)
-        for slot in (0, 1):
-            with contextlib.suppress(Malformed):
-                testimony, _ = records.decode(_TESTIMONY, data, slot * _SLOT_BYTES)
-                if testimony.serial > self._serial:
-                    self._serial = testimony.serial
-                    self.found = testimony if testimony.cluster == cluster else None
+        if testimony := testimony_in(data):
+            self._serial = testimony.serial
+            self.found = testimony if testimony.cluster == cluster else None
         self.may_know_entries = (
             self.found.end.last_index > 0 if self.found else bool(data) and not self._serial
         )
