@@ -999,3 +999,4 @@ Redesigns and checks that came of them:
 | [2507](bug-2507-uneven-batches-have-no-rate.md) | a counter that came in uneven batches had no rate |
 | [2520](bug-2520-constant-label-breaks-a-query.md) | a query that adds a constant label gets no answer |
 | [2521](bug-2521-late-notice-after-a-recovery.md) | a version that was never ready still passes for ready, if its notice comes after a recovery (open) |
+| [2552](bug-2552-backup-ended-at-zeros.md) | a backup ended at zeroed sectors, and said nothing |
