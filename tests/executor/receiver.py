@@ -18,11 +18,15 @@ async def why_not_taken(call):
 
 @contextmanager
 def running_receiver():
-    """It has `url`, and `taken`: each body that got a 2xx. `answer(body)` gives the status and the answer."""
+    """It has `url`, and `taken`: each body that got a 2xx. `answer(body)` gives the status and the answer.
+
+    `headers` has those of every request.
+    """
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            server.headers.append(self.headers)
             status, answer = server.answer(body)
             if status < 300:
                 server.taken.append(body)
@@ -36,7 +40,7 @@ def running_receiver():
             pass
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.url, server.taken = f"http://127.0.0.1:{server.server_port}", []
+        server.url, server.taken, server.headers = f"http://127.0.0.1:{server.server_port}", [], []
         server.answer = lambda _: (200, {})
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:

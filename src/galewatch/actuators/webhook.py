@@ -4,13 +4,13 @@ import contextlib
 import dataclasses
 import math
 import re
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Literal
 
 import msgspec
 from yarl import URL
 
+from galewatch.actuators import wall_time
 from galewatch.actuators.base import (
     Attempt,
     Conflict,
@@ -66,7 +66,7 @@ class Webhook:
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
         fields = "id", "attempt", "fence", "kind", "target", "params"
         body = {name: getattr(attempt, name) for name in fields}
-        headers = {EXPIRES_HEADER: str(int(time.time()) + EXPIRES_AFTER_S)}
+        headers = {EXPIRES_HEADER: str(int(wall_time.seconds()) + EXPIRES_AFTER_S)}
 
         def on_status(status: int) -> None:
             if status in (200, 202):

@@ -9,6 +9,7 @@ from functools import partial
 from typing import NoReturn
 
 from galewatch.actuators import api as executor_api
+from galewatch.actuators import wall_time
 from galewatch.actuators.base import Lease, Outcome, Reply
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
@@ -37,6 +38,7 @@ log = logging.getLogger(__name__)
 STEP_EVERY_S = 0.1
 STOPS_EVERY_S = 1.0
 LOSSES_EVERY_S = 0.5
+TIME_EVERY_S = 5.0
 LEASE_S = 2.0
 """A call to `execute` begins to leave within this long of the last check for new orders, or never."""
 
@@ -74,6 +76,7 @@ class ExecutorServer:
         self._outbox: dict[str, Claim | Result] = {}
 
     async def run(self) -> None:
+        wall_time.clock.set(self._log.clock.time)
         server = Server(self._site)
         server.on(executor_api.TROUBLES, self._tell_troubles)
         server.on(executor_api.CREDENTIALS, self._settings.give_credentials)
@@ -95,6 +98,7 @@ class ExecutorServer:
             for job in (  # These may wait long for a disk, or for another system.
                 self._tending.run(self._core.turn),
                 self._settings.keep_applied(),
+                self._keep_time(),
                 self._paging.watch_peers(),
                 self._paging.keep_saving(),
                 self._paging.keep_resolving(),
@@ -142,6 +146,13 @@ class ExecutorServer:
                 if self._core.has_running and (stop := await self._view.unapplied_stop()):
                     self._core.hear_stop(stop.as_reason, time.monotonic())
                     self._tell()
+
+    async def _keep_time(self) -> NoReturn:
+        """Each barrier tells the agreed time, of which a machine loses track while it is suspended."""
+        while True:
+            with contextlib.suppress(Unavailable):
+                await self._log.barrier()
+            await asyncio.sleep(TIME_EVERY_S)
 
     async def _report_losses(self) -> NoReturn:
         while True:

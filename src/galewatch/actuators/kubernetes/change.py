@@ -3,11 +3,12 @@
 import abc
 import re
 from collections.abc import Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 from typing import ClassVar
 
 import xxhash
 
+from galewatch.actuators import wall_time
 from galewatch.actuators.base import Attempt, Outcome, Reply, Standing
 from galewatch.actuators.kubernetes.api import Api, Object
 
@@ -151,7 +152,7 @@ def place_of(service: str, api: Api) -> tuple[str, str]:
 def is_overdue(pod: Object, by: timedelta = timedelta()) -> bool:
     """Whether it was deleted, and its grace period ended at least that long ago."""
     deadline = pod["metadata"].get("deletionTimestamp")
-    return deadline is not None and datetime.now(UTC) >= datetime.fromisoformat(deadline) + by
+    return deadline is not None and wall_time.now() >= datetime.fromisoformat(deadline) + by
 
 
 def some_of(names: Sequence[str]) -> str:

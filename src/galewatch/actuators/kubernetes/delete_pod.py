@@ -7,9 +7,9 @@ While it waits, its service can have no other action. So it waits only for pods 
 broken one may need a rollback, or its own `delete_pod`.
 """
 
-import time
 from datetime import datetime
 
+from galewatch.actuators import wall_time
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
 from galewatch.actuators.kubernetes.api import ApiError, Object, Page
 from galewatch.actuators.kubernetes.change import (
@@ -110,9 +110,9 @@ class DeletePod(WorkloadChange):
 
     async def _is_out_of_patience(self, target: Object) -> bool:
         if not labels(target).get(WAITING_LABEL, "").isdecimal():
-            labels(target)[WAITING_LABEL] = str(int(time.time()))
+            labels(target)[WAITING_LABEL] = str(int(wall_time.seconds()))
             await self.store(target)
-        return time.time() >= int(labels(target)[WAITING_LABEL]) + PEER_PATIENCE_S
+        return wall_time.seconds() >= int(labels(target)[WAITING_LABEL]) + PEER_PATIENCE_S
 
     async def _take_turn(self, target: Object) -> None:
         """Without the right to list nodes it gets none, and relies on no pod that another action takes."""

@@ -1,7 +1,6 @@
 """Replace all of a workload's pods in turn, with others of the same version."""
 
-from datetime import UTC, datetime
-
+from galewatch.actuators import wall_time
 from galewatch.actuators.base import Outcome, Reply
 from galewatch.actuators.kubernetes.api import Object
 from galewatch.actuators.kubernetes.change import (
@@ -27,7 +26,7 @@ class Restart(WorkloadChange):
     async def edit(self, target: Object) -> Reply:
         if standstill := self._workload(target).standstill or _partition(target):
             raise Declined(standstill)
-        annotations(target["spec"]["template"])[RESTART_ANNOTATION] = datetime.now(UTC).isoformat()
+        annotations(target["spec"]["template"])[RESTART_ANNOTATION] = wall_time.now().isoformat()
         labels(target)[RESTARTING_LABEL] = _restart_in(target)
         note_template(target)
         return Reply(Outcome.RUNNING)

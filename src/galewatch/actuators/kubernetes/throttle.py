@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import xxhash
 
+from galewatch.actuators import wall_time
 from galewatch.actuators.base import Outcome, Reply, Standing
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object
 from galewatch.actuators.kubernetes.change import (
@@ -149,7 +150,7 @@ class _Loans(NamedTuple):
     @property
     def allow_another(self) -> bool:
         late = self.number - PROMPT_LOANS
-        return late < 0 or time.time() >= self.last + LOAN_BACKOFF_S * 2.0 ** min(late, 16)
+        return late < 0 or wall_time.seconds() >= self.last + LOAN_BACKOFF_S * 2.0 ** min(late, 16)
 
 
 class Headroom:
@@ -174,7 +175,9 @@ class Headroom:
         if not owed or used is None:
             return
         limit = max(_count(used) + sum(owed.values()), _count(limits["pods"]))
-        loans |= {name: _Loans(loans[name].state, loans[name].number + 1, int(time.time())) for name in owed}
+        loans |= {
+            name: _Loans(loans[name].state, loans[name].number + 1, int(wall_time.seconds())) for name in owed
+        }
         notes[LIMIT_ANNOTATION] = notes[OPEN_ANNOTATION] = self._limit_without_loans()
         notes[RAISED_ANNOTATION] = limits["pods"] = str(limit)
         notes[LOANS_ANNOTATION] = " ".join(
@@ -200,7 +203,7 @@ class Headroom:
     async def make_way(self, borrowed: int) -> None:
         """A rollout that moves would leave others the room of its old pods, so only a stalled one does."""
         notes, times = annotations(self._quota), [past.last for past in self._recorded_loans().values()]
-        if OPEN_ANNOTATION not in notes or time.time() < max(times, default=0) + STALLED_S:
+        if OPEN_ANNOTATION not in notes or wall_time.seconds() < max(times, default=0) + STALLED_S:
             return
         if (bound := str(_count(notes[LIMIT_ANNOTATION]) + borrowed)) != notes[OPEN_ANNOTATION]:
             notes[OPEN_ANNOTATION] = bound
@@ -246,7 +249,7 @@ class Headroom:
         """A controller tries again at once when its object changes."""
         demands = await demands_in(self._api, self._namespace)
         for collection, found in (one for name in names for one in demands[name].lacking):
-            annotations(found)[WOKEN_ANNOTATION] = f"{time.time():.3f}"
+            annotations(found)[WOKEN_ANNOTATION] = f"{wall_time.seconds():.3f}"
             with contextlib.suppress(ApiError):  # After a conflict, it has changed since the room was there.
                 await self._api.write(collection, found)
 

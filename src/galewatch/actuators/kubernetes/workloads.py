@@ -2,9 +2,10 @@
 
 import abc
 from collections.abc import Callable
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import ClassVar, NamedTuple
 
+from galewatch.actuators import wall_time
 from galewatch.actuators.base import BLOCKED, Outcome, Reply
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, ApiError, Object
 from galewatch.actuators.kubernetes.change import (
@@ -145,7 +146,7 @@ class Deployment(Workload):
         )
         reasons = {each.get("reason"): each["lastUpdateTime"] for each in self._status.get("conditions", ())}
         if edited and "NewReplicaSetAvailable" in reasons:
-            waited = datetime.now(UTC) - datetime.fromisoformat(edited)
+            waited = wall_time.now() - datetime.fromisoformat(edited)
             return bool(
                 self._is_observed and waited.total_seconds() > self._spec["progressDeadlineSeconds"] + 1
             )

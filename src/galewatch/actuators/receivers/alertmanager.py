@@ -10,7 +10,7 @@ from datetime import UTC, datetime, timedelta
 
 from yarl import URL
 
-from galewatch.actuators import lookups
+from galewatch.actuators import lookups, wall_time
 from galewatch.actuators.http import CONNECT_TIMEOUT_S, Caller
 from galewatch.actuators.receivers.messages import TEXT_MAX, Page, shorten
 from galewatch.actuators.receivers.sender import NotTaken, Sender, new_caller, post
@@ -176,7 +176,7 @@ def _as_alert(page: Page, resolved: bool) -> dict[str, object]:
     }
     # Its clock may be behind ours, and an alert that ends in its future is still firing.
     lifetime = ALERT_LIFETIME if page.number else TROUBLE_LIFETIME
-    ends = datetime.now(UTC) + (-timedelta(minutes=1) if resolved else lifetime)
+    ends = wall_time.now() + (-timedelta(minutes=1) if resolved else lifetime)
     return {
         "labels": _with_plain_names(page.labels) | own,
         "annotations": _with_plain_names(page.short_details()) | {"summary": shorten(page.summary, TEXT_MAX)},
