@@ -1000,3 +1000,4 @@ Redesigns and checks that came of them:
 | [2520](bug-2520-constant-label-breaks-a-query.md) | a query that adds a constant label gets no answer |
 | [2521](bug-2521-late-notice-after-a-recovery.md) | a version that was never ready still passes for ready, if its notice comes after a recovery (open) |
 | [2552](bug-2552-backup-ended-at-zeros.md) | a backup ended at zeroed sectors, and said nothing |
+| [2530](bug-2530-one-clock-dates-a-call.md) | one executor's clock dated its calls and its alerts |
