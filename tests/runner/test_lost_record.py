@@ -3,11 +3,10 @@
 import asyncio
 import shutil
 import time
-from types import SimpleNamespace
 
 from yarl import URL
 
-from galewatch.actuators import webhook
+from galewatch.actuators import wall_time, webhook
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.runner.store import Store
 from tests.runner.rig import PASSWORD
@@ -36,7 +35,7 @@ def test_a_void_says_how_far_back_the_record_goes(runner):
 
 def test_a_call_that_was_sent_before_the_record_began_does_not_run(unstarted, monkeypatch):
     sent = time.time() - 2
-    monkeypatch.setattr(webhook, "time", SimpleNamespace(time=lambda: sent))
+    monkeypatch.setattr(wall_time, "seconds", lambda: sent)
     unstarted.start()
     assert ask(unstarted, "execute").outcome is Outcome.LOST
     assert (unstarted.settle()["state"], unstarted.runs()) == ("void", [])
