@@ -63,6 +63,10 @@ class Referee:
         self._requests = Counter[int]()
         """For each target: how many requests have had a disputed series of it since its `up` came."""
 
+    def inherit(self, earlier: "Referee") -> None:
+        """Takes over what one with the same labels has heard. The next scrape may be a minute off."""
+        self._targets, self._centrals = earlier._targets, earlier._centrals
+
     def hear_up(self, labels: dict[str, str], ts: float, has_ended: bool) -> bool:
         """Returns whether all that has been read so far must be read again."""
         if has_changed := self._targets.hear(labels, ts, has_ended):

@@ -291,6 +291,11 @@ class SeriesReader:
         self._policy = policy
         return True
 
+    def inherit(self, earlier: "SeriesReader") -> None:
+        """Keeps what the reader that it replaces had learnt of scrape targets."""
+        if earlier._names == self._names:
+            self.referee.inherit(earlier.referee)
+
     def _reads_alike(self, policy: Policy) -> bool:
         if self._always_labelled != always_labelled_signals(policy):
             return False

@@ -135,8 +135,10 @@ async def _otlp(
 
 def reader_of(backend: Backend) -> SeriesReader:
     known = backend.settings.policy, backend.names.directory, backend.settings.controls.scrape_intervals_s
-    if backend not in _readers or not _readers[backend].follow(*known):
+    if not (earlier := _readers.get(backend)) or not earlier.follow(*known):
         _readers[backend] = SeriesReader(*known)
+        if earlier:
+            _readers[backend].inherit(earlier)
         backend.siblings.ups.start_over(backend.site.number)
     for up in backend.siblings.ups.take(backend.site.number):
         _readers[backend].hear_up(up.labels, up.ts, up.value)
