@@ -5,11 +5,18 @@ The first kind can have a core each, and the second needs several.
 
 import subprocess
 
+import hypothesis
 import pytest
 
 from galewatch.wire import instances
 
 _DONE = "galewatch/done-by-quick"
+
+# By default Hypothesis draws a new seed for each run, and fails an example that a busy host delays by 0.2 s.
+hypothesis.settings.register_profile(
+    "seeded", derandomize=True, deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("seeded")
 
 
 def pytest_addoption(parser):

@@ -52,7 +52,7 @@ STEP = st.tuples(
 )
 
 
-@settings(max_examples=300, deadline=None)
+@settings(max_examples=300)
 @example([("h0", 11, 1, 0, 0), ("h0", 0, 1, 130, 125), ("h0", 11, 2, 0, 0)], 1)
 @example(
     [

@@ -1,7 +1,7 @@
 """Whatever goes into a frame comes out."""
 
 import msgspec
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from galewatch.evidence.event import Event
@@ -31,7 +31,6 @@ events = st.builds(
 )
 
 
-@settings(deadline=None)
 @given(st.lists(st.tuples(st.lists(events, min_size=1), st.booleans()), min_size=1, max_size=4))
 def test_round_trip_without_the_skipped_batches(batches):
     kept = [event for batch, skip in batches if not skip for event in batch]

@@ -300,7 +300,7 @@ def test_otlp_json_is_read_as_protobufs_own_reader_reads_it():
     metric = one_of(gauge=numbers, sum=numbers, histogram=totals, exponentialHistogram=totals, summary=totals)
     record = message(timeUnixNano=whole, body=value, attributes=labels, severityText=words, eventName=words)
 
-    @settings(deadline=None, max_examples=300)
+    @settings(max_examples=300)
     @given(some(metric), some(record), message(resource=message(attributes=labels)))
     def compare(metrics, records, resource):
         metrics = [{"name": "m", **metric} for metric in metrics]

@@ -77,7 +77,7 @@ def lines(draw):
     return f"{{{inside}}}{draw(st.sampled_from(['', '', chr(13), ' ']))}".encode()
 
 
-@settings(deadline=None, max_examples=500)
+@settings(max_examples=500)
 @given(st.lists(lines(), min_size=1, max_size=3), st.sampled_from([b"", b"\n"]))
 @example([BOM + PLAIN], b"\n")
 @example([b"", PLAIN.replace(b"h1", b"elsewhere")], b"\n")

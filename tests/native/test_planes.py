@@ -54,13 +54,13 @@ def check(pieces, dtype, plain):
     assert np.array_equal(back, column, equal_nan=True)
 
 
-@settings(max_examples=300, deadline=None)
+@settings(max_examples=300)
 @given(st.lists(integer_piece(), max_size=4))
 def test_integers(pieces):
     check(pieces, np.int64, plain_integers)
 
 
-@settings(max_examples=300, deadline=None)
+@settings(max_examples=300)
 @given(st.lists(double_piece(), max_size=4))
 def test_doubles(pieces):
     check(pieces, np.float64, plain_doubles)

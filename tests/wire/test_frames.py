@@ -25,7 +25,6 @@ FRAMES = st.lists(
 )
 
 
-@settings(deadline=None)
 @given(FRAMES, st.integers(1, 40))
 def test_frames_arrive_whole_however_the_stream_is_cut(sent, size):
     stream, reader = b"".join(map(frames.encode, sent)), FrameReader()
@@ -33,7 +32,7 @@ def test_frames_arrive_whole_however_the_stream_is_cut(sent, size):
     assert [frame for piece in pieces for frame in reader.feed(piece)] == sent
 
 
-@settings(deadline=None, max_examples=500)
+@settings(max_examples=500)
 @given(FRAMES, st.data())
 def test_a_harmed_stream_gives_frames_or_is_malformed(sent, data):
     stream = bytearray(b"".join(map(frames.encode, sent)))

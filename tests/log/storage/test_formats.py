@@ -20,7 +20,7 @@ from galewatch.log.storage.tail import Tail
 from galewatch.wire.frames import unpack
 from tests.log.stage import Stage
 
-fuzz = settings(max_examples=200, deadline=None)
+fuzz = settings(max_examples=200)
 
 
 def entries_of(counts, payload=b"rows"):
