@@ -1001,3 +1001,5 @@ Redesigns and checks that came of them:
 | [2521](bug-2521-late-notice-after-a-recovery.md) | a version that was never ready still passes for ready, if its notice comes after a recovery (open) |
 | [2552](bug-2552-backup-ended-at-zeros.md) | a backup ended at zeroed sectors, and said nothing |
 | [2530](bug-2530-one-clock-dates-a-call.md) | one executor's clock dated its calls and its alerts |
+| [2690](bug-2690-an-edit-forgets-up.md) | a gateway forgot `up`, and a host under test was drained (partly open) |
+| [2710](bug-2710-a-property-test-had-a-deadline.md) | property tests failed on a busy host |
