@@ -43,9 +43,8 @@ def drop_working_state(state: Plain) -> None:
     for section, its in state.items():
         if section.startswith("partition"):
             state[section] = {name: its[name] for name in ("observed", "dismissals") if name in its}
-    state["arbiter"] = {
-        name: state["arbiter"].get(name, {}) for name in ("targets", "cases", "bad_deploys", "outages")
-    }
+    lasting = "targets", "cases", "bad_deploys", "outages", "brakes"
+    state["arbiter"] = {name: state["arbiter"].get(name, {}) for name in lasting}
     for case in state["arbiter"]["cases"].values():
         for name in "level", "slot", "awaits", "wake_at":
             case.pop(name, None)
