@@ -247,3 +247,18 @@ def test_an_incident_remembers_the_settings_that_it_was_sent_under_until_its_res
     assert left() == {"http://first": True, "http://second": True}
     rig.record(records.Paged(leftovers=list(by_id)))
     assert left() == {}
+
+
+def test_a_receiver_that_joins_a_page_gets_its_targets_present_labels():
+    rig = rig_with(protected=True)
+    put(rig, "chat", type="slack")
+    rig.fail("h0")
+    host = next(one for one in small_inventory()["hosts"] if one["id"] == "h0")
+    rig.patch(hosts=[host | {"labels": {"team": "web"}, "protected": True}])
+    for name in None, "hook":
+        if name:
+            put(rig, name)
+        for _ in range(15):
+            rig.fail("h0")
+            rig.wait(1)
+    assert rig.pages[KEY].labels["team"] == "web"

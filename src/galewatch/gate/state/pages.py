@@ -307,8 +307,8 @@ class Pages:
             if receiver and not page.resolved and any(map(receiver.matches, self._labels(key))):
                 receivers, owed = (tuple(sorted({*names, name})) for names in (receivers, owed))
                 # Alertmanager knows an alert by its labels, so they change only with the page's number.
-                if page.labels and not page.receivers:
-                    state.to_reroute[key] = True  # Nothing has kept them true meanwhile.
+                if page.labels:
+                    state.to_reroute[key] = True  # They are kept true only for a receiver that may route.
                 page = replace(page, labels=page.labels or _shared(self._labels(key)))
             elif receiver and page.resolved and name in page.owed:
                 owed = page.owed
