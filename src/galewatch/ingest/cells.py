@@ -4,7 +4,7 @@ import contextlib
 import math
 import re
 from dataclasses import dataclass
-from datetime import datetime, tzinfo
+from datetime import datetime, timedelta, tzinfo
 
 from dateutil import parser, tz
 
@@ -25,6 +25,9 @@ _DOTTED_DATE = re.compile(r"\d{1,4}\.\d{1,2}\.\d{2}(\d{2})?\b(?!\.)")
 _ISO = re.compile(r"[\dW-]{7,10}([Tt _]\d.*)?")
 _FRACTION_OF_NO_SECOND = re.compile(r"[Tt _]\d\d?(:?\d\d)?[.,]\d+(?![.\d])\s*([A-Za-z]{0,4}|[-+][\d:]+)$")
 """13.45 is a quarter to two for people, and a fraction of an hour in ISO 8601. Parsers make seconds of it."""
+_ENDS_IN_DASHED_TIME = re.compile(r"[^:]*[Tt _-]\d\d?(-\d\d?){1,2}([.,]\d+)?\s*[A-Za-z]*").fullmatch
+"""12-15 is a quarter past twelve in a file's name. Parsers make an hour and an offset of it."""
+_WESTMOST = timedelta(hours=-12)
 _NAME_BEFORE_OFFSET = re.compile(
     r"\(?(?<![A-Z])([A-Z]{1,5})\s*([-+]\d\d?(?::?\d\d)?)(?![-/.\d])\)?(?:\s*\(.*\))?", re.IGNORECASE
 )
@@ -99,6 +102,9 @@ def read_time(text: str, spelling: Spelling) -> float:
     if _FRACTION_OF_NO_SECOND.search(text):
         raise InvalidInput(f"the time of day in {text!r} has two readings: write it with colons, as 13:45:30")
     moment = _iso_time(text) or _written_time(text, spelling.day_first)
+    offset = moment.utcoffset() or timedelta()
+    if offset < _WESTMOST or (offset < timedelta() and _ENDS_IN_DASHED_TIME(text)):
+        raise InvalidInput(f"the end of {text!r} may be no offset: write one time with colons, as 13:45:30")
     if moment.tzinfo is None:
         if spelling.zone is None:
             raise InvalidInput(
