@@ -1,6 +1,7 @@
 """Remote write 2.0, and bodies that are not the message that their route or their Content-Type says."""
 
 import json
+from functools import partial
 
 import cramjam
 import pytest
@@ -92,6 +93,30 @@ def test_otlp_json_for_another_route_is_refused():
     with pytest.raises(InvalidInput, match="holds resourceMetrics"):
         decode_logs(json.dumps(metrics()).encode(), POLICY, as_json=True, now=1)
     assert decode_logs(b'{"resourceLogs": [], "novel": 1}', POLICY, as_json=True, now=1).events == []
+
+
+@pytest.mark.parametrize("decode", [partial(decode_logs, now=1), decode_metrics], ids=["logs", "metrics"])
+@pytest.mark.parametrize(
+    "body",
+    [
+        b'{"ts": 1, "signal": "burn_in", "host": "h", "value": 1}',
+        b'{"version": "4", "alerts": [{"status": "firing"}]}',
+        b'{"resourceMetrics": [{"instrumentationLibraryMetrics": [{}]}]}',
+        b'{"resourceLogs": [{"instrumentationLibraryLogs": [{}]}]}',
+        bytes(cramjam.snappy.decompress_raw(write_request(*SERIES))),
+        field(1, b"\xc2\x3e\x00"),  # Up to OTLP 0.19, field 1000 held a resource's records.
+    ],
+    ids=["event", "alerts", "old metrics", "old logs", "remote write", "old protobuf"],
+)
+def test_no_other_body_passes_for_an_empty_otlp_request(decode, body):
+    with pytest.raises(InvalidInput):
+        decode(body, POLICY, as_json=body.startswith(b"{"))
+
+
+@pytest.mark.parametrize("decode", [partial(decode_logs, now=1), decode_metrics], ids=["logs", "metrics"])
+@pytest.mark.parametrize("body", [b"{}", b"", field(1, field(1, b""))])
+def test_an_empty_otlp_request_is_sound(decode, body):
+    assert decode(body, POLICY, as_json=body == b"{}").events == []
 
 
 @pytest.mark.parametrize("time", [1.8e18, "1.8e+18", "1800000000000000000.0"])

@@ -29,7 +29,7 @@ from galewatch.ingest.limits import (
     check_structure,
     too_many_events,
 )
-from galewatch.ingest.otlp_records import UNREADABLE, Data, from_json, logs_in
+from galewatch.ingest.otlp_records import UNREADABLE, Data, check_empty_metrics, from_json, logs_in
 from galewatch.ingest.series import Series, SeriesReader, wrong
 from galewatch.ingest.unicode import parse_protobuf
 from galewatch.native.library import Integers
@@ -118,6 +118,9 @@ def _points_in_protobuf(body: bytes, collector: Collector) -> tuple[Points, Desc
     if scanned.no_metrics:
         collector.reject("", "is no metric. Send logs to /v1/logs, and no traces", scanned.no_metrics)
         collector.check_readable(len(points))
+    elif not len(points):
+        check_structure(body, as_json=False)
+        check_empty_metrics(body)
 
     def parsed(read: Callable[[Any], T], shape: Any, start: int, stop: int) -> T | None:
         check_structure(part := body[start:stop], as_json=False)

@@ -3,7 +3,6 @@
 A request is parsed whole, which is quickest. Only if that fails is each record parsed alone.
 """
 
-import re
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar, cast
 
@@ -31,7 +30,6 @@ UNREADABLE = "is not valid protobuf, or is nested too deeply"
 
 _JSON = {shape: mirror.decoder(shape) for shape in (MetricsData, LogsData)}
 _ANY_JSON: msgspec.json.Decoder[Any] = msgspec.json.Decoder(float_hook=float)
-_RESOURCES = re.compile(rb'"(resource(?:Metrics|Logs|Spans|Profiles))"\s*:\s*\[\s*{')
 _PACKED_LOGS = with_bytes_for(LogsData.DESCRIPTOR, ("resource", "scope", "log_records"))
 
 
@@ -40,14 +38,33 @@ def from_json(shape: type[Data], body: bytes, reject: Reject) -> Data:
         data, rejections = _sifted(shape, body)
     except RecursionError:
         data, rejections = _sifted(shape, prune(body))
-    # Unknown fields are ignored, so a request for another route would pass for an empty one.
-    if not (rejections or getattr(data, shape.DESCRIPTOR.fields[0].name)) and (
-        other := _RESOURCES.search(body)
-    ):
-        raise ValueError(f"it holds {other[1].decode()}, which this route does not take")
+    resources, scopes = _nesting_of(shape)
+    if not (rejections or any(getattr(one, scopes.name) for one in getattr(data, resources.name) or ())):
+        _check_keys(shape, parse_json(_ANY_JSON, body))
     for cause, count in rejections:
         reject(cause, count)
     return cast(Data, data)
+
+
+def _nesting_of(shape: type[Data]) -> tuple[Any, Any]:
+    """The field that holds a request's resources, and the one that holds a resource's scopes."""
+    resources: Any = shape.DESCRIPTOR.fields_by_number[1]
+    return resources, resources.message_type.fields_by_number[2]
+
+
+def _check_keys(shape: type[Data], request: dict[str, Any]) -> None:
+    """Of a request with no records. Unknown keys are ignored, so any other object would pass for one."""
+
+    def check(part: dict[str, Any], own: Any) -> None:
+        for key, value in part.items():
+            may_be_content = value and (own.json_name not in part or isinstance(value, list))
+            if may_be_content and key not in own.containing_type.fields_by_camelcase_name:
+                raise ValueError(f"it holds {key[:100]}, which this route does not take")
+
+    resources, scopes = _nesting_of(shape)
+    check(request, resources)
+    for one in request.get(resources.json_name) or ():
+        check(one, scopes)
 
 
 def _sifted(shape: type[Data], body: bytes) -> tuple[object, list[tuple[str, int]]]:
@@ -84,8 +101,16 @@ def logs_in(body: bytes, as_json: bool, reject: Reject) -> Iterator[Logs]:
 def _check_message(logs: LogsData) -> None:
     """Protobuf skips unknown fields, so any other message would pass for a request with no records."""
     groups = [group for one in logs.resource_logs for group in one.scope_logs]
-    if not any(group.log_records for group in groups) and any(map(UnknownFieldSet, [logs, *groups])):
+    parts = logs, *logs.resource_logs, *groups
+    if not any(group.log_records for group in groups) and any(map(UnknownFieldSet, parts)):
         raise ValueError("it has another message's fields, and no log record")
+
+
+def check_empty_metrics(body: bytes) -> None:
+    """The same for a request in which no point was found."""
+    metrics = parse_protobuf(MetricsData, body)
+    if any(map(UnknownFieldSet, [metrics, *metrics.resource_metrics])):
+        raise ValueError("it has another message's fields, and no metric")
 
 
 def _logs_one_by_one(body: bytes, reject: Reject) -> Iterator[Logs]:
@@ -96,7 +121,8 @@ def _logs_one_by_one(body: bytes, reject: Reject) -> Iterator[Logs]:
             reject(cause, count)
             return None
 
-    for one in _PACKED_LOGS.FromString(body).resource_logs:
+    _check_message(packed := _PACKED_LOGS.FromString(body))
+    for one in packed.resource_logs:
         count = sum(len(group.log_records) for group in one.scope_logs)
         if (resource := parsed(Resource, one.resource, f"has a resource that {UNREADABLE}", count)) is None:
             continue
