@@ -1003,3 +1003,8 @@ Redesigns and checks that came of them:
 | [2530](bug-2530-one-clock-dates-a-call.md) | one executor's clock dated its calls and its alerts |
 | [2690](bug-2690-an-edit-forgets-up.md) | a gateway forgot `up`, and a host under test was drained (partly open) |
 | [2710](bug-2710-a-property-test-had-a-deadline.md) | property tests failed on a busy host |
+| [2692](bug-2692-a-new-receiver-gets-old-labels.md) | a receiver that was added under a standing page got its target's former labels |
+| [2693](bug-2693-a-queried-central-exporter.md) | a query over a central exporter led to no action |
+| [2694](bug-2694-other-bodies-pass-for-empty-otlp.md) | more bodies got 200 from the OTLP routes, and vanished |
+| [2695](bug-2695-a-dashed-time-is-an-offset.md) | `send` read a dashed time of day as an hour and an offset |
+| [2700](bug-2700-the-upgrade-lifts-a-brake.md) | the upgrade from 0.8.0 lifted a brake |
