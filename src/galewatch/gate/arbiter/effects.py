@@ -5,6 +5,7 @@ that. So the undo of any one of them lifts them all.
 
 Invariants:
 - The agent's undo waits until no other action, and no other symptom, still calls for the effect.
+- It also waits for each other action's undo: for its premises, its approval, and any hold or veto on it.
 - A force whose effect another's undo has lifted `is_bypassed`, until some action restores the effect.
 """
 
@@ -16,9 +17,11 @@ from galewatch.evidence.premises import AGENT
 from galewatch.evidence.symptom import premises_of
 from galewatch.gate.arbiter.cases import Cases, Idle
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Block
-from galewatch.gate.arbiter.targets import Force, Targets, TargetState
+from galewatch.gate.arbiter.targets import Force, Standings, Targets, TargetState
 from galewatch.gate.levels import Persistence
-from galewatch.gate.state.controls import Controls
+from galewatch.gate.records import Hold
+from galewatch.gate.state.controls import Controls, is_unapproved
+from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import Item
 from galewatch.policy.verbs import switch_of
@@ -55,6 +58,23 @@ def lifted_by(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) -
     """The names of the forces whose effect an action of this kind would end."""
     undoes = kind in kinds.policy.actions and kinds.policy.actions[kind].undoes
     return {undoes + item, *sharing(kinds, in_force, undoes, item)} if undoes else set()
+
+
+def hold_on_other_undo(
+    kinds: Needs, targets: Standings, coverage: Coverage, need: Need, item: Item
+) -> Hold | None:
+    """A hold or veto on the undo of another action, which this undo would lift too. As in `Coverage.hold_on`,
+    an expired approval's comes last."""
+    action = kinds.policy.actions[need.kind]
+    if action.undoes is None or action.undoes not in kinds.rivals:
+        return None
+    is_shadow = targets.is_shadow(need, item)
+    holds = (
+        coverage.hold_on(action.target, need.target, undo, force.item)
+        for name, force in sharing(kinds, targets[kinds.key_of(need)].in_force, action.undoes, item).items()
+        if (is_shadow or not force.shadow) and (undo := kinds.undos.get(force.kind(name)))
+    )
+    return min(filter(None, holds), key=is_unapproved, default=None)
 
 
 def undone_by(kinds: Needs, state: TargetState, kind: str, item: Item) -> Force | None:
@@ -108,17 +128,22 @@ class Effects:
         if item and self._another_item_ails(Need(own, target), item):
             return _paging(need, f"the symptom of {own} on {target} lasts on another series")
         kinds = {one.kind(name) for name, one in others.items()}
-        return self._other_symptom(need, kinds, is_shadow) or self._eased_symptom(need, own, others)
+        return self._other_symptom(need, kinds, is_shadow) or self._still_in_force(need, others)
 
-    def _eased_symptom(self, need: Need, own: str, others: dict[str, Force]) -> Block | None:
-        """Of another kind that is in force: too little is left to call for it, and too much for its undo."""
+    def _still_in_force(self, need: Need, others: dict[str, Force]) -> Block | None:
+        """Another action stands until its own undo is called for or, if it has none, its symptom has gone."""
         for name, force in others.items():
             kind, target = force.kind(name), need.target
-            if kind == own or self._cases.level(kind, target).of(force.item).has_gone:
-                continue
-            undo = self._kinds.undos.get(kind)
-            if not (undo and self._cases.level(undo, target).of(force.item).symptoms):
-                return _paging(need, f"{kind} is in force on {target}, and its symptom has not wholly gone")
+            stands = f"{kind} is in force on {target}"
+            if (undo := self._kinds.undos.get(kind)) is None:
+                if not self._cases.level(kind, target).of(force.item).has_gone:
+                    return _paging(need, f"{stands}, and its symptom has not wholly gone")
+            elif not (level := self._cases.level(undo, target)).of(force.item).symptoms:
+                return _paging(need, f"{stands}, and the premises of its {undo} do not hold")
+            elif level.look_alike:
+                return Block(OTHER_CAUSE, f"{stands}, and its {undo} waits: {level.look_alike}")
+            elif (self._controls.mode(need.kind), self._controls.mode(undo)) == ("live", "approve"):
+                return Block(OTHER_CAUSE, f"{stands}, and its {undo} needs approval")
         return None
 
     def _lasts(self, need: Need, force: Force) -> bool:

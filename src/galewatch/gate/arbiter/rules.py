@@ -10,7 +10,7 @@ from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
 from galewatch.gate.arbiter.commons.brakes import Brakes
 from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.arbiter.effects import Effects
+from galewatch.gate.arbiter.effects import Effects, hold_on_other_undo
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.state.actions import Act
@@ -22,6 +22,7 @@ from galewatch.policy import windows
 from galewatch.policy.items import (
     WHOLE,
     Item,
+    overlap,
 )
 from galewatch.policy.schema import HoldDown, Params, Rate, Target, Window
 from galewatch.policy.world import Need
@@ -150,12 +151,20 @@ class Rules:
     def _hold(self, need: Need, of: Target, by_person: bool, item: Item) -> Block | None:
         if hold := self._coverage.hold_on_item(of, need.target, item):
             return Block("hold", f"{hold.author} put a hold on {hold.subject}")
-        if not by_person and (hold := self._coverage.hold_on(of, need.target, need.kind, item)):
-            reason = f"{need.kind} is held back on {hold.subject} by {hold.author}: {hold.reason}"
-            if is_unapproved(hold):  # Nobody has decided to leave the target alone.
-                return Block("operator", reason, page_key=f"unapproved {need.kind}", page_after_s=0)
-            return Block("operator", reason)
-        return None
+        if by_person:
+            return None
+        hold = self._coverage.hold_on(of, need.target, need.kind, item)
+        if not hold or is_unapproved(hold):
+            other = hold_on_other_undo(self._outline, self._targets, self._coverage, need, item)
+            hold = min(filter(None, (hold, other)), key=is_unapproved, default=None)
+        if hold is None:
+            return None
+        reason = f"{hold.kind} is held back on {hold.subject} by {hold.author}: {hold.reason}"
+        if not (hold.kind == need.kind and overlap(hold.item, item)):
+            reason = f"it would also do the work of another undo, and {reason}"
+        if is_unapproved(hold):  # Nobody has decided to leave the target alone.
+            return Block("operator", reason, page_key=f"unapproved {hold.kind}", page_after_s=0)
+        return Block("operator", reason)
 
     def _hold_down(self, name: str, rule: HoldDown, taken: list[Past]) -> Block | None:
         """Replicas know when a hold-down of all kinds ends, and have votes ready only for that."""

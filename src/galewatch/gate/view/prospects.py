@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Standing, plan
 from galewatch.gate.api import Explanation, Prospect
-from galewatch.gate.arbiter.effects import OTHER_CAUSE
+from galewatch.gate.arbiter.effects import OTHER_CAUSE, hold_on_other_undo
 from galewatch.gate.records import Hold
 from galewatch.gate.state.coverage import Coverage, Labels
 from galewatch.gate.view.view import View
@@ -136,6 +136,9 @@ def _awaited(view: View, need: Need, portrait: Portrait, coverage: Coverage) -> 
     if hold := coverage.hold_on_item(of, target, item) or coverage.hold_on(of, target, kind, item):
         what = "it" if (hold.of, hold.target) == (of, target) else hold.subject
         return Prospect("held", f"{hold.author} holds {what} back: {hold.reason or 'no reason given'}")
+    if hold := hold_on_other_undo(view.kinds, view.standings, coverage, need, item):
+        reason = f"it would also do the work of {hold.kind}, which {hold.author} holds back"
+        return Prospect("held", f"{reason}: {hold.reason or 'no reason given'}")
     question = view.questions.get(need)
     if question and question.open and not question.parked:
         return Prospect("deciding", "the replicas are being asked")

@@ -7,6 +7,7 @@ from galewatch.lab.check.api import Action, Decision
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.policy import Remedy
 from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.reading.controls import Controls
 from galewatch.lab.check.reading.history import History
 from galewatch.lab.check.reading.log import Log
 from galewatch.lab.check.replay.needs import Episode, Needs
@@ -74,7 +75,10 @@ class ActionChecks:
                 why is None,
                 lambda: f"{decision.label} was claimed at {self._position()} and sent, though {why}",
             )
-            self.no_other_cause(decision, action, subject)
+            controls = self._log.orders.at(self._position() - 1)  # An order here follows the claim.
+            self.no_other_cause(decision, action, subject, controls)
+            if world.policy.actions[action.kind].undoes:
+                self._not_forbidden(decision, action, subject, controls)
             self.in_turn(decision, action, subject)
             for rule in world.restraints(action.kind, subject, time):
                 self._findings.expect(
@@ -100,12 +104,12 @@ class ActionChecks:
                 lambda: f"{decision.label} is for {remedy.item}, ahead of {older}",
             )
 
-    def no_other_cause(self, decision: Decision, action: Action, subject: Subject) -> None:
+    def no_other_cause(
+        self, decision: Decision, action: Action, subject: Subject, controls: Controls
+    ) -> None:
         """At its commit, and again at its claim."""
         if self._world.policy.actions[action.kind].undoes:
-            causes = self._world.other_causes(
-                self._remedy(action), subject, self._log.orders.at(self._position())
-            )
+            causes = self._world.other_causes(self._remedy(action), subject, self._time, controls)
             why = next((cause.why for cause in causes if cause.binding), None)
             self._findings.expect(
                 Check.OTHER_CAUSE,
@@ -117,11 +121,17 @@ class ActionChecks:
         end = self._history.states.get(action.id)
         return not self._shadow and end is not None and end.state == "shadow"
 
+    def _not_forbidden(
+        self, decision: Decision, action: Action, subject: Subject, controls: Controls
+    ) -> None:
+        by_operator = decision.number in self._history.requests
+        forbidden = self._world.forbidden(self._remedy(action), subject, controls, by_operator)
+        self._findings.expect(Check.HELD, forbidden is None, lambda: f"{decision.label}: {forbidden}")
+
     def allowed(self, decision: Decision, action: Action, subject: Subject) -> None:
         controls, kind = self._log.orders.at(self._position()), action.kind
-        host = self._world.policy.host_of(remedy := self._remedy(action))
-        forbidden = controls.forbids(kind, subject, host, decision.number in self._history.requests)
-        self._findings.expect(Check.HELD, forbidden is None, lambda: f"{decision.label}: {forbidden}")
+        remedy = self._remedy(action)
+        self._not_forbidden(decision, action, subject, controls)
         # What never ran needs no real undo.
         undone = self._world.policy.actions[kind].undoes
         undoes_nothing = bool(

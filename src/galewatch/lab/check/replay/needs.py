@@ -174,7 +174,7 @@ class Needs:
             look_alike = bool(admissible or case.met) and world.look_alike(name, subject, time, surely=False)
             if admissible:
                 self.admissible.add(subject)
-            allowed = admissible and not controls.forbids(name, subject, world.policy.host_of(remedy))
+            allowed = admissible and not world.forbidden(remedy, subject, controls)
             is_blamed_elsewhere = False
             if kind.reverts_deploy_within_s:
                 allowed = allowed and not self._is_excused(kind, subject, time)
@@ -280,7 +280,7 @@ class Needs:
         self, remedy: Remedy, subject: Subject, time: float, controls: Controls
     ) -> Iterator[Conflict]:
         yield from self._world.restraints(remedy.kind, subject, time)
-        yield from self._world.other_causes(remedy, subject, controls)
+        yield from self._world.other_causes(remedy, subject, time, controls)
         for params in self._world.params(self._world.policy.kind_of(remedy), subject, time):
             yield from self._world.ledger.conflicts(remedy.kind, subject, params or {}, time)
 

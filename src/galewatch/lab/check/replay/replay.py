@@ -491,7 +491,7 @@ class Replay:
         if not self.checks.is_rehearsal(action):
             self.checks.compatible(decision, action, subject)
             if not by_operator:
-                self.checks.no_other_cause(decision, action, subject)
+                self.checks.no_other_cause(decision, action, subject, self._log.orders.at(self._position))
                 self.checks.in_turn(decision, action, subject)
                 self.checks.oldest_first(decision, action, subject)
 
@@ -553,9 +553,8 @@ class Replay:
         An entry's time passes before its order takes effect, so one at this very position came too late.
         """
         log, position, (decision, action) = self._log, self._position, self._history.acts[taken.action.id]
-        host = self._world.policy.host_of(taken.remedy)
-        if log.orders.at(position - 1).forbids(
-            action.kind, taken.subject, host, taken.by_operator
+        if self._world.forbidden(
+            taken.remedy, taken.subject, log.orders.at(position - 1), taken.by_operator
         ) or not self._history.awaits_approval(log, decision, action, position - 1):
             return False
         # If the time allowed was changed while it waited, either will do.

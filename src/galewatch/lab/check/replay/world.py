@@ -364,7 +364,10 @@ class World:
             return "its kind does not select it"
         if why := self.evidence.lacking(kind, subject, surely):
             return why
-        is_vetoed = remedy in standing.vetoed and (surely or remedy not in standing.maybe_lifted)
+        is_vetoed = any(
+            each in standing.vetoed and (surely or each not in standing.maybe_lifted)
+            for each in (remedy, *self._other_undos(remedy, subject))
+        )
         if (heed_vetoes and is_vetoed) or (
             kind.undoes and self.ledger.holding[remedy.of_kind(kind.undoes)][subject.id].by_operator
         ):
@@ -373,17 +376,40 @@ class World:
             return "there is no recent deploy to roll back"
         return None
 
+    def _other_undos(self, remedy: Remedy, subject: Subject) -> list[Remedy]:
+        """If it is an undo: those of the other actions in force that it would lift."""
+        undone = self.policy.actions[remedy.kind].undoes
+        others = self._with_same_effect(remedy.of_kind(undone), subject) if undone else []
+        return [
+            each.remedy.of_kind(undo) for each in others if (undo := self.policy.undo_of(each.action.kind))
+        ]
+
+    def forbidden(
+        self, remedy: Remedy, subject: Subject, controls: Controls, by_operator: bool = False
+    ) -> str | None:
+        """By a stop or a hold. One on an undo binds every undo that would do its work."""
+        host, remedies = self.policy.host_of(remedy), (remedy, *self._other_undos(remedy, subject))
+        reasons = (controls.forbids(each.kind, subject, host, by_operator) for each in remedies)
+        return next(filter(None, reasons), None)
+
     def restraints(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
         """Windows and brakes. They bind only the agent, and do so again when its action is claimed."""
         yield from self.ledger.closed_windows(kind, subject, time)
         yield from self.brakes.conflicts(kind, self._position(), time)
 
-    def other_causes(self, remedy: Remedy, subject: Subject, controls: Controls) -> Iterator[Conflict]:
+    def other_causes(
+        self, remedy: Remedy, subject: Subject, time: float, controls: Controls
+    ) -> Iterator[Conflict]:
         """What keeps the agent from lifting a drain or a throttle."""
         undone = self.policy.actions[remedy.kind].undoes
         if undone and self.policy.shuts_off(undone):
             yield from self._other_kinds(remedy.kind, undone, subject, controls)
             yield from self._other_actions(remedy.of_kind(undone), subject)
+            for each in self._with_same_effect(remedy.of_kind(undone), subject):
+                yield from self._unless_it_is_over(each, subject, time)
+            modes = {controls.mode(each.kind) for each in self._other_undos(remedy, subject)}
+            if controls.mode(remedy.kind) == "live" and "approve" in modes:
+                yield Conflict("other_cause", None, "another action's undo needs approval")
             if remedy.item and self.policy.has_one_effect(undone):
                 yield from self._other_items(remedy.of_kind(undone), subject)
 
@@ -464,24 +490,32 @@ class World:
                 binding = not is_rehearsed and self.evidence.symptom_stands(kind, subject, surely=True)
                 why = f"the symptom of {name} stands"
                 yield Conflict("other_cause", OtherCause() if is_untold else None, why, binding)
-            for each in holders:
-                yield from self._unless_it_has_gone(each, subject)
+
+    def _unless_it_is_over(self, taken: Taken, subject: Subject, time: float) -> Iterator[Conflict]:
+        """An action in force is needed until its own undo is called for."""
+        if (name := self.policy.undo_of(taken.action.kind)) is None:
+            yield from self._unless_it_has_gone(taken, subject)
+            return
+        undo = taken.remedy.of_kind(name)
+        kind, why = self.policy.kind_of(undo), f"the undo of {taken.action.id} is not called for"
+        if self.evidence.lacking(kind, subject, surely=True) or self.too_soon(undo, subject, surely=True):
+            binding = self.evidence.lacking(kind, subject, surely=False) is not None
+            yield Conflict("other_cause", OtherCause(), why, binding)
+        elif kind.unless and self.look_alike(name, subject, time, surely=False):
+            yield Conflict("other_cause", None, why, self.look_alike(name, subject, time, surely=True))
 
     def _unless_it_has_gone(self, taken: Taken, subject: Subject) -> Iterator[Conflict]:
-        """An action in force is needed until its symptom has wholly gone, or its own undo is called for.
+        """One with no undo is needed until its symptom has wholly gone.
 
         If its last series left unwell, none has shown a recovery.
         """
-        kind, undo = self.policy.kind_of(taken.remedy), self.policy.undo_of(taken.action.kind)
+        kind = self.policy.kind_of(taken.remedy)
         left_unwell = self.evidence.debts(kind, subject) and self.evidence.has_no_series(kind, subject)
 
         def is_over(surely: bool) -> bool:
-            if self.evidence.is_gone(kind, subject, surely) and (
+            return self.evidence.is_gone(kind, subject, surely) and (
                 not surely or (self.evidence.has_recovered(kind, subject) and not left_unwell)
-            ):
-                return True
-            its = undo and self.policy.kind_of(taken.remedy.of_kind(undo))
-            return bool(its and not self.evidence.lacking(its, subject, surely))
+            )
 
         if not is_over(surely=True):
             why = f"the symptom of {taken.action.id} has not gone"
