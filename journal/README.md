@@ -1008,3 +1008,5 @@ Redesigns and checks that came of them:
 | [2694](bug-2694-other-bodies-pass-for-empty-otlp.md) | more bodies got 200 from the OTLP routes, and vanished |
 | [2695](bug-2695-a-dashed-time-is-an-offset.md) | `send` read a dashed time of day as an hour and an offset |
 | [2700](bug-2700-the-upgrade-lifts-a-brake.md) | the upgrade from 0.8.0 lifted a brake |
+| [2540](bug-2540-undo-ignores-the-other-undos-premises.md) | an undo lifts another drain whose own undo is not called for |
+| [2541](bug-2541-hold-on-an-undo-is-bypassed.md) | another kind's undo bypasses a hold or veto on an undo |
