@@ -140,12 +140,21 @@ class Holdings:
             gained, lost = now.pools - before.pools, before.pools - now.pools
         else:
             gained, lost = now.pools, before.pools
+        queues: list[str] = []
         if gained:
             self._count(now, gained, 1)
-        if not lost:
-            return []
-        self._count(before, lost, -1)
-        return self._queues_behind(before, lost)
+            if any(pool.sort == "unready" for pool in gained):
+                queues += self._queues_of_shares(now.rack)
+        if lost:
+            self._count(before, lost, -1)
+            queues += self._queues_behind(before, lost)
+        return queues
+
+    def _queues_of_shares(self, rack: str) -> Iterable[str]:
+        """Of the budgets that grow when an action takes out an absent host there, which then counts again."""
+        for name, rule in self._budgets.items():
+            if self._sorts[name] == "host":
+                yield from _budget_queues(name, _scope(rule, rack))
 
     def _share(self, key: str) -> Share:
         (of, target), fleet, state = split_key(key), self._fleet, self._targets[key]
