@@ -11,8 +11,6 @@ from tests.check.rehearsed import rehearse
     ("seed", "mix"),
     [
         *((seed, "rivals labels instances") for seed in (33, 39, 48, 49)),
-        (307, "instances"),
-        (6, "items instances"),
     ],
 )
 def test_2439_the_checker_accepts_the_history(seed, mix):

@@ -9,7 +9,7 @@ Invariant: the same world, reasoner settings and inputs give the same decisions.
 import heapq
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
@@ -61,6 +61,7 @@ class Rehearsal:
         self._unapplied: list[Entry] = []
         self._index = self._position = self._reports = 0
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
+        self._claiming = set[str]()
         self._warned = set[str]()
         self._ties = itertools.count()
         self._step_at = start
@@ -158,11 +159,25 @@ class Rehearsal:
         for act in output.acts.values():
             before, self.actions[act.id] = self.actions.get(act.id), act
             if act.state == "pending" and act.approve_by is None:
-                self._record(records.Claim(act.id, act.attempt, NAME, act.releases, actuator=NAME))
+                self._claim(act)
             elif act.state == "claimed" and not (before and before.state == "claimed"):
                 self._after(
                     ACTION_S, partial(self._record, records.Result(act.id, act.attempt, NAME, "done"))
                 )
+        self._claim_again(output.acts)
+
+    def _claim(self, act: Act) -> None:
+        self._claiming.add(act.id)
+        self._record(records.Claim(act.id, act.attempt, NAME, act.releases, actuator=NAME))
+
+    def _claim_again(self, changed: Mapping[str, Act]) -> None:
+        """The gate ignores a claim while a call about another target of the same name is on its way."""
+        ended = {act.target for act in changed.values() if act.finished is not None}
+        for act in map(self.actions.__getitem__, sorted(self._claiming)):
+            if act.state != "pending":
+                self._claiming.remove(act.id)
+            elif act.target in ended and act.id not in changed:
+                self._claim(act)
 
     # Time
 
