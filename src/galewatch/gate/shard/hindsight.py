@@ -29,6 +29,8 @@ def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
             is_hit = any(one.overlaps(ended.positions) for one in taken)
             if is_hit and not _has_another_recovery(found, ended, taken, shard):
                 findings.undermined.append((need, ended))
+                if not found.action.undoes and symptom.has_gone(found):
+                    shard.await_recovery(need)
     return findings
 
 

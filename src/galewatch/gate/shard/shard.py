@@ -300,6 +300,10 @@ class Shard:
             if watch.poll.votes and not watch.told.symptoms and need.kind in undos
         )
 
+    def await_recovery(self, need: Need) -> None:
+        """Of a symptom that reads clear with no proof, as after a deploy. A healthy run changes no state."""
+        self._needs.await_recovery(need, self._clock.time)
+
     def await_recoveries(self, vetoed: dict[Need, float]) -> None:
         """Tells when a whole healthy run from these times on has come, though no symptom was seen before.
 
