@@ -9,7 +9,7 @@ from typer import Exit, Option
 from galewatch.cli.lab.bench import Seed, check_run, run_until_signalled, workspace
 from galewatch.cli.lab.check import CORES
 from galewatch.lab.demo.show import demo_workload, run_demo
-from galewatch.lab.demo.summary import LEFT_TO_THE_BENCHMARK, summary
+from galewatch.lab.demo.summary import summary
 
 
 def demo(
@@ -26,5 +26,5 @@ def demo(
         run_until_signalled(run_demo(demo_workload(CORES, seed, scale, duration), folder, console))
         verdict, figures = check_run(folder / "record")
         console.print("", summary(verdict, figures))
-        if verdict.broken.keys() - LEFT_TO_THE_BENCHMARK:
+        if not verdict.kept:
             raise Exit(1)

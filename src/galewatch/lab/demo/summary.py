@@ -8,9 +8,6 @@ from galewatch.lab.bench.figures import Figures
 from galewatch.lab.check.promises import Check
 from galewatch.lab.check.verdict import Verdict
 
-LEFT_TO_THE_BENCHMARK = {Check.NEED_MET.name}
-"""The demo shares its host with whatever else runs there, which can make an action late. It only says so."""
-
 _PROMISES = {
     "P1": "Acknowledged evidence was neither lost nor reordered",
     "P2": "No decisions conflicted, and no action ran twice",
@@ -24,7 +21,7 @@ _PROMISES = {
 def summary(verdict: Verdict, figures: Figures) -> Group:
     promises = Table.grid(padding=(0, 2))
     for promise, statement in _PROMISES.items():
-        checks = {check.name for check in Check if check.promise == promise} - LEFT_TO_THE_BENCHMARK
+        checks = {check.name for check in Check if check.promise == promise}
         judged = sum(verdict.judged.get(name, 0) for name in checks)
         broken = sum(verdict.broken.get(name, 0) for name in checks)
         result = (
@@ -42,7 +39,7 @@ def summary(verdict: Verdict, figures: Figures) -> Group:
             f"Time to decision: {decided.time.p50:.2f} s at the median, {decided.time.max:.2f} s at most."
         )
     if late := verdict.broken.get(Check.NEED_MET.name):
-        lines.append(f"{late} actions were not taken within 15 s. That would fail `galewatch bench`.")
+        lines.append(f"{late} actions were not taken within 15 s. A host with too few free cores can cause that.")
     if decided.unscripted:
         lines.append(f"{decided.unscripted} actions had no cause.")
     evidence = [Text(f"{v.promise} {v.check}: {v.evidence}", "red") for v in verdict.violations]
