@@ -39,7 +39,7 @@ def summary(verdict: Verdict, figures: Figures) -> Group:
             f"Time to decision: {decided.time.p50:.2f} s at the median, {decided.time.max:.2f} s at most."
         )
     if late := verdict.broken.get(Check.NEED_MET.name):
-        lines.append(f"{late} actions were not taken within 15 s. A host with too few free cores can cause that.")
+        lines.append(f"{late} actions were not taken within 15 s. A busy host can cause that.")
     if decided.unscripted:
         lines.append(f"{decided.unscripted} actions had no cause.")
     evidence = [Text(f"{v.promise} {v.check}: {v.evidence}", "red") for v in verdict.violations]
