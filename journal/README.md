@@ -1010,3 +1010,6 @@ Redesigns and checks that came of them:
 | [2700](bug-2700-the-upgrade-lifts-a-brake.md) | the upgrade from 0.8.0 lifted a brake |
 | [2540](bug-2540-undo-ignores-the-other-undos-premises.md) | an undo lifts another drain whose own undo is not called for |
 | [2541](bug-2541-hold-on-an-undo-is-bypassed.md) | another kind's undo bypasses a hold or veto on an undo |
+| [2670](bug-2670-a-widened-budget-wakes-nobody.md) | a need stayed blocked by a budget that had grown |
+| [2671](bug-2671-an-outcome-on-a-stale-reading.md) | an action that helped is judged `unknown` |
+| [2672](bug-2672-a-restored-veto-never-ends.md) | healthy samples did not end a veto that a retraction had restored |
