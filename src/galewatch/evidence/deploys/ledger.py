@@ -45,7 +45,7 @@ class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     unready_until: float = math.inf
     """When the unready ones were taken away. If they become ready instead, both are forgotten."""
     cut_short: int = 0
-    """How many of its instances in a row have left with bad samples that were too few to fire."""
+    """How many of its instances in a row have left with bad samples, while too few fired for a rollback."""
     cut_short_since: float = math.inf
     """When those became too many for chance."""
     counts_from: Waits = ()

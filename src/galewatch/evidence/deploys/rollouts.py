@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
-from galewatch.evidence.conditions.conditions import FIRING
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, Reading
 from galewatch.evidence.deploys.census import listing
 from galewatch.evidence.deploys.deploys import Deploys, is_settled
 from galewatch.evidence.deploys.ledger import (
@@ -34,6 +34,7 @@ from galewatch.evidence.deploys.releases import (
     Wait,
     Waits,
     bounded,
+    enough_for_rollback,
     longest,
     resets,
     version_at,
@@ -72,6 +73,11 @@ def _with_rollout(ledger: Ledger, version: str, **fields: float | Waits) -> Ledg
 def _has_labels(traces: dict[str, list[Trace]]) -> bool:
     """Only labels are looked up among aliases."""
     return any(trace.variant != PLAIN for its in traces.values() for trace in its)
+
+
+def _has_spoken(pod: Reading) -> bool:
+    """By a sample or an alert of its own."""
+    return pod.heard > -math.inf or math.isfinite(pod.alerted_ts)
 
 
 class Rollouts:
@@ -224,7 +230,7 @@ class Rollouts:
                 ledger = self._with_lingering_errors(ledger, slot, move, reversioned)
         is_ready, current = True, history[-1]
         if topology.lists_instances(slot):
-            ledger, census = self._with_cut_short(ledger, slot, current, move.left), topology.census(slot)
+            ledger, census = self._with_cut_short(ledger, slot, history, move.left), topology.census(slot)
             if (old := self._touched.old_census.get(slot)) is not None:
                 ledger = self._with_unreadiness(self._with_readiness(ledger, slot, old), slot, current, old)
             is_ready = is_mostly_ready(census, current.version)
@@ -367,19 +373,25 @@ class Rollouts:
                 total, ready = total - 1, ready - topology.is_ready(slot)
         return 2 * ready >= total
 
-    def _with_cut_short(self, ledger: Ledger, service: int, current: Notice, left: list[int]) -> Ledger:
-        """A version whose instances never live for a whole run cannot fire, however bad their samples are."""
+    def _with_cut_short(self, ledger: Ledger, service: int, history: History, left: list[int]) -> Ledger:
+        """However bad a version is, it calls for no rollback if each instance is replaced as it fails."""
+        current = history[-1]
         rollout = ledger.rollouts.get(current.version, NO_ROLLOUT)
         if rollout.cut_short_since < current.ts and current.cut_short_since == math.inf:
             rollout = NO_ROLLOUT  # That was under an earlier deploy of the version.
         count, were_bad = rollout.cut_short, dict[int, bool]()
-        for name, _, signal in self._deploys.pasts.judged["instance"] if left else ():
+        for name, table, signal in self._deploys.pasts.judged["instance"] if left else ():
+            fired = []
             for slot, pods in zip(
                 left, self._seen.pods_of_each(self._series(signal, left), name), strict=True
             ):
-                for pod in pods:
-                    if pod.heard > -math.inf:
+                for pod in filter(_has_spoken, pods):
+                    if pod.fired_ts == math.inf or pod.toward is CLEAR:
                         were_bad[slot] = were_bad.get(slot, False) or pod.toward is FIRING
+                    elif self._fired_on(slot, pod, history) == current.version:
+                        fired.append(slot)
+            if fired and self._are_too_few(len(fired), service, current.version, name, table):
+                were_bad |= dict.fromkeys(fired, True)
         for slot in filter(were_bad.__contains__, left):
             if bounded(self._topology.instance_version(slot) or current.version) == current.version:
                 count = count + 1 if were_bad[slot] else 0
@@ -387,6 +399,18 @@ class Rollouts:
         are_many = count >= CUT_SHORT_MIN and count >= count_on(census, current.version).total
         since = min(rollout.cut_short_since, self._time) if are_many else math.inf
         return _with_rollout(ledger, current.version, cut_short=count, cut_short_since=since)
+
+    def _fired_on(self, slot: int, pod: Reading, history: History) -> str:
+        listed = self._topology.instance_version(slot)
+        return bounded(listed) if listed else version_at(history, max(pod.fired_ts, pod.born))
+
+    def _are_too_few(self, left: int, service: int, version: str, condition: str, table: Table) -> bool:
+        """For a rollback, so many that left while firing and those that still fire. A failure of more is
+        dealt with as a whole, and to replace them all may be its cure."""
+        before = self._touched.old_census.get(service, self._topology.census(service))
+        firing = left + np.count_nonzero(table.firing[self._topology.instances_of("service", service)])
+        share, in_all = min(self._deploys.shares[condition]), sum(one.total for one in before.values())
+        return bool(firing < enough_for_rollback(share, count_on(before, version).total, in_all))
 
     def _with_lingering_errors(
         self, ledger: Ledger, service: int, move: Move, reversioned: list[int]

@@ -124,7 +124,7 @@ class Unremedied:
         if level.failing_since == NEVER and level.notices[-1].unready_since < NEVER:
             return "not ready", "most of its instances are no longer ready, and they show no errors"
         if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:
-            return "cut short", "its instances send bad samples, and are replaced before those make a run"
+            return "cut short", "its instances keep failing, and are replaced before enough fire at once"
         if release.is_unnamed:
             return "cannot tell", "its notice named no version, or was lost"
         if release.may_be_copy:
