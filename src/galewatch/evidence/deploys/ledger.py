@@ -171,6 +171,9 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """In order of `ts`."""
     contradicted: Notice | None = None
     """The last notice that is taken for a copy, unless its instances yet come. See `copies.py`."""
+    unready: tuple[tuple[float, float], ...] = ()
+    """If instances have had no listed version: the last few periods in which no more than half of the
+    service's were ready. Only the notices can tell which versions those were on."""
 
     def with_echoes(self, echoes: list[Echo], time: float) -> "Ledger":
         """One that has returned is kept until no run can still begin before its end."""

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, Reading
-from galewatch.evidence.deploys.census import listing
+from galewatch.evidence.deploys.census import listing, presumed_census
 from galewatch.evidence.deploys.deploys import Deploys, is_settled
 from galewatch.evidence.deploys.ledger import (
     BLANK,
@@ -50,6 +50,7 @@ from galewatch.policy.topology import Census, Count, Move, Touched
 
 DEPARTED_MIN = 64
 """A ledger keeps so many instances that have left, or twice as many as the service had."""
+UNREADY_PERIODS_MAX = 32
 CUT_SHORT_MIN = 6
 """Even with one healthy sample in five past the threshold, six in a row are no chance."""
 
@@ -103,6 +104,10 @@ class Rollouts:
             for name in (ids[slot], *held.get(slot, ()), *touched.old_aliases.get(slot, ()))
         }
         return {service for service, _ in touched.renamed.keys() - theirs}
+
+    @cached_property
+    def _new_services(self) -> set[int]:
+        return set(self._touched.joined["service"])
 
     def follow(self) -> None:
         touched, signal, slots = self._touched, self._world.deploy_signal, self._world.targets["service"]
@@ -233,6 +238,8 @@ class Rollouts:
             ledger, census = self._with_cut_short(ledger, slot, history, move.left), topology.census(slot)
             if (old := self._touched.old_census.get(slot)) is not None:
                 ledger = self._with_unreadiness(self._with_readiness(ledger, slot, old), slot, current, old)
+            if None in census or ledger.unready or ledger.unversioned_ready_until > -math.inf:
+                ledger = self._with_unready_periods(ledger, slot)
             is_ready = is_mostly_ready(census, current.version)
         if stored or ledger.shown or ledger.rollouts or ledger.holes or ledger.echoes or not is_ready:
             self._deploys.derive(series, history, history, ledger, self._position)
@@ -335,6 +342,18 @@ class Rollouts:
                 else:
                     ledger = replace(ledger, unversioned_ready_until=self._time)
         return ledger
+
+    def _with_unready_periods(self, ledger: Ledger, service: int) -> Ledger:
+        counts, periods = presumed_census(self._topology, service).values(), ledger.unready
+        is_ready = 2 * sum(one.ready for one in counts) > sum(one.total for one in counts)
+        was_ready = not periods or periods[-1][1] < math.inf
+        if is_ready == was_ready:
+            return ledger
+        if is_ready:
+            return replace(ledger, unready=(*periods[:-1], (periods[-1][0], self._time)))
+        since = -math.inf if service in self._new_services else self._time
+        recent = [one for one in periods[-UNREADY_PERIODS_MAX:] if one[1] + KEPT_S > self._time]
+        return replace(ledger, unready=(*recent, (since, math.inf)))
 
     def _with_unreadiness(self, ledger: Ledger, service: int, current: Notice, before: Census) -> Ledger:
         """New instances are not ready at first either, so some that were must have ceased to be."""

@@ -6,7 +6,7 @@ change of the inventory to its version, early or late. A change that none explai
 
 import math
 from collections.abc import Sequence
-from itertools import groupby
+from itertools import groupby, pairwise
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -173,8 +173,8 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         rollout, start = ledger.rollouts.get(version, NO_ROLLOUT), stint[0].ts
         is_ready = census is None or is_mostly_ready(census, version)
         ready_until = max(rollout.ready_until, ledger.unversioned_ready_until)
-        # Instances with no listed version speak only for the current one, so an earlier one stays as it was.
-        # That is unless the inventory has only now come to it.
+        # Instances with no listed version speak only for the current one, so an earlier one goes by how they
+        # were in its time. That is unless the inventory has only now come to it.
         is_past = end < math.inf and (None in (census or ()) or ledger.unversioned_ready_until > -math.inf)
         if is_past and census is not None:
             is_shown_late = any(one.version == version and one.time > end for one in ledger.shown[-1:])
@@ -191,11 +191,12 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         has_crashed = unready_since + UNREADY_S <= unready_until < math.inf and end <= unready_until + LATE_S
         counts_from = _counts_from(rollout, ledger, start) if rollout.counts_from or ledger.echoes else ()
         for one in stint:
+            may_be_unready = not is_past or one.never_ready or _was_unready(one, end, ledger)
             found.append(
                 replace(
                     one,
                     progress=rollout.progress,
-                    never_ready=not is_ready and ready_until <= one.ts and (one.never_ready or not is_past),
+                    never_ready=not is_ready and ready_until <= one.ts and may_be_unready,
                     unready_since=unready_since if rollout.unready_until == math.inf else math.inf,
                     crashed_at=unready_since if has_crashed else math.inf,
                     cut_short_since=cut_short_since,
@@ -203,6 +204,17 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
                 )
             )
     return tuple(found)
+
+
+def _was_unready(notice: Notice, end: float, ledger: Ledger) -> bool:
+    """From its date until `end`. An inventory that came to its version only after that was lagging, and may
+    have shown its instances ready until it went on to the next."""
+    if not (untils := [until for since, until in ledger.unready if since <= notice.ts and end <= until]):
+        return False
+    for change, later in pairwise([*ledger.shown, None]):
+        if change and change.version == notice.version and change.time > end:
+            return untils[-1] >= (later.time if later else math.inf)
+    return True
 
 
 def _counts_from(rollout: Rollout, ledger: Ledger, start: float) -> Waits:
