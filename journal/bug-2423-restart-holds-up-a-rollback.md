@@ -15,3 +15,9 @@
 **Test.** `tests/actuators/kubernetes/test_beside_people.py`.
 
 **Cost.** One label while the action runs. A restart that a deploy ends is done before its pods are all replaced. One that begins after a bad deploy still has to end before that is rolled back.
+
+**What is left.** That last case is an expected failure in `tests/known_bugs/test_remainders.py`. Three fixes were weighed, and none was built:
+
+- The actuator could refuse a restart during a rollout. It cannot tell a bad deploy from a good one, so that withholds needed restarts.
+- It could call the restart done at once. That reports pods as replaced that are not.
+- The gate could abort the restart for the rollback. But no replica votes while the target is busy, so the bare symptom would abort it, in an outage too. It needs votes on a blocked need, in the gate and in the checker.
