@@ -2,6 +2,7 @@
 
 import pytest
 
+from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
 from tests.gate.pods import Web, pods
@@ -50,6 +51,18 @@ def test_pods_that_fire_and_are_replaced_in_turn_page(width, is_one_patch, polic
         web.scrape(names[:at] + names[at + 1 :], [names[at]])
         swap(web, names, at, is_one_patch)
     assert (web.proposed, paged(web)) == (None, ["deploy cut short"])
+
+
+def test_pods_whose_errors_come_only_as_alerts_page_too():
+    policy = default_policy_text().replace(b"reset_by_deploy:", b"samples: 1, reset_by_deploy:")
+    web, alert = Web(6, V1, policy), variant(Origin.ALERT, {"alertname": "Errors"})
+    web.deploy("v2")
+    web.update(names := list(V2), V1, version="v2")
+    for turn in range(14):
+        web.scrape(bad=[names[turn % 6]], times=1, variant=alert)
+        web.wait(10)
+        swap(web, names, turn % 6, is_one_patch=False)
+    assert paged(web) == ["deploy cut short"]
 
 
 def test_a_lone_canary_that_is_replaced_whenever_it_fires_pages():
