@@ -22,3 +22,7 @@ The same happened if v3's notice was the late one: the recovery was then credite
 
 **Cost.** One more field in the ledger, which an earlier release's data lacks, so its periods before the upgrade are not known. The rollback came 1.2 to 1.3 s after the first bad sample, against 1.2 s on 0.8.0 (three runs each).
 An inventory that names no versions is taken to be on time. If it shows a version's pods ready only after the next deploy's date, that version is passed over, as it already was with notices in order.
+
+**More seeds.** Before and after, `tests.evidence.histories 2660000 2664000 120` gave the same on each seed: 3,976 right, 14 paged, 10 late, and none wrong or silent.
+Of seeds 2700000 to 2799999, 1,100 have unready pods with no version. Each ran with long lags, with short lags and with a hole. None was wrong or silent, and the fix turned one page into the right rollback.
+`benchmarks/causes.py --seeds 266001-266006` gave the same on 0.8.0, before, and after this and bugs 2570 and 2410: no innocent deploy of 104 rolled back, 1 guilty of 30 missed, and 18 pages.

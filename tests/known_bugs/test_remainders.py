@@ -1,4 +1,4 @@
-"""What is left of six bugs in rollbacks, queries and recoveries."""
+"""What is left of some bugs in rollbacks, queries and recoveries."""
 
 import asyncio
 
@@ -20,28 +20,12 @@ from tests.executor.paging_world import GENERATION
 from tests.executor.paging_world import world as world
 from tests.executor.test_drills import OldMembers, who_yields
 from tests.executor.test_what_receivers_have import INCIDENT, set_duty, stay_faulty
-from tests.gate.orders.test_returned_services import leave_and_return, vote
+from tests.gate.orders.test_returned_services import vote
 from tests.gate.rig import Rig, policy_with
 from tests.known_bugs.staging import given, with_control
 from tests.runbooks.asking import START, serving
 
 NOW = START + 901
-
-
-@with_control("is_by_0_8_0", False, True, "2410: a rollback from before 0.9.0 has no version")
-def test_2410_a_resent_notice_repeats_no_rollback_of_a_service_that_returned(monkeypatch, is_by_0_8_0):
-    (rig := Rig()).bad_deploy("s4", "v2")
-    rig.wait(10)
-    given(vote(rig) == ["act"])
-    with monkeypatch.context() as patch:
-        if is_by_0_8_0:
-            patch.setattr("galewatch.gate.arbiter.lifecycle._reverted", lambda _: "")
-        rig.finish()
-    leave_and_return(rig)
-    rig.wait(1)
-    rig.send("deploy", None, service="s4", text="v2", age_s=13)
-    rig.errors("s4")
-    assert vote(rig).count("act") == 1
 
 
 @with_control("is_deploy_first", False, True, "2423: only a later deploy ends a restart")
