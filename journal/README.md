@@ -1013,3 +1013,4 @@ Redesigns and checks that came of them:
 | [2670](bug-2670-a-widened-budget-wakes-nobody.md) | a need stayed blocked by a budget that had grown |
 | [2671](bug-2671-an-outcome-on-a-stale-reading.md) | an action that helped is judged `unknown` |
 | [2672](bug-2672-a-restored-veto-never-ends.md) | healthy samples did not end a veto that a retraction had restored |
+| [2570](bug-2570-pods-replaced-in-turn.md) | pods that are replaced as they fail hide a bad deploy |
