@@ -17,7 +17,7 @@ from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.work import PagesWanted
 from galewatch.log import api as log_api
 from tests.executor.test_former_members import OLD
-from tests.gate.rig import Rig
+from tests.gate.rig import ACTUATOR, Rig
 from tests.gate.test_receivers import put, rig_with, take
 from tests.known_bugs.staging import run_in_virtual_time
 
@@ -52,9 +52,11 @@ class OldMembers:
         pass
 
 
-def who_yields(old, mode="live"):
+def who_yields(old, mode="live", setting=None):
     """Once the recovered cluster is resumed, with kinds in that mode on their actuator."""
     (rig := Rig()).record(records.NewGeneration(RECOVERED_AT, "it was recovered", former_members=list(OLD)))
+    if setting:
+        assert not rig.record(records.Setting("actuator", setting)).error
     rig.record(records.Stop(False))
     for kind in rig.gate.arbiter.outline.policy.actions:
         rig.record(records.SetMode(kind, mode))
@@ -62,7 +64,7 @@ def who_yields(old, mode="live"):
     gates.ask.return_value = api.Settings(0, controls, [], 0, rig.gate.arbiter.outline.policy, "")
     cluster = Cluster(1, "c", [], "token", "secret", False, generation=RECOVERED_AT)
     watcher = former_members.FormerMembers(Site(None, cluster, OLD[0], None), own_log, gates)
-    (actuator,) = controls.former_actuators
+    (actuator,) = controls.actuators
     assert watcher.is_originals(actuator)  # Until it has looked.
     with mock.patch.object(former_members, "Link", return_value=old), contextlib.suppress(TimeoutError):
         run_in_virtual_time(asyncio.wait_for(watcher.watch(), 10))
@@ -85,6 +87,12 @@ def test_one_yields_if_both_could_act_and_never_an_original_that_lost_nothing(se
 @pytest.mark.parametrize("up", [0, 3, 5])
 def test_a_drill_that_would_not_act_stops_nobody_and_leaves_a_running_clusters_actuator_alone(up, mode):
     assert who_yields(OldMembers(up, range(2000)), mode) == []
+
+
+@pytest.mark.parametrize(("up", "yields"), [(5, "new"), (3, "old")])
+def test_credentials_that_are_set_again_make_no_other_actuator(up, yields):
+    setting = f"{ACTUATOR}#credentials=actuator-again"
+    assert who_yields(OldMembers(up, range(2000)), setting=setting) == [yields]
 
 
 def test_the_recovered_cluster_yields_if_their_log_does_not_tell():

@@ -2,7 +2,7 @@
 
 They learn of a recovery by meeting it at an address that they know (`node/peers.py`). If it has none, they
 may run as a cluster of their own. So the recovered one keeps calling their addresses. If it has an actuator
-that is set just as theirs was, one of the two must yield:
+at the host and path of theirs, one of the two must yield:
 
 - If more than a bare majority of them are up, and their log ran on while `recover` did, nothing was lost.
   They are the *original*, and this cluster is a drill. It only reads from them, resolves none of their
@@ -23,6 +23,7 @@ from typing import NoReturn
 
 import msgspec
 
+from galewatch.actuators.credentials import place_of
 from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.gate import api, records
@@ -62,7 +63,7 @@ class FormerMembers:
         return not self._cleared.issuperset(self._settings.controls.former_members)
 
     def is_originals(self, actuator: str) -> bool:
-        is_former = self._settings is None or actuator in self._settings.controls.former_actuators
+        is_former = self._settings is None or self._settings.controls.is_former(actuator)
         return is_former and self.has_original()
 
     def drill_began_at(self) -> int:
@@ -159,8 +160,10 @@ def _stop_and_page(key: str, cause: str, advice: str) -> list[tuple[Kind, bytes]
 def _rivals_in(settings: api.Settings) -> tuple[Machine, ...]:
     controls = settings.controls
     used = {controls.actuator_for(one) for one in settings.policy.actions if controls.mode(one) == "live"}
-    used.update(set(controls.taken_over).intersection(controls.actuators))
-    return () if controls.stop or used.isdisjoint(controls.former_actuators) else controls.former_members
+    taken_over = set(map(place_of, controls.taken_over))
+    used.update(one for one in controls.actuators if place_of(one) in taken_over)
+    is_shared = any(map(controls.is_former, filter(None, used)))
+    return controls.former_members if is_shared and not controls.stop else ()
 
 
 class _Visitor:

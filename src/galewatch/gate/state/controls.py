@@ -15,6 +15,7 @@ from urllib.parse import parse_qs
 import msgspec
 
 from galewatch.actuators import kubernetes
+from galewatch.actuators.credentials import place_of
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
@@ -152,9 +153,14 @@ class Controls(msgspec.Struct):
             raise Refusal("stale", "the inventory has another source or another follower by now")
         self.follower = order
 
+    def is_former(self, actuator: str) -> bool:
+        """Whether the cluster had it before its recovery. The same credentials get a new name whenever they
+        are set, so only the place can tell."""
+        return any(place_of(one) == place_of(actuator) for one in self.former_actuators)
+
     def note_persons_action(self, kind: str) -> None:
         actuator = self.actuator_for(kind) or ""
-        if actuator in self.former_actuators and actuator not in self.taken_over:
+        if self.is_former(actuator) and actuator not in self.taken_over:
             self.taken_over += (actuator,)
 
     def mode(self, kind: str) -> Mode:
