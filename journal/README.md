@@ -1014,3 +1014,4 @@ Redesigns and checks that came of them:
 | [2671](bug-2671-an-outcome-on-a-stale-reading.md) | an action that helped is judged `unknown` |
 | [2672](bug-2672-a-restored-veto-never-ends.md) | healthy samples did not end a veto that a retraction had restored |
 | [2570](bug-2570-pods-replaced-in-turn.md) | pods that are replaced as they fail hide a bad deploy |
+| [2702](bug-2702-a-retyped-actuator-disarms-a-drill.md) | an actuator that was set again passed for another after a recovery |
