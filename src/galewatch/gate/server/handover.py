@@ -35,6 +35,7 @@ from galewatch.gate.upgrade.from_0_5.recall import recall
 from galewatch.gate.upgrade.from_0_6.forces import recall_forces
 from galewatch.gate.upgrade.from_0_6.pooled_debts import recall_debtors
 from galewatch.gate.upgrade.from_0_6.pooled_facts import recall_senders
+from galewatch.gate.upgrade.from_0_8.authors import recall_authors
 from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
 from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
 from galewatch.log import passes
@@ -253,6 +254,9 @@ class HandOver:
         if reopening.ignored_labels:
             await recall_senders(self._log, reopening.seen)
             await self._recall_debts_and_forces(reopening)
+        if reopening.is_of_0_8_0:
+            actions, policy = reopening.history.actions, reopening.seen.world.policy
+            await recall_authors(actions, self._repair.content, reopening.targets, reopening.controls, policy)
         return reopening
 
     async def _recall_debts_and_forces(self, reopening: Reopening) -> None:

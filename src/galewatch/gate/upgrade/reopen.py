@@ -32,11 +32,13 @@ from galewatch.gate.history.rows import History, Row
 from galewatch.gate.lasting import Rows
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.state import ShardState
+from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.upgrade import steps as upgrades
 from galewatch.gate.upgrade.from_0_5.recall import Recollection
 from galewatch.gate.upgrade.from_0_7 import look_for_second_exporters
 from galewatch.gate.upgrade.from_0_8.episodes import give_steps_their_episodes
+from galewatch.gate.upgrade.from_0_8.holds import keep_what_selectors_held
 from galewatch.gate.upgrade.from_0_8.undos import name_what_undos_undo
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
@@ -45,7 +47,7 @@ from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Need, World, split_key
 
 _marks = msgspec.msgpack.Decoder(MarkWithRows)
-_FORMAT_OF_0_6_0, _FORMAT_OF_0_7_0 = 3, 4
+_FORMAT_OF_0_6_0, _FORMAT_OF_0_7_0, _FORMAT_OF_0_8_0 = 3, 4, 5
 
 
 class MarkedRows:
@@ -95,6 +97,7 @@ class Reopening:
         # Whatever 0.7.0 took over was written by 0.6.0 or earlier.
         self._unlabelled_through = taken_over_at * (state["format"] == _FORMAT_OF_0_7_0)
         self._is_up_to_0_7_0 = state["format"] <= _FORMAT_OF_0_7_0
+        self.is_of_0_8_0 = state["format"] == _FORMAT_OF_0_8_0
         upgrades.upgrade(state)
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
         self._saved = saved = checkpoint.decode(upgraded := msgspec.msgpack.encode(state))
@@ -117,6 +120,10 @@ class Reopening:
     @property
     def targets(self) -> dict[str, TargetState]:
         return self._saved.arbiter.targets
+
+    @property
+    def controls(self) -> Controls:
+        return self._saved.memory.controls
 
     def recollection(self, is_of_0_4_0: bool) -> Recollection:
         """For a state from before 0.6.0."""
@@ -188,6 +195,8 @@ class Reopening:
         memory.follows_unlabelled = self.ignored_labels or self.clock.index < self._unlabelled_through
         give_steps_their_episodes(self._world.policy, self.targets, memory.controls)
         name_what_undos_undo(self._world.policy, self.targets)
+        if self.is_of_0_8_0:
+            keep_what_selectors_held(memory.controls, self._world.topology)
         if self._is_up_to_0_7_0:
             look_for_second_exporters(self._shard.seen)
         if self.ignored_labels:

@@ -36,7 +36,7 @@ async def recall_forces(
         return
 
     async def read(lines: list[bytes]) -> None:
-        for act in await asyncio.to_thread(_acts_in, lines):
+        for act in await asyncio.to_thread(acts_in, lines):
             if not (state := targets.get(act.key)):
                 continue
             in_force = dict(state.in_force)
@@ -54,7 +54,7 @@ async def recall_forces(
     await read([row.json for row in actions.recent])
 
 
-def _acts_in(lines: list[bytes]) -> list[Act]:
+def acts_in(lines: list[bytes]) -> list[Act]:
     acts = []
     for line in lines:
         with contextlib.suppress(msgspec.ValidationError):  # JSON has `null` for an infinite parameter.
