@@ -156,6 +156,13 @@ def _report(found: Salvage, machines: list[Machine], logged: Logged) -> str:
     lines += [
         f"Lost: positions {first} to {last}, of which no sound copy is here." for first, last in found.holes
     ]
+    lines += [
+        f"Damaged: {path} goes on beyond the log's end, but cannot be read. Unless a power cut tore it, "
+        "acknowledged entries are lost, whichever disks these are. Add another member's folder."
+        for one in found.sources
+        for path, index in one.damaged.items()
+        if index >= found.last.index
+    ]
     if found.ends_before_hand_over:
         lines.append(
             "Lost: all that came after the upgrade's hand-over, since these folders hold no seal from after "

@@ -191,7 +191,7 @@ class Piece(_Message, frozen=True):
     index: int
     offset: int
     name: str | None
-    """None if the sender has no such segment to give."""
+    """None if the sender has no such segment to give. It ends in `.damaged` for a copy that is."""
     size: int
     data: bytes
 

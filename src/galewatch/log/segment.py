@@ -7,7 +7,9 @@ name. That is what lets any member's copy, or the archive's, stand in for any ot
 """
 
 import bisect
+import contextlib
 import re
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -21,6 +23,7 @@ from galewatch.log.ranges import Ranges
 
 _BLOCK_BYTES = 64 << 10
 _TRAILER_BYTES = 8
+_SECTOR_BYTES = 512
 _NAME = re.compile(
     r"([0-9]{16})-([0-9]{16})-([0-9]{16,})-([0-9]{16,})(?:-([0-9a-f]{16}))?\.(segment|archived)"
 )
@@ -128,6 +131,38 @@ def verify(data: bytes) -> Segment:
 def verify_is(expected: Segment, data: bytes) -> None:
     if (found := verify(data)) != expected:
         raise Malformed(f"it holds the entries of {found.name}")
+
+
+def mend(expected: Segment, copies: Sequence[bytes]) -> bytes:
+    """The sound bytes, from copies that are damaged in different places. Raises `Malformed` otherwise.
+
+    Each record comes from a copy in which it is whole, or else from the sectors on which most copies agree.
+    """
+    sources, mended, blocks = [*copies, by_majority(copies)], bytearray(), list[_Block]()
+    for index in range(expected.first_index, expected.last_index + 1):
+        offset = len(mended)
+        for data in sources:
+            with contextlib.suppress(Malformed):
+                entry, end = records.decode(ENTRY, data, offset)
+                if entry.index == index:
+                    break
+        else:
+            raise Malformed(f"entry {index} is whole in none of {len(copies)} copies")
+        _begin_block_if_due(blocks, entry, offset)
+        mended += memoryview(data)[offset:end]
+    mended += _footer(blocks, len(mended))
+    verify_is(expected, whole := bytes(mended))
+    return whole
+
+
+def by_majority(copies: Sequence[bytes]) -> bytes:
+    """Each sector as most of the copies have it. Nothing in it is checked."""
+
+    def sector(offset: int) -> bytes:
+        versions = Counter(one[offset : offset + _SECTOR_BYTES] for one in copies if offset < len(one))
+        return versions.most_common(1)[0][0].ljust(_SECTOR_BYTES, b"\0")
+
+    return b"".join(map(sector, range(0, max(map(len, copies), default=0), _SECTOR_BYTES)))
 
 
 def check_follows(previous: Entry, entry: Entry) -> None:

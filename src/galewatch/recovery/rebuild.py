@@ -101,7 +101,10 @@ def _write_log(
 ) -> None:
     """The new entries' term is the generation's number, which is above any term of the lost history."""
     for sealed, path in found.sealed.items():
-        copy_tree(path, target / sealed.name)
+        if isinstance(path, Path):
+            copy_tree(path, target / sealed.name)
+        else:
+            write_file(target / sealed.name, path.read_bytes())
     if found.ledger.last.index:
         write_file(target / SNAPSHOT, found.ledger.snapshot())
     if found.expired.index:

@@ -1,7 +1,7 @@
 """What is left of the log in one data folder, or in a backup of one. Nothing here writes."""
 
 import contextlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -47,6 +47,8 @@ class Remains:
     """Not yet verified."""
     unsealed: dict[int, Entry]
     """By index: what can be read of the open segments."""
+    damaged: dict[Path, int] = field(default_factory=dict)
+    """The open segments that go on beyond what can be read, each with the last index before that."""
 
     @classmethod
     def read(cls, data: Path) -> "Remains":
@@ -67,10 +69,27 @@ class Remains:
             elif path.suffix == ".open":
                 with contextlib.suppress(OSError):
                     contents = path.read_bytes()
-                    remains.unsealed |= {entry.index: entry for entry in entries_in(contents)}
                     with contextlib.suppress(Malformed):  # It may have been about to be renamed.
                         remains.sealed[segment.verify(contents)] = path
+                    remains.read_open_segment(path, [contents])
         return remains
+
+    def read_open_segment(self, path: Path, copies: list[bytes]) -> None:
+        """The first copy is its own. Where that is damaged, another may have the record."""
+        offset, last, read = 0, self.unsealed.get(_first_index(path) - 1), {}
+        knowing = copies[:1]
+        agreed = segment.by_majority(copies) if len(copies) > 2 else b""
+        while found := _next_entry(copies, agreed, offset, last, knowing):
+            last, offset, knowing = found
+            read[last.index] = last
+        is_own = any(one is copies[0] for one in knowing)
+        following = self.unsealed.get(last.index + 1) if last and not is_own else None
+        if last and following and following.term != last.term:
+            return  # Its next segment may not follow what the others gave.
+        self.unsealed |= read
+        self.damaged.pop(path, None)
+        if path not in self.sealed.values() and not _ends_at(copies[0], offset):
+            self.damaged[path] = last.index if last else _first_index(path) - 1
 
     def ledger(self) -> Ledger:
         """As of its snapshot."""
@@ -104,6 +123,49 @@ class Remains:
         # A member that has only waited for a recovered log must not outdate the folders that hold one.
         named = origin(self.data) if holds_entries(self.data) else None
         return max([*logged, named[1] if named else 0])
+
+
+def read_past_damage(folders: list[Remains]) -> None:
+    """Of one history. An open segment's records have the same offsets on each member that has them."""
+    for remains in folders:
+        for path in list(remains.damaged):
+            copies = []
+            for one in remains, *(other for other in folders if other is not remains):
+                with contextlib.suppress(OSError):
+                    copies.append((one.data / "log" / path.name).read_bytes())
+            if len(copies) > 1:
+                remains.read_open_segment(path, copies)
+
+
+def _next_entry(
+    copies: list[bytes], agreed: bytes, offset: int, last: Entry | None, knowing: list[bytes]
+) -> tuple[Entry, int, list[bytes]] | None:
+    """The entry at `offset`, where it ends, and the copies that have it. `knowing` are those that had `last`.
+
+    Members' open ends may be of different leaders. Two entries are known to be of one log only if one copy
+    has both, or they are of one term. `agreed` may be a mixture, so it vouches for no pair.
+    """
+    read = []
+    for data in *copies, agreed:
+        with contextlib.suppress(Malformed):
+            read.append((*records.decode(segment.ENTRY, data, offset), data))
+    for entry, end, data in read:
+        is_of_term = last is None or (entry.index, entry.term) == (last.index + 1, last.term)
+        if is_of_term or any(data is one for one in knowing):
+            return entry, end, [its for same, _, its in read if same == entry and its is not agreed]
+    return None
+
+
+def _first_index(path: Path) -> int:
+    return int(path.stem) if path.stem.isdecimal() else 0
+
+
+def _ends_at(contents: bytes, offset: int) -> bool:
+    try:
+        records.decode(segment.ENTRY, contents, offset)
+    except Malformed as error:
+        return isinstance(error, records.CutShort)
+    return False
 
 
 def entries_in(contents: bytes) -> list[Entry]:

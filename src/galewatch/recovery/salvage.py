@@ -29,7 +29,25 @@ from galewatch.log.ledger.ledger import ORIGIN, Ledger, Members
 from galewatch.log.ledger.tokens import Tokens
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
-from galewatch.recovery.remains import Remains, entries_in
+from galewatch.recovery.remains import Remains, entries_in, read_past_damage
+
+
+@dataclass(frozen=True)
+class Mended:
+    """A segment that is damaged in each of these files. It is mended at each read, so none is kept."""
+
+    sealed: Segment
+    paths: tuple[Path, ...]
+
+    def read_bytes(self) -> bytes:
+        copies = []
+        for path in self.paths:
+            with contextlib.suppress(OSError):
+                copies.append(path.read_bytes())
+        return segment.mend(self.sealed, copies)
+
+
+Copies = dict[Segment, Path | Mended]
 
 
 @dataclass
@@ -38,7 +56,7 @@ class Salvage:
     """Those that were used, the most complete first."""
     outdated: list[Remains]
     """Those from before an earlier recovery or restore, whose history is another."""
-    sealed: dict[Segment, Path]
+    sealed: Copies
     ledger: Ledger
     """As of the end of the sealed part."""
     tail: list[Entry]
@@ -104,6 +122,7 @@ def salvage(folders: list[Remains]) -> Salvage:
     generations = [remains.generation() for remains in folders]
     generation = max(generations)
     outdated = [remains for remains, own in zip(folders, generations, strict=True) if own < generation]
+    read_past_damage([remains for remains in folders if remains not in outdated])
     views = [(remains.latest(), remains) for remains in folders if remains not in outdated]
     views.sort(key=lambda view: (view[0].last.term, view[0].last.index), reverse=True)
     latest, sources = views[0][0], [remains for _, remains in views]
@@ -178,20 +197,28 @@ def _old_checkpoints(sources: list[Remains]) -> list[tuple[int, Path]]:
     return sorted(((index, data) for index, data in found if index), reverse=True)
 
 
-def _sound_segments(sources: list[Remains]) -> dict[Segment, Path]:
-    """One copy of each, in order. An archive's marker stands in only where there is no sound copy."""
+def _sound_segments(sources: list[Remains]) -> Copies:
+    """One copy of each, in order. An archive's marker stands in only where there is no sound copy.
+
+    Where there is neither, the damaged copies may make a sound one between them.
+    """
     copies = [one for remains in sources for one in remains.sealed.items()]
-    chosen: dict[int, tuple[Segment, Path]] = {}
+    chosen: dict[int, tuple[Segment, Path | Mended]] = {}
     for sealed, path in sorted(copies, key=lambda one: (one[0].first_index, one[0].archived)):
         if sealed.first_index not in chosen:
             with contextlib.suppress(OSError, Malformed):
                 if not sealed.archived:
                     segment.verify_is(sealed, path.read_bytes())
                 chosen[sealed.first_index] = sealed, path
-    return dict(chosen.values())
+    for sealed in dict.fromkeys(one for one, _ in copies if one.first_index not in chosen):
+        mended = Mended(sealed, tuple(path for one, path in copies if one == sealed))
+        with contextlib.suppress(Malformed):
+            mended.read_bytes()
+            chosen[sealed.first_index] = sealed, mended
+    return dict(chosen[index] for index in sorted(chosen))
 
 
-def _usable(segments: dict[Segment, Path], start: int) -> dict[Segment, Path]:
+def _usable(segments: Copies, start: int) -> Copies:
     """Up to the first hole that a gate would meet, if it began after the entry at `start`."""
     usable, reached = {}, 0
     for sealed, path in segments.items():
@@ -201,9 +228,7 @@ def _usable(segments: dict[Segment, Path], start: int) -> dict[Segment, Path]:
     return usable
 
 
-def _ledger_after(
-    sealed: dict[Segment, Path], sources: list[Remains], latest: Ledger, gates_start: int
-) -> Ledger:
+def _ledger_after(sealed: Copies, sources: list[Remains], latest: Ledger, gates_start: int) -> Ledger:
     end = max((one.last_index for one in sealed), default=0)
     snapshots = sorted(
         (remains.ledger() for remains in sources), key=lambda one: one.last.index, reverse=True

@@ -3,6 +3,7 @@
 A gap left by a snapshot and a segment lost to damage are the same problem. Files are read and written by
 chores, which the driver runs one at a time, apart from the store's jobs, so that neither holds up the other.
 Segments are fetched while the last is being checked and stored. Expired segments are deleted here too.
+One of which no sound copy is in reach is mended from the damaged ones.
 
 Invariant: a copy goes on the shelf only after every byte of it has been checked, and it is on disk.
 """
@@ -20,11 +21,13 @@ from galewatch.log import ranges, segment
 from galewatch.log.messages import Markers, Piece, Scrub, WantPiece
 from galewatch.log.raft.census import Census
 from galewatch.log.raft.fetcher import Fetcher
+from galewatch.log.raft.gleaner import Gleaner
 from galewatch.log.raft.state import State
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 from galewatch.log.storage.disk import PARTIAL, Disk, DiskFull, read_file, replace_file
 from galewatch.log.storage.expired import expired_among
+from galewatch.log.storage.survey import DAMAGED
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +51,7 @@ class Upkeep:
         self._chores: deque[Chore] = deque()
         self._running = False
         self._fetcher = Fetcher(state, census)
+        self._gleaner = Gleaner(state, census)
         self._ask_at = -math.inf
         """Nothing is asked for until then, after a copy that could not be used."""
         self._storing: list[tuple[int, int]] = []
@@ -73,10 +77,14 @@ class Upkeep:
         if self._state.store.shelf.holding(damaged.first_index) == damaged:
             logger.warning("%s is damaged, and will be copied from a peer: %s", damaged.name, reason)
             self._state.store.shelf.discard(damaged)
+            if not damaged.archived:
+                self._gleaner.note(damaged)
 
     def tick(self) -> None:
         state, local = self._state, self._state.store.shelf.local
         self._ask()
+        if not self._storing and (gleaned := self._gleaner.tick()):
+            self._store(None, [gleaned[0]], partial(self._store_mended, *gleaned))
         if state.now >= self._list_at and not self._chores:
             self._list_at = state.now + state.settings.listing_s
             nowhere = ranges.difference(self._census.missing, self._census.obtainable)
@@ -93,7 +101,10 @@ class Upkeep:
     def on_want(self, want: WantPiece) -> None:
         state = self._state
         held = state.store.shelf.holding(want.index)
-        if held is None or len(self._chores) >= _CHORES_MAX:
+        is_busy = len(self._chores) >= _CHORES_MAX
+        if held is None and not is_busy and (damaged := self._gleaner.damaged_at(want.index)):
+            self._chores.append(partial(self._read_damaged_piece, want, damaged))
+        elif held is None or is_busy:
             self._give(want, None, 0, b"")
         elif held.archived:
             markers = state.store.shelf.markers_from(held, _MARKERS_AT_ONCE)
@@ -107,6 +118,7 @@ class Upkeep:
             self._chores.append(partial(self._scrub, held))
 
     def on_piece(self, piece: Piece) -> None:
+        self._gleaner.on_piece(piece)
         if whole := self._fetcher.on_piece(piece):
             offered, pieces = whole
             self._store(piece.sender, [offered], partial(self._store_copy, offered, pieces))
@@ -133,11 +145,14 @@ class Upkeep:
         state = self._state
         state.send(want.sender, Piece(state.name, state.term, want.index, want.offset, name, size, data))
 
-    def _store(self, source: str, segments: list[Segment], write: Callable[[], None]) -> None:
+    def _store(self, source: str | None, segments: list[Segment], write: Callable[[], None]) -> None:
+        """`source` is None for a segment that is mended."""
         self._storing.append((segments[0].first_index, segments[-1].last_index))
         self._chores.append(partial(self._try_storing, source, segments, write))
 
-    def _stored(self, source: str, segments: list[Segment], error: Malformed | DiskFull | None) -> None:
+    def _stored(
+        self, source: str | None, segments: list[Segment], error: Malformed | DiskFull | None
+    ) -> None:
         state, first = self._state, segments[0]
         self._storing.remove((first.first_index, segments[-1].last_index))
         self.lacks_room = isinstance(error, DiskFull)
@@ -151,7 +166,7 @@ class Upkeep:
         self._ask_at = state.now + (
             state.settings.copy_timeout_s if self.lacks_room else state.settings.resend_s
         )
-        if isinstance(error, Malformed):  # Whoever has the bad copy should stop offering it.
+        if source and isinstance(error, Malformed):  # Whoever has the bad copy should stop offering it.
             self._fetcher.distrust(source)
             for name in self._census.sources(first.first_index):
                 state.send(name, Scrub(state.name, state.term, first.first_index))
@@ -189,7 +204,15 @@ class Upkeep:
             return partial(self.discard, held, str(error))
         return partial(self._give, want, held.name, size, data)
 
-    def _try_storing(self, source: str, segments: list[Segment], write: Callable[[], None]) -> Outcome:
+    def _read_damaged_piece(self, want: WantPiece, damaged: Segment) -> Outcome:
+        try:
+            size = self._disk.size(damaged.name)
+            data = self._disk.read(damaged.name, want.offset, self._state.settings.piece_bytes)
+        except OSError:
+            return partial(self._give, want, None, 0, b"")
+        return partial(self._give, want, damaged.name + DAMAGED, size, data)
+
+    def _try_storing(self, source: str | None, segments: list[Segment], write: Callable[[], None]) -> Outcome:
         try:
             write()
         except (Malformed, DiskFull) as error:
@@ -201,6 +224,12 @@ class Upkeep:
         data = b"".join(pieces)
         segment.verify_is(offered, data)
         replace_file(self._disk, offered.name, data)
+
+    def _store_mended(self, damaged: Segment, copies: list[bytes]) -> None:
+        with contextlib.suppress(OSError):
+            copies = [read_file(self._disk, damaged.name), *copies]
+        replace_file(self._disk, damaged.name, segment.mend(damaged, copies))
+        logger.warning("%s is mended, from %d damaged copies", damaged.name, len(copies))
 
     def _store_markers(self, markers: list[Segment]) -> None:
         """A marker is only a name, so one sync of the folder does for all."""
