@@ -24,7 +24,7 @@ A leftover at an old address is held until its page ends, since a renamed receiv
 **Wrong guesses.** I allowed 30 s from the end of a call for a lost message to arrive. After a restart nobody knows when it ended, and the test with a 35 s delay failed. It is now 45 s from the start.
 I also let an old address keep its probes of Alertmanager's peers. Taking a dead peer off the list would then never have ended `pager_peer`.
 
-**What is left.** A message that arrives over 45 s late, or late from a machine that never returns, is not put right. A machine that has been cut off for a minute sends the pages it knows of, and takes back a stale one only when it rejoins. It cannot tell that case from an outage in which nobody has sent them.
+**What is left.** A message that arrives over 45 s late is not put right. [Bug 2455](bug-2455-late-message-from-a-dead-machine.md) deals with a sender that never returns. A machine that has been cut off for a minute sends the pages it knows of, and takes back a stale one only when it rejoins. It cannot tell that case from an outage in which nobody has sent them.
 
 **Test.** `tests/executor/test_what_receivers_have.py` runs three executors and a gate in virtual time, through 429s, lost answers, delays, edits, relabelling, restarts, cuts and moves.
 

@@ -49,7 +49,12 @@ class Executor:
     async def _run(self):
         _CALLER.set(self)
         self.paging = pages = paging.Paging(
-            self._site, self, self, self._settings, drill_began_at=lambda: self._world.drill_began_at
+            self._site,
+            self,
+            self,
+            self._settings,
+            drill_began_at=lambda: self._world.drill_began_at,
+            lacks_a_zone=lambda: self._world.lacks_a_zone,
         )
         async with asyncio.TaskGroup() as tasks:
             for job in (
@@ -91,7 +96,7 @@ class World:
         self.folder, self.rig, self.logged, self._edits = folder, rig_with(protected=True), {}, 0
         self.executors = [Executor(self, zone) for zone in range(3)]
         self.turns = list(self.executors)
-        self.drill_began_at = 0
+        self.drill_began_at, self.lacks_a_zone = 0, False
         self.open = set()
         """(host, routing key, dedup key) for an incident, and (host, labels as JSON) for an alert."""
         self.arrived, self.dead_hosts = [], set()

@@ -1,4 +1,4 @@
-"""A message that reaches a receiver after its opposite, where its sender cannot put that right."""
+"""A message that reaches a receiver after its opposite, where nobody can put that right."""
 
 from tests.executor import paging_world
 from tests.executor.test_what_receivers_have import events, set_duty, stay_faulty
@@ -7,17 +7,15 @@ from tests.known_bugs.staging import given, with_control
 world = paging_world.world
 
 
-@with_control("sender_dies", False, True, "2455: only its sender knows of a message that is on its way")
-def test_2455_a_trigger_that_arrives_after_its_resolve_leaves_no_incident(world, sender_dies):
+@with_control("delay_s", 30, 70, "2455: a message counts as lost after 45 s")
+def test_2455_a_trigger_that_arrives_after_its_resolve_leaves_no_incident(world, delay_s):
     async def story():
         set_duty(world)
         await world.wait(3)
-        fates = [{"delay_s": 30}]
+        fates = [{"delay_s": delay_s}]
         world.fate = lambda *_: fates.pop() if fates else {}
         world.rig.fail("h0")
         await world.wait(3)
-        if sender_dies:
-            world.executors[0].kill()
         await stay_faulty(world, [], 120)
 
     world.run(story())

@@ -14,7 +14,7 @@ import time
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterator, Mapping
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 
 from galewatch.actuators.receivers.messages import Notice, Page
 from galewatch.actuators.receivers.open import open_sender
@@ -24,7 +24,7 @@ from galewatch.cluster.config import ZONES, Site
 from galewatch.errors import InvalidInput
 from galewatch.executor.deliveries import UNLISTED_PATIENCE_S, Deliveries, Delivery, Step
 from galewatch.executor.notices import NoticeQueue
-from galewatch.executor.traces import Identity, Trace, Traces
+from galewatch.executor.traces import LATE_S, Identity, Trace, Traces
 from galewatch.gate import work
 from galewatch.gate.records import Taken, setting_digest
 from galewatch.gate.state.actions import number_of
@@ -192,12 +192,13 @@ class Channel:
         self._shown_at, self._stale_since = time.monotonic(), math.inf
         return {self._identity(page): page for page in standing}
 
-    def compare(self, standing: Mapping[Identity, Page], now: float) -> None:
+    def compare(self, standing: Mapping[Identity, Page], now: float, lacks_a_zone: bool) -> None:
         """Call it after `show`, with all that should be open at its `destination`."""
         self._standing = standing
         if sender := self.sender:
             sender.cancel_resolves(standing)
         owed = (self._message(sort, one) for sort, some in self._unlogged.items() for one in some)
+        self.traces.count_copies(lacks_a_zone)
         self.traces.judge(False, standing, now, set(map(self._identity, owed)))
 
     def _labelled(self, page: Page, labels: dict[str, str], link: str) -> Page:
@@ -252,7 +253,9 @@ class Channel:
         page, call, refusal = self._message(deliveries, delivery), self._call_for(deliveries, step), None
         if call and self.place:
             is_trouble = deliveries is self._of_machine
-            refusal = await self._send(call, page, is_trouble, lambda: deliveries.wants(delivery, step))
+            may_have_a_copy = delivery.was_anothers and self._keeps_incidents
+            is_wanted = partial(deliveries.wants, delivery, step)
+            refusal = await self._send(call, page, is_trouble, is_wanted, may_have_a_copy)
         if isinstance(refusal, _Unsent):
             deliveries.put_back(delivery)
             return
@@ -293,7 +296,12 @@ class Channel:
         return is_inherited and str(self._site.cluster.generation) not in page.key.split()
 
     async def _send(
-        self, call: Step, page: Page, is_trouble: bool, is_wanted: Callable[[], bool]
+        self,
+        call: Step,
+        page: Page,
+        is_trouble: bool,
+        is_wanted: Callable[[], bool],
+        may_have_a_copy: bool = False,
     ) -> NotTaken | None:
         """Every page and resolve leaves through here. Returns why it was not taken."""
         opens = call != "resolve"
@@ -314,6 +322,8 @@ class Channel:
             if not opens and self._stands(page, is_trouble):
                 return None  # It stands for another receiver at the same destination, which will resolve it.
             trace = self.traces.begin(page, opens, is_trouble, time.monotonic())
+            if may_have_a_copy:
+                trace.copy_by = time.monotonic() + LATE_S
             await self._save(trace)
             began = time.monotonic()
             outcome = objection() or await self._try(call, page)

@@ -164,6 +164,9 @@ class Executor:
             return ZONES
         return (zones.index(zone) + xxhash.xxh32_intdigest(key.encode()) - tries) % len(zones)
 
+    def lacks_a_zone(self) -> bool:
+        return len(self._zones) < ZONES
+
     def see(self, work: Work, now: float) -> None:
         self._zones, self._log_offset_s = work.zones, work.time - now
         self._settings, self._setting_for = set(work.actuators.values()), work.actuator_for

@@ -52,8 +52,9 @@ class Paging:
         settings: Settings,
         has_original: Callable[[], bool] = bool,
         drill_began_at: Callable[[], int] = int,
+        lacks_a_zone: Callable[[], bool] = bool,
     ) -> None:
-        self._drill_began_at = drill_began_at
+        self._drill_began_at, self._lacks_a_zone = drill_began_at, lacks_a_zone
         self._has_original, self._had_original = has_original, False
         self._site, self._log, self._gates, self._settings = site, log_client, gates, settings
         self._by_place: dict[tuple[str, str], Channel] = {}
@@ -142,7 +143,7 @@ class Paging:
         for channel, destination in destinations.items():
             standing[destination] |= channel.show(listing, console, turn, asked)
         for channel, destination in destinations.items():
-            channel.compare(standing[destination], asked)
+            channel.compare(standing[destination], asked, self._lacks_a_zone())
         self._listed_index = listing.index
         self._tell()
 

@@ -68,6 +68,7 @@ class ExecutorServer:
             self._settings,
             self._former.has_original,
             self._former.drill_began_at,
+            self._core.lacks_a_zone,
         )
         self._view = View(site.machine.name, self._log, self._gates)
         self._tending = Tending(self._log, self._gates, self._view, self._settings, self._targets)

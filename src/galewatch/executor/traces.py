@@ -7,6 +7,10 @@ So each call leaves a *trace*. The trace goes once the pages that stand, listed 
 have arrived, agree with it. If they do not, the machine *corrects* it with the opposite message. Any later
 change to the page is the gate's to have delivered. The gate knows nothing of a machine's troubles, so the
 trace of such a page stays until it has been resolved.
+
+A machine that dies leaves its traces unjudged. So one that sends a message in another's place answers for a
+copy that the other may have on its way. A spare resolve does no harm. A spare page may reopen what a person
+has resolved, so a resolve's copy counts only once a zone has fallen silent.
 """
 
 import math
@@ -33,6 +37,8 @@ class Trace:
     is_trouble: bool
     began: float
     arrived_by: float = -math.inf
+    copy_by: float = -math.inf
+    """When another machine's copy of the message can last arrive."""
     calls: int = 0
     """In flight."""
     due: float = 0.0
@@ -71,6 +77,13 @@ class Traces:
             opposite.is_corrected = not opposite.calls and opposite.arrived_by <= began
             opposite.due = max(opposite.due, opposite.arrived_by)
 
+    def count_copies(self, lacks_a_zone: bool) -> None:
+        """Call it before `judge`."""
+        for trace in self._all.values():
+            if trace.copy_by > trace.arrived_by and (trace.opens or lacks_a_zone):
+                trace.arrived_by, trace.is_corrected = trace.copy_by, False
+                trace.due = max(trace.due, trace.copy_by)
+
     def judge(
         self,
         are_troubles: bool,
@@ -89,8 +102,10 @@ class Traces:
                 is_over = trace.arrived_by < as_of and not (are_troubles and opens)
             elif not (is_over := trace.failures * RETRY_MAX_S > TRIED_FOR_S) and trace.due <= as_of:
                 wrong.append((trace, standing.get(identity, trace.page)))
-            if is_over:
+            if is_over and trace.copy_by < as_of:
                 del self._all[identity, opens]
+            elif is_over:
+                trace.is_corrected = True  # It is kept only in case the copy comes to count.
 
     def start(self, are_troubles: bool) -> Iterator[tuple[Trace, Page]]:
         """The corrections to send now. Call `finish` for each."""
