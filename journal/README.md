@@ -1015,3 +1015,5 @@ Redesigns and checks that came of them:
 | [2672](bug-2672-a-restored-veto-never-ends.md) | healthy samples did not end a veto that a retraction had restored |
 | [2570](bug-2570-pods-replaced-in-turn.md) | pods that are replaced as they fail hide a bad deploy |
 | [2702](bug-2702-a-retyped-actuator-disarms-a-drill.md) | an actuator that was set again passed for another after a recovery |
+| [2551](bug-2551-holds-and-vetoes-changed-at-the-upgrade.md) | the upgrade from 0.8.0 freed held hosts, and gave vetoes to the wrong author |
+| [2590](bug-2590-a-segment-damaged-everywhere.md) | a segment that was damaged on every member, in different places, could not be read |
