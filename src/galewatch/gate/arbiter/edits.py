@@ -80,7 +80,7 @@ def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: C
 def _still_ailing(state: TargetState) -> set[str]:
     """The kinds that a target remembers until their symptoms go, though they may not be in force."""
     steps = {one.kind for one in state.trials if one.step and not one.shadow}
-    return steps | {state.undone.kind} if state.undone else steps
+    return steps | {one.kind for one in state.undone}
 
 
 def _lacking(one: Policy, other: Policy) -> set[str]:

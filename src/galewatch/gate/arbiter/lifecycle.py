@@ -531,7 +531,9 @@ class Lifecycle:
         """Someone else has undone what was in force."""
         state = self._targets[key].halted(kind, item, "was undone by someone else")
         in_force = dict(state.in_force)
-        undone = Undone(kind, self._clock.time, note, item) if in_force.pop(kind + item).by == AGENT else None
+        undone = tuple(one for one in state.undone if (one.kind, one.item) != (kind, item))
+        if in_force.pop(kind + item).by == AGENT:
+            undone += (Undone(kind, self._clock.time, note, item),)
         trials = tuple(
             self._targets.judge(replace(one, is_cut_short=True), "unknown")
             if (one.kind, one.item) == (kind, item) and not one.outcome

@@ -219,7 +219,7 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     departures: tuple[Departure, ...] = ()
     """Of earlier subjects of its name, too."""
     excuse: Excuse | None = None
-    undone: Undone | None = None
+    undone: tuple[Undone, ...] = ()
     spent: tuple[Spent, ...] = ()
     pretended_at: int = 0
     """As `settled_at`, for what only shadows are to heed."""

@@ -103,6 +103,9 @@ def _from_0_8_0(state: Plain) -> None:
     """From here on, evidence is in every section whose name begins with `partition`."""
     drop_working_state(state)
     separate_holds(state)
+    for target in state["arbiter"]["targets"].values():
+        if undone := target.pop("undone", None):
+            target["undone"] = [undone]
 
 
 def _state_of_case(case: Plain) -> Plain:

@@ -69,7 +69,7 @@ class Aftercare:
             self._wake_undos(target, in_force)
             causes, page_at = self._unknowns(target, in_force)
             causes, wake_at = causes + self._bypassed(target, in_force), min(wake_at, page_at)
-        if state.undone and (undone := self._still_undone(key)):
+        for undone in self._still_undone(key) if state.undone else ():
             # A person who has repaired the target may undo the action before the samples show it.
             if time < undone.time + SHOULD_HELP_IN_S:
                 wake_at = min(wake_at, undone.time + SHOULD_HELP_IN_S)
@@ -118,14 +118,17 @@ class Aftercare:
             if self._cases[Need(kind := force.kind(name), target)].level.of(force.item).symptoms
         ]
 
-    def _still_undone(self, key: str) -> Undone | None:
-        state = self._targets[key]
-        if (undone := state.undone) and (
-            undone.kind + undone.item in state.in_force
-            or self._cases[Need(undone.kind, split_key(key)[1])].level.of(undone.item).has_gone
-        ):
-            self._targets.put(key, replace(state, undone=None))
-        return self._targets[key].undone
+    def _still_undone(self, key: str) -> tuple[Undone, ...]:
+        state, target = self._targets[key], split_key(key)[1]
+        undone = tuple(
+            one
+            for one in state.undone
+            if one.kind + one.item not in state.in_force
+            and not self._cases.level(one.kind, target).of(one.item).has_gone
+        )
+        if len(undone) < len(state.undone):
+            self._targets.put(key, replace(state, undone=undone))
+        return undone
 
     def _remedies(
         self, target: str, state: TargetState, in_force: dict[str, Force]
