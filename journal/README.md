@@ -1017,3 +1017,5 @@ Redesigns and checks that came of them:
 | [2702](bug-2702-a-retyped-actuator-disarms-a-drill.md) | an actuator that was set again passed for another after a recovery |
 | [2551](bug-2551-holds-and-vetoes-changed-at-the-upgrade.md) | the upgrade from 0.8.0 freed held hosts, and gave vetoes to the wrong author |
 | [2590](bug-2590-a-segment-damaged-everywhere.md) | a segment that was damaged on every member, in different places, could not be read |
+| [2630](bug-2630-only-one-reverted-action-is-remembered.md) | a target remembers only the last action that someone undid |
+| [2631](bug-2631-act-takes-an-instance-on-trust.md) | `act` takes an instance and its host on trust |
