@@ -26,6 +26,15 @@ After each fault of a disk, the harness reads all decisions again from all five 
 
 **Fix.** `Record.load` reads a line at a time, and keeps one object for equal decisions. A copy that differs is kept. A made-up record of 6.8 million copies (2.7 GB) loads in 21 s and 300 MB. The test is `tests/check/test_long_records.py`. The record on disk is as large as before, and the rereads as slow.
 
+## The checker read every past rollback at each review
+
+Once a run has had as many rollbacks as their budget allows in 15 minutes, each question about that budget read all of them twice. A full-size run gets there after about 11 minutes, and asks whenever any action commits or ends.
+This was found by reading, and not by a profile of the hour's record, so it may not be all that is slow.
+
+**Fix.** The ledger keeps each window's actions until one commits, ends or ages out. With 18,000 past rollbacks, 600 questions among 60 commits took 0.14 CPU-seconds in place of 1.62. The test is in `tests/check/test_cost.py`.
+
+The replay still takes one process. Dividing it is not a small change: a retraction or a silent host bears on other subjects' needs, and every process would have repeated this work anyway.
+
 ## Also seen
 
 - Six warnings that a `Welcome is out of place`, from gates. By the code, a dial was cancelled just before its answer was read, which is harmless. It was not reproduced.

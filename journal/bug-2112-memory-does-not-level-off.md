@@ -46,7 +46,7 @@ That last run has every change. It kept every promise, with a p99 of 2.2 s.
 - 30 days of targets that left under an action.
 - The ranks of 100,000 targets' fences.
 - The dealer's 100,000 changes of names for gateways, which is its 0.5 MB a minute above, and 262,144 receipts of patches.
-- The index of decisions, at 10 bytes each. It has no bound.
+- The index of decisions, at 10 bytes each. It has no bound, which `tests/known_bugs/test_growing_index.py` shows.
 
 Over ten simulated hours with 200 services, from the first hour to the last, a gate gained 2.2 MB in place of 3.2, and a worker 1.2 in place of 1.9. That fleet had four times the usual churn, which keeps a third of the timelines open.
 

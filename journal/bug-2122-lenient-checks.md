@@ -17,7 +17,7 @@ So only the start is at risk. It takes about 25 core-seconds, and the fault ends
 **Fix.** Any violation fails those tests. After `restart all` alone, the start has 15 s, and an action has 15 s from the first acknowledgement. The checker and `galewatch chaos` grant no such time.
 Ending the fault once the machines are ready was rejected, since it would have eased `WRITES_RESUME`. **Test:** `tests/chaos/test_verdicts.py`.
 
-These runs are too short for `MISS_PAGES` to arise. The demo still only prints a late action.
+These runs are too short for `MISS_PAGES` to arise.
 
 ## The 91 fewer required actions
 
@@ -70,3 +70,21 @@ It is model-run, by one who wrote none of them. It read the changes against the 
 | `inspect_at_rest` | Yes: a paused leader cannot tick | Yes. The round is still checked whenever a leader acts |
 | `_unless_it_has_gone` | Yes: an undo waits until both symptoms have cleared | **No.** By reading, the conflict is not binding, so a gate that took that undo would still pass, as it did before. Only a random seed tests the change |
 | `_with_stand_ins` | Yes: a pod that leaves while firing counts against its successor | Yes. The late samples must fire, and healthy ones are still caught |
+
+## What was tightened later
+
+These changes are model-run, and nobody else has reviewed them. [The counts](bug-2439-untraced-histories.md#counts) include them.
+
+| leniency | now |
+|---|---|
+| The demo only printed a late action | It shows P5 as broken, and exits with 1. Its test still allows that one violation, as it did, and no other |
+| Joint symptoms | The agent's action shows that the symptom has come, so it then lasts while any premise fires. Before any action, a doubt still allows either rule |
+| An undo after the last unwell series has left | Forbidden since [bug 2540](bug-2540-undo-ignores-the-other-undos-premises.md), if the other drain has an undo. If it has none, the undo is still only not required |
+| `World._may_be_down`, from [bug 2505](bug-2505-a-departure-passes-for-a-return.md) | It let a gate with that bug pass. The undo is now forbidden if the drain came first, a failing instance has left, and none has shown health since the reboot. The sieve keeps those instances' samples, so a healthy run is seen and the undo required |
+| The same, if only a leaver reported after the reboot | **Still lenient.** The undo is allowed, and not required |
+| Rates across uneven gaps | **Still lenient.** To require them takes a model of the gate's least lag, which was not built |
+| `may_be_over` | **Still lenient.** The record does not show whether the gate ended that episode |
+
+**A failed attempt.** To forbid the undo whenever no leaver was heard after the last unwell one objected to two of 204 histories, in which other instances had come and gone since. It was dropped.
+
+**Tests.** `tests/check/test_former_leniencies.py`, `test_traced_histories.py` and `tests/demo/test_summary.py`. The rates have an expected failure in `tests/known_bugs/test_lenient_checker.py`.

@@ -5,7 +5,7 @@ import cProfile
 import pytest
 
 from galewatch.lab.check.judge import judge
-from tests.check.scene import Scene
+from tests.check.scene import Scene, edited
 
 WEB = "h0", "h1", "h2"
 
@@ -39,3 +39,16 @@ def test_a_busy_service_whose_rollback_is_in_doubt_costs_the_same_for_each_sampl
         return calls_to_judge(scene)
 
     assert calls(120) < 4.5 * calls(30)
+
+
+def test_a_budget_with_a_window_does_not_read_every_past_action_at_each_review():
+    def calls(rollbacks):
+        scene = Scene(policy=edited("rules", "rollback_budget", within_s=3600, at_least=2))
+        for _ in range(rollbacks):
+            scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"}, operator=True)
+        before = calls_to_judge(scene)
+        for _ in range(20):
+            scene.act("drain_host", "h7", operator=True)
+        return calls_to_judge(scene) - before
+
+    assert calls(200) < 1.2 * calls(20)

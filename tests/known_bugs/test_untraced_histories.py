@@ -1,4 +1,4 @@
-"""Random histories on which the gate and the checker disagree. Nobody has found out which is wrong."""
+"""Random histories in which the checker requires an action that the gate withholds. Either may be wrong."""
 
 import pytest
 
@@ -7,11 +7,6 @@ from tests.check.rehearsed import rehearse
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2439: not traced")
-@pytest.mark.parametrize(
-    ("seed", "mix"),
-    [
-        *((seed, "rivals labels instances") for seed in (33, 39, 48, 49)),
-    ],
-)
+@pytest.mark.parametrize(("seed", "mix"), [(35, "rivals"), (39, "rivals ladders instances blinks")])
 def test_2439_the_checker_accepts_the_history(seed, mix):
     assert judge(rehearse(seed, **dict.fromkeys(mix.split(), True)).record()).violations == []

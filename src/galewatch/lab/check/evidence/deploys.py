@@ -325,6 +325,9 @@ class Deploys:
             for unless in kind.unless:
                 if unless.failing_before_deploy:
                     was_failing = self._was_failing(service.id, replaced, unless.failing_before_deploy)
+                    # One that failed on another kind's condition does not get the benefit of the doubt.
+                    if running.may_be_unknown and True in self._was_failing(service.id, replaced):
+                        was_failing.add(True)
                     verdicts = {earlier or failing for earlier in verdicts for failing in was_failing}
             yield {"from": running.version, "to": str(running.last_good)}, verdicts
             if running.may_be_unknown and False in verdicts:

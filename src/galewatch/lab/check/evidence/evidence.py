@@ -36,6 +36,10 @@ def _is(fold: Fold, state: State, surely: bool) -> bool:
     return fold.possible == state if surely else bool(fold.possible & state)
 
 
+def _opposite(premise: Premise) -> State:
+    return State.CLEAR if premise.state == "firing" else State.FIRING
+
+
 def _symptom_key(kind: Kind, subject: Subject) -> tuple[object, ...]:
     item = kind.item if isinstance(kind, Narrowed) else ()
     return subject, item, *((premise.condition, premise.on_more_than) for premise in kind.symptom)
@@ -494,6 +498,11 @@ class Evidence:
             elif len(list(self._false_on_all(kind, subject, surely=False))) == len(kind.symptom):
                 self._come.discard(_symptom_key(kind, subject))
 
+    def note_acted_on(self, kind: Kind, subject: Subject) -> None:
+        """The agent's action shows that the symptom has come, whatever doubts the evidence leaves."""
+        if kind.has_joint_symptom:
+            self._come.add(_symptom_key(kind, subject))
+
     def _lasts_with_any(self, kind: Kind, subject: Subject) -> list[bool]:
         """Whether one premise that still fires keeps the symptom going. Both, if it may not have come."""
         if not kind.has_joint_symptom:
@@ -527,6 +536,11 @@ class Evidence:
         folds = (fold for premise in kind.when for fold in self._folds(kind, premise.condition, subject))
         return any(fold.was_well_since(position) for fold in folds)
 
+    def has_fired_since(self, kind: Kind, subject: Subject, position: int) -> bool:
+        """Whether each premise of its symptom has a series that has fired with no break since then."""
+        each = (self._folds(kind, premise.condition, subject) for premise in kind.symptom)
+        return all(any(f.state is State.FIRING and f.onset <= position for f in folds) for folds in each)
+
     def is_mostly_failing(self, kind: Kind, service: Subject) -> bool:
         """Whether a rollback's premises surely hold on most instances of the current version, however few."""
         for premise in kind.when:
@@ -548,6 +562,14 @@ class Evidence:
         """Whether enough premises that are no guards are false on all their series. An unknown one is not."""
         ended = len(list(self._false_on_all(kind, subject, surely)))
         return ended >= self._ends_needed(kind, subject, surely)
+
+    def is_gone_but_for_doubts(self, kind: Kind, subject: Subject) -> bool:
+        """As `is_gone`, by the whole history, of which the product may know less."""
+        ended = sum(
+            all(fold.state is _opposite(premise) for fold in self._folds(kind, premise.condition, subject))
+            for premise in self.without_guards(kind)
+        )
+        return ended >= self._ends_needed(kind, subject, surely=True)
 
     def debts(self, kind: Kind, subject: Subject) -> list[Debt]:
         """Of the series that showed its symptom, and left."""
@@ -590,9 +612,8 @@ class Evidence:
 
     def _false_on_all(self, kind: Kind, subject: Subject, surely: bool) -> Iterator[list[Fold]]:
         for premise in self.without_guards(kind):
-            opposite = State.CLEAR if premise.state == "firing" else State.FIRING
             folds = self._folds(kind, premise.condition, subject)
-            if all(_is(fold, opposite, surely) for fold in folds):
+            if all(_is(fold, _opposite(premise), surely) for fold in folds):
                 yield folds
 
     def is_observed(self, kind: Kind, subject: Subject, position: int) -> bool:

@@ -36,7 +36,7 @@ class Sieve:
         for policy in policies:
             for condition in policy.conditions_of(*policy.braking()):
                 self.keep_all([*series.blocks[condition.signal, policy.signals[condition.signal].of].numbers])
-            for kind in policy.actions.values():
+            for name, kind in policy.actions.items():
                 for premise, condition in ((p, each) for p in kind.when for each in policy.conditions_of(p)):
                     numbers = series.blocks[condition.signal, policy.signals[condition.signal].of].numbers
                     block = slice(numbers.start, numbers.stop)
@@ -47,6 +47,7 @@ class Sieve:
                         policy, kind, premise
                     )
                     self._whole[block] |= not _can_be_sieved(policy, policy.conditions[premise.condition])
+                    self._whole[block] |= _shows_a_return(policy, name, condition)
                     run = max(run, condition.samples)
         self._run, self._settles_after = run, 2 * WINDOW + run
         """So many samples end any run and refill the window, even if some prove to be repeats."""
@@ -149,6 +150,12 @@ class Sieve:
 def _can_be_sieved(policy: Policy, condition: Condition) -> bool:
     is_simple = condition.is_plain and not (condition.any or condition.overrides)
     return is_simple and not policy.signals[condition.signal].rate_s
+
+
+def _shows_a_return(policy: Policy, name: str, condition: Condition) -> bool:
+    """Whether a healthy instance's samples may be all that shows its host to be back from such an action."""
+    is_of_instances = policy.signals[condition.signal].of == "instance"
+    return is_of_instances and policy.takes_out(name) and not policy.undo_of(name)
 
 
 def _follows_firing(policy: Policy, kind: Kind, clear: Premise) -> bool:

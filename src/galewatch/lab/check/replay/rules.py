@@ -113,6 +113,15 @@ class Conflict(NamedTuple):
     """If not, the action may be blocked or taken."""
 
 
+class _Recent(NamedTuple):
+    """The actions of one kind that ended after some time, or are unfinished."""
+
+    actions: list[Taken]
+    targets: set[str]
+    span: tuple[float, float]
+    """The times that would give the same, from the first and up to the second."""
+
+
 class Ledger:
     def __init__(self, epoch: Epoch, is_silent: Callable[[Subject], bool]) -> None:
         self.epoch, self._is_silent = epoch, is_silent
@@ -123,11 +132,17 @@ class Ledger:
         """Those of them that have no undo, and whose symptom may have gone."""
         self.commits: dict[str, list[Taken]] = defaultdict(list)
         """Of each kind, oldest first, but for those that were cancelled."""
+        self._recents: dict[str, dict[float, _Recent]] = defaultdict(dict)
+        """By kind and `within_s`. A long run has many commits, and every review asks about its budgets."""
 
         self.departed: dict[Taken, float] = {}
         """The actions whose hosts left while out of service by them, each with the end of its place."""
         self.left_in_force: dict[Subject, list[Taken]] = defaultdict(list)
         """For each subject that has left, the actions that nothing has undone or resolved."""
+
+    def recount(self, kind: str) -> None:
+        """Call it when an action of that kind commits or ends."""
+        self._recents.pop(kind, None)
 
     def forget(self, subject: Subject, time: float, rack: str | None = None) -> None:
         """One that leaves takes its past with it, but for what is unfinished, a person's wish, and its place
@@ -267,9 +282,10 @@ class Ledger:
         """What a budget with `within_s` counts. Each repeat of an earlier one takes another place.
         A rollback is of another deploy, and so repeats none."""
         alike: dict[object, list[Taken]] = defaultdict(list)
-        for taken in self._recent(rule, time) if rule.within_s else ():
-            kind = self.epoch.policy.actions.get(taken.action.kind)
-            if taken.effect != "none" and not (kind and kind.reverts_deploy_within_s):
+        names = self._sharing_budget(rule) if rule.within_s else ()
+        kinds = (name for name in names if not self.epoch.policy.actions[name].reverts_deploy_within_s)
+        for taken in (each for kind in kinds for each in self._recent_of(kind, rule, time).actions):
+            if taken.effect != "none":
                 its = alike[
                     taken.subject, taken.orphaned, taken.action.kind, frozenset(taken.action.params.items())
                 ]
@@ -290,13 +306,22 @@ class Ledger:
         return pooled if rule.action in pooled else {rule.action}
 
     def _recent(self, rule: Budget, time: float) -> Iterator[Taken]:
-        since = time - (rule.within_s or 0) + ROUNDING_S
-        for commits in (self.commits[kind] for kind in self._sharing_budget(rule)):
-            yield from (taken for taken in commits if taken.ended > since)
+        for kind in self._sharing_budget(rule):
+            yield from self._recent_of(kind, rule, time).actions
+
+    def _recent_of(self, kind: str, rule: Budget, time: float) -> _Recent:
+        within_s, known = rule.within_s or 0, self._recents[kind]
+        since, recent = time - within_s + ROUNDING_S, known.get(within_s)
+        if recent is None or not recent.span[0] <= since < recent.span[1]:
+            actions = [taken for taken in self.commits[kind] if taken.ended > since]
+            span = since, min((taken.ended for taken in actions), default=math.inf)
+            recent = known[within_s] = _Recent(actions, {taken.subject.id for taken in actions}, span)
+        return recent
 
     def _users(self, rule: Budget, time: float, surely: bool) -> Collection[str]:
         if rule.within_s:
-            return {taken.subject.id for taken in self._recent(rule, time)}
+            first, *rest = (self._recent_of(kind, rule, time).targets for kind in self._sharing_budget(rule))
+            return first.union(*rest) if rest else first
         kinds = self._sharing_budget(rule)
         tables = [holders for remedy, holders in self.holding.items() if remedy.kind in kinds]
         if len(tables) == 1 and not (surely and self.maybe_over):

@@ -41,11 +41,14 @@ class World:
         standing.unfinished.append(taken)
         standing.counted.append(taken)
         self.ledger.commits[kind].append(taken)
+        self.ledger.recount(kind)
         self.ledger.holding[taken.remedy].setdefault(subject.id, taken)
         if taken.by_operator:
             taken.is_requested = True
             self.release(taken.remedy, subject)
             self.adopt(taken.remedy, subject)
+        else:
+            self.evidence.note_acted_on(self.policy.kind_of(taken.remedy), subject)
 
     def adopt(self, remedy: Remedy, subject: Subject) -> None:
         """An operator asked for this. If it was already in force or under way, that makes it theirs."""
@@ -66,6 +69,7 @@ class World:
         )
         standing.unfinished.remove(taken)
         taken.ended = time
+        ledger.recount(kind)
         if outcome in ("failed", "overruled"):
             taken.effect = "some"
         elif outcome == "refused" and (taken.refused or not taken.orphaned):
@@ -222,11 +226,11 @@ class World:
             for remedy, recovery in list(standing.recovered.items()):
                 if order.signal in recovery.signals and any(map(recovery.is_hit_by, standing.retractions)):
                     del standing.recovered[remedy]
+                    kind, since = self.policy.kind_of(remedy), recovery.vetoed_at
+                    is_open = len(kind.when) > 1 or self.evidence.was_well_since(kind, subject, since)
+                    if remedy in standing.vetoed and self.evidence.has_fired_since(kind, subject, since):
+                        is_open = False  # That recovery was in doubt, and there can have been no other.
                     standing.vetoed.add(remedy)
-                    kind = self.policy.kind_of(remedy)
-                    is_open = len(kind.when) > 1 or self.evidence.was_well_since(
-                        kind, subject, recovery.vetoed_at
-                    )
                     (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         return subjects
 
@@ -272,12 +276,28 @@ class World:
         since = self.evidence.absences.left_time[subject] if self.evidence.debts(kind, subject) else -math.inf
         if is_observed and not may_wait and self.evidence.has_recovered(kind, subject, since):
             standing.vetoed.remove(remedy)
-            signals = {condition.signal for condition in self.policy.conditions_of(*kind.when)}
-            standing.recovered[remedy] = Recovery(
-                signals, standing.vetoed_at.get(remedy, 0), self._position()
-            )
+            standing.recovered[remedy] = self._recovery(remedy, subject)
         else:
             standing.maybe_lifted.add(remedy)
+
+    def _recovery(self, remedy: Remedy, subject: Subject) -> Recovery:
+        signals = {each.signal for each in self.policy.conditions_of(*self.policy.kind_of(remedy).when)}
+        return Recovery(signals, self.ledger.of[subject].vetoed_at.get(remedy, 0), self._position())
+
+    def _see_doubted_recovery(self, remedy: Remedy, subject: Subject, time: float) -> None:
+        """Under a veto. The samples that a retraction left show a recovery, but the product may have kept
+        too few of them to know. Retracting these too makes the veto stand."""
+        standing, kind = self.ledger.of[subject], self.policy.kind_of(remedy)
+        recovery = self._recovery(remedy, subject)
+        if (
+            remedy not in standing.maybe_lifted
+            and any(order.signal in recovery.signals for order in standing.retractions)
+            and self.evidence.is_gone_but_for_doubts(kind, subject)
+            and self.evidence.was_well_since(kind, subject, recovery.vetoed_at)
+            and not self._awaits_a_debtor(remedy, subject, time, surely=True)
+        ):
+            standing.maybe_lifted.add(remedy)
+            standing.recovered[remedy] = recovery
 
     def expire(self, subject: Subject, time: float) -> bool:
         """Ends what lasts only as long as a symptom. Returns whether that freed any budget."""
@@ -297,6 +317,8 @@ class World:
                 if holds and is_observed and not self._may_be_down(holders[subject.id]):
                     self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
+            elif vetoed:
+                self._see_doubted_recovery(remedy, subject, time)
         return freed
 
     def _may_be_down(self, taken: Taken) -> bool:
@@ -439,26 +461,50 @@ class World:
             for each in ledger.holders_of(name, subject.id):
                 if not policy.takes_out(name) or policy.shuts_off(name) or each.failed:
                     continue
-                why = f"{each.action.id} keeps it out"
+                latest = self._latest_run(each)
+                why = f"{latest.action.id} keeps it out"
                 if not self.evidence.has_no_series(policy.actions[name], subject):
                     binding = each not in ledger.maybe_over and not self._drain_may_hide(each, undone)
-                    yield Conflict("other_cause", OtherCause(), why, binding)
+                    yield Conflict(
+                        "other_cause", OtherCause(), why, binding or self._is_unheard_since(latest, undone)
+                    )
                 else:
-                    yield from self._unless_it_came_back(each, undone, why)
+                    yield from self._unless_it_came_back(latest, undone, why)
+
+    def _latest_run(self, holder: Taken) -> Taken:
+        """The first action holds the place, but its host must have come back from the last."""
+        runs = (each for each in self.ledger.of[holder.subject].counted if each.remedy == holder.remedy)
+        ended = [each for each in runs if each.effect == "all" and each.ended < math.inf]
+        return max([holder, *ended], key=lambda each: each.position)
+
+    def _leavers_heard(self, taken: Taken) -> float:
+        conditions = self.policy.conditions_of(*self.policy.kind_of(taken.remedy).symptom)
+        return max(self.evidence.absences.last_heard[taken.subject, each.signal] for each in conditions)
+
+    def _has_lost_a_failing_series(self, taken: Taken) -> bool:
+        """Surely, and since that action."""
+        kind = self.policy.kind_of(taken.remedy)
+        debts = (each for each in self.evidence.debts(kind, taken.subject) if each.left_at > taken.position)
+        return any(each.is_sure and self.evidence.is_own(each, kind) for each in debts)
+
+    def _is_unheard_since(self, taken: Taken, undone: Remedy) -> bool:
+        """Of an action on a drained host: a failing instance has left, and none has shown any health."""
+        kind, host = self.policy.kind_of(taken.remedy), taken.subject
+        return (
+            any(each.position < taken.position for each in self.ledger.holders_of(undone.kind, host.id))
+            and self._has_lost_a_failing_series(taken)
+            and self._leavers_heard(taken) <= taken.ended
+            and not self.evidence.was_well_since(kind, host, taken.position)
+        )
 
     def _unless_it_came_back(self, taken: Taken, undone: Remedy, why: str) -> Iterator[Conflict]:
         """Of a host whose instances have all left. They also do so if it never returns from a reboot."""
-        kind, host = self.policy.kind_of(taken.remedy), taken.subject
-        signals = (each.signal for each in self.policy.conditions_of(*kind.symptom))
-        heard = max(self.evidence.absences.last_heard[host, signal] for signal in signals)
+        kind, host, heard = self.policy.kind_of(taken.remedy), taken.subject, self._leavers_heard(taken)
         was_drained_later = any(
             each.ended >= taken.ended for each in self.ledger.holders_of(undone.kind, host.id)
         )
         if heard <= taken.ended + (0 if was_drained_later else kind.settling_s):
-            debts = (each for each in self.evidence.debts(kind, host) if each.left_at > taken.position)
-            binding = heard <= taken.ended and any(
-                each.is_sure and self.evidence.is_own(each, kind) for each in debts
-            )
+            binding = heard <= taken.ended and self._has_lost_a_failing_series(taken)
             yield Conflict("other_cause", OtherCause(), why, binding)
 
     def _drain_may_hide(self, taken: Taken, undone: Remedy) -> bool:
