@@ -202,10 +202,11 @@ class Controls(msgspec.Struct):
             return
         self._note_reused(name)
         authors = {one.hold.author for one in lifted}
+        ended = [(one.position, one.hold) for one in lifted]  # They may have outlasted others since.
         staying = tuple(
             msgspec.structs.replace(one, outlasted=tuple(sorted(authors.union(one.outlasted))))
             for one in self.holds[name]
-            if one not in lifted
+            if (one.position, one.hold) not in ended
         )
         if staying:
             self.holds[name], self.set_at[name] = staying, position
