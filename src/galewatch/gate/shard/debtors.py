@@ -26,6 +26,8 @@ from galewatch.policy.world import Need, World
 
 EARLIER_MAX = 256
 """How many debtors a need keeps from earlier departures of instances. Most pods' names never come back."""
+UNNOTED = ""
+"""The signal of a debtor that stands for whichever of its target's series had fired."""
 
 
 class InstanceName(NamedTuple):
@@ -87,6 +89,8 @@ class Debtor(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def has_paid(self, need: Need, seen: Observations, since: float) -> bool:
         """One whose signal the symptom no longer reads owes nothing."""
+        if self.signal == UNNOTED:
+            return _shows_a_recovery(need, seen, since)
         world = seen.world
         of: Subject = "instance" if self.instance else world.policy.actions[need.kind].target
         slot = self.instance.slot(world.topology) if self.instance else _slot_of(need, seen)
@@ -139,6 +143,25 @@ def with_debtors(earlier: Debtors | None, new: Iterable[Debtor], time: float) ->
 def own_debtors(need: Need, seen: Observations) -> list[Debtor]:
     """Of a target that is about to leave."""
     return _debtors(need.kind, seen.world.policy.actions[need.kind].target, _slot_of(need, seen), seen)
+
+
+def unnoted_debtors(since: float) -> Debtors:
+    """Of a target that was away when an upgrade dropped the working state."""
+    return Debtors(since, (Debtor(UNNOTED, 0, 0, (), 0, ()),))
+
+
+def _shows_a_recovery(need: Need, seen: Observations, since: float) -> bool:
+    """Whether one of the target's own series has fired and recovered. One that has only been well may be a
+    sibling of the one that fired, unless it has no labels. An item's recovery ends only its own veto."""
+    of = seen.world.policy.actions[need.kind].target
+    well = [
+        [one for one in its if one.reading.state is CLEAR and one.reading.dated >= since]
+        for its in _variants(need.kind, of, _slot_of(need, seen), seen).values()
+    ]
+    has_recovered = need.kind not in seen.world.sources and any(
+        one.reading.proof[1] for its in well for one in its
+    )
+    return has_recovered or all(any(not labels_of(one.variant) for one in its) for its in well)
 
 
 def instances_debtors(

@@ -32,7 +32,14 @@ from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level, joined_targets, need
 from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.shard import ailments
-from galewatch.gate.shard.debtors import Debtor, Debtors, instances_debtors, own_debtors, with_debtors
+from galewatch.gate.shard.debtors import (
+    Debtor,
+    Debtors,
+    instances_debtors,
+    own_debtors,
+    unnoted_debtors,
+    with_debtors,
+)
 from galewatch.gate.shard.health import health_by_rule
 from galewatch.gate.shard.line import Lines, Place
 from galewatch.gate.shard.needs import Needs
@@ -315,6 +322,8 @@ class Shard:
             if world.knows(need):
                 self._needs.await_recovery(need, vetoed[need])
             else:
+                if need not in self._away and not world.policy.actions[need.kind].undoes:
+                    self._debtors.setdefault(need, unnoted_debtors(vetoed[need]))
                 self._away[need] = vetoed[need]
         self._common.unsplit = [
             need
