@@ -31,16 +31,17 @@ OTHERS = [f"other{number}" for number in range(48)]
 class Shop(Rehearsal):
     """Each user depends on `db`, which is in another group. Every service has two hosts to itself."""
 
-    def __init__(self, db_period_s=1, calls="eager", unknown_after_s=120, samples=3):
+    def __init__(self, db_period_s=1, calls="eager", unknown_after_s=120, samples=3, within_s=900, own=USERS):
         self.names, self.db_period_s, self.asked, self.second = ["db", *USERS, *OTHERS], db_period_s, [], 0
         services = [
-            Service(name, "shop" if name in USERS else "rest", "t", (f"{name}-a", f"{name}-b"), "v1",
+            Service(name, "shop" if name in own else "rest", "t", (f"{name}-a", f"{name}-b"), "v1",
                     ("db",) * (name in USERS))
             for name in self.names
         ]  # fmt: skip
         hosts = [Host(host, host) for service in services for host in service.hosts]
         text = default_policy_text().replace(b"at_least: 4", b"at_least: 40")
         text = text.replace(b"reset_by_deploy: true}", b"reset_by_deploy: true, samples: %d}" % samples)
+        text = text.replace(b"reverts_deploy_within_s: 900", b"reverts_deploy_within_s: %d" % within_s)
         policy = parse_policy(text.replace(b"unknown_after_s: 120", b"unknown_after_s: %d" % unknown_after_s))
         super().__init__(policy, Inventory(hosts, [Tenant("t")], services), 1.8e9, ReasonerSettings(1, 1, 0))
         think, self._random = self._reasoner.think, np.random.default_rng(1)

@@ -30,7 +30,8 @@ class Bulletin(msgspec.Struct, frozen=True):
     troubled: bytes
     """`Reader.in_trouble`, by the fleet's slots, as 32-bit numbers."""
     deployed: dict[float, bytes]
-    """For each rollback's window: the services that were deployed, or made progress, within it."""
+    """For each rollback's window: the services that were deployed, or made progress, within it.
+    It stands still while a deploy is excused."""
 
 
 def hashed(groups: Collection[str]) -> bytes:

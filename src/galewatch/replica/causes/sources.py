@@ -10,8 +10,9 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.ledger import Ledger
-from galewatch.evidence.deploys.releases import bounded, changes
+from galewatch.evidence.deploys.releases import Notice, bounded, changes
 from galewatch.evidence.observations import Observations
 from galewatch.native.library import Floats, Integers
 from galewatch.native.witnesses import RECENT, SURELY, Reader
@@ -50,6 +51,8 @@ class Sources:
         self.bulletins = Bulletins()
         self.unlearnt: NDArray[np.bool_] | None = None
         """By own slot, if any is: whether its summary lacks what others learnt before this worker read it."""
+        self.excuses: dict[str, Excuse] = {}
+        """By service."""
         self._unseen: set[int] = set()
         self._reader: Reader | None = None
         self._deployed_at: Floats | None = None
@@ -178,14 +181,28 @@ class Sources:
         found = np.fromiter(map(self.seen.histories.by_series.__contains__, series), np.bool_, len(own))
         return found & (own >= 0)
 
-    def latest_deploy(self, own_service: int) -> tuple[float, float]:
-        """When it began, and when it last made progress."""
+    def _latest_notice(self, own_service: int) -> Notice | None:
         world = self.seen.world
         if world.deploy_signal:
             history = self.seen.histories.by_series.peek(world.series[world.deploy_signal].item(own_service))
             for deploy in changes(history)[-1:] if history else ():
-                return deploy.ts, deploy.progress
-        return -math.inf, -math.inf
+                return deploy
+        return None
+
+    def latest_deploy(self, own_service: int) -> tuple[float, float]:
+        """When it began, and when it last made progress."""
+        deploy = self._latest_notice(own_service)
+        return (deploy.ts, deploy.progress) if deploy else (-math.inf, -math.inf)
+
+    def deploy_age_s(self, own_service: int) -> float:
+        """Since its latest deploy last made progress, less the time for which that was excused."""
+        if (deploy := self._latest_notice(own_service)) is None:
+            return math.inf
+        age_s = self.seen.time - max(deploy.ts, deploy.progress)
+        excuse = self.excuses.get(self.seen.world.catalog.services[own_service])
+        if excuse is None or excuse.deploy < deploy.position:
+            return age_s
+        return 0.0 if excuse.stands else age_s - excuse.paused_s
 
     def arrived_at(self, own_service: int, slots: list[int]) -> float:
         """When its latest deploy reached the first of these series. A notice may come well before that, so it
@@ -218,9 +235,13 @@ class Sources:
 
     def bulletin(self, groups: bytes) -> Bulletin:
         actions, deployed = self.seen.world.policy.actions.values(), {}
+        services = self.seen.world.targets["service"]
+        excused = [services[name] for name in self.excuses if name in services]
         for within_s in filter(None, {action.reverts_deploy_within_s for action in actions}):
-            own = np.flatnonzero(self._deploy_times() >= self.seen.time - within_s)
-            slots = self.part.fleet_slots("service", own)
+            are_deployed = self._deploy_times() >= self.seen.time - within_s
+            for one in excused:
+                are_deployed[one] = are_deployed[one] or self.deploy_age_s(one) <= within_s
+            slots = self.part.fleet_slots("service", np.flatnonzero(are_deployed))
             deployed[within_s] = slots[slots != BLANK].astype("<u4").tobytes()
         return Bulletin(groups, self._own_trouble().astype("<u4").tobytes(), deployed)
 

@@ -15,7 +15,7 @@ from itertools import chain, islice, product
 
 import numpy as np
 
-from galewatch.evidence.causes import Culprit
+from galewatch.evidence.causes import Culprit, Excuse
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
 from galewatch.gate.state.memory import Retracted
@@ -107,6 +107,8 @@ class Surroundings:
         self.is_summarising: bool = earlier.is_summarising if earlier else True
         self.retracted_at: int = earlier.retracted_at if earlier else 0
         """The position of the latest retraction that the summaries obey."""
+        self.excuses: dict[str, Excuse] = earlier.excuses if earlier else {}
+        """By service, as the gate last told them."""
         self.summaries = Summaries(seen.world, seed)
         self.sources = {
             one: Sources(seen, self.summaries, part, graph, one) for one in self.summaries.symptoms
@@ -116,6 +118,7 @@ class Surroundings:
         self._wanted: dict[str, list[Integers]] = {}
         self._spoken_for, self._bulletins = b"", dict[str, tuple[float, Bulletin]]()
         for sources in self.sources.values():
+            sources.excuses = self.excuses
             carried = self._carry(earlier, sources) if earlier else np.zeros(0, np.int64)
             if self.has_peers:
                 sources.begin_learning(np.setdiff1d(seen.world.topology.live(sources.of), carried, True))

@@ -212,7 +212,7 @@ class Witnesses:
             if (own := self._sources.own_service(service)) == BLANK:
                 found = bool(self._others_deployed[service])
             else:
-                found = self.time - max(self._sources.latest_deploy(own)) <= self._within_s
+                found = self._sources.deploy_age_s(own) <= self._within_s
             self._are_deployed[service] = found
         return found
 

@@ -19,6 +19,7 @@ from collections.abc import Container, Sequence
 from msgspec.structs import replace
 
 from galewatch.evidence import premises
+from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.items import Items
@@ -131,6 +132,7 @@ class Stances:
         that are still borne out."""
         old, earlier, self.beliefs = self._world, self.beliefs.surroundings, beliefs
         beliefs.start_afresh(earlier)
+        beliefs.surroundings.excuses.clear()
         self._follow_policy(old)
         self._docket, self._vigil, self._load = Docket(self._docket.unheeded), Vigil(), LoadMeter()
         self.tell_again()
@@ -180,7 +182,7 @@ class Stances:
         for of, target in touched.targets:
             if target not in world.targets[of]:
                 self._docket.take_standing(target_key(of, target))
-                self._vigil.follow(target_key(of, target), None)
+                self._follow_excuse(target_key(of, target), None)
             elif self._docket.has_target(target_key(of, target)):
                 self.beliefs.stirred.update(world.needs_on(of, target))  # An undo may wait for other series.
         for need in filter(self._has_in_mind, world.needs_on_all(touched.targets)):
@@ -209,11 +211,19 @@ class Stances:
 
     def _follow_standing(self, key: str, standing: Standing, shadows: dict[str, Standing] | None) -> None:
         of, target = split_key(key)
-        self._vigil.follow(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
+        self._follow_excuse(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
         if self.is_detailed:
             self._questions.outcomes.follow(target, self._docket.standing(key), standing)
         if self._docket.take_standing(key, standing, shadows):
             self.beliefs.stirred.update(self._world.needs_on(of, target))
+
+    def _follow_excuse(self, key: str, excuse: Excuse | None) -> None:
+        self._vigil.follow(key, excuse)
+        (of, target), excuses = split_key(key), self.beliefs.surroundings.excuses
+        if excuse:
+            excuses[target] = excuse
+        elif of == "service":
+            excuses.pop(target, None)
 
     def absorb(
         self, update: api.Update, events: list[Samples] | None = None, changes: Sequence[Change] | None = None
