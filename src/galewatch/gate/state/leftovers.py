@@ -40,6 +40,8 @@ class Leftover(msgspec.Struct, frozen=True):
     labels: dict[str, str]
     due: float | None = None
     """The steady time since which it is to be resolved. None while it is held."""
+    where: tuple[str, ...] = ()
+    """Its receiver's, at the time."""
 
 
 class LeftoverState(msgspec.Struct):
@@ -60,13 +62,13 @@ class Leftovers:
         self._state.by_id[self._state.last_id] = one
         self._ids[one.key].add(self._state.last_id)
 
-    def follow(self, key: str, accounted_for: set[Opened], is_held: Callable[[Opened], bool]) -> None:
+    def follow(self, key: str, accounted_for: set[Opened], is_held: Callable[[Leftover], bool]) -> None:
         """Call it whenever the key's page has changed, or any of its receivers."""
         for id_ in sorted(self._ids.get(key, ())):
             one = self._state.by_id[id_]
             if one.opened in accounted_for:
                 self.drop([id_])
-            elif (held := is_held(one.opened)) != (one.due is None):
+            elif (held := is_held(one)) != (one.due is None):
                 self.drop([id_])
                 self.add(replace(one, due=None if held else self._clock.steady))
 

@@ -3,11 +3,13 @@
 `settings` are always those of the pager and of each receiver that gets pages, by name.
 """
 
+from collections.abc import Callable
+
 import msgspec
 
 from galewatch.actuators.receivers.setting import parse, place_of
 from galewatch.gate.state.actions import number_of
-from galewatch.gate.state.leftovers import Opened
+from galewatch.gate.state.leftovers import Leftover, Opened
 
 Labels = dict[str, str]
 
@@ -70,12 +72,17 @@ def owed_resolves(page: Page, were_open: set[Opened], settings: dict[str, str]) 
     )
 
 
-def holds_open(page: Page | None, settings: dict[str, str], left: Opened) -> bool:
-    """Whether a leftover of the page's key must stay open for now."""
+def holds_open(
+    page: Page | None, settings: dict[str, str], has_cause: Callable[[Leftover], bool], left: Leftover
+) -> bool:
+    """Whether a leftover of the page's key must stay open for now.
+
+    It `has_cause` while the page has a source that its receiver would have matched.
+    """
     if page is None or page.resolved:
         return False
-    name = left.receiver
-    if left.number not in (0, page.number):  # The key must not look resolved until its new alert is there.
+    name, _, number = left.opened
+    if number not in (0, page.number):  # The key must not look resolved until its new alert is there.
         return not page.delivered if name == "pager" else name in page.owed
     # A receiver that is unset may go on under another name.
-    return name == "pager" or name in page.receivers or name not in settings
+    return name == "pager" or name in page.receivers or (name not in settings and has_cause(left))

@@ -27,10 +27,11 @@ from typing import NamedTuple, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.actuators.receivers.setting import Receiver
+from galewatch.actuators.receivers.setting import Receiver, parse
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.leftovers import Leftover, Leftovers, LeftoverState
 from galewatch.gate.state.page import Labels, Page, holds_open, opened_by, owed_resolves
+from galewatch.matchers import compiled
 
 STANDING_MAX = 8192
 RESOLVED_MAX = 4096
@@ -338,7 +339,8 @@ class Pages:
         """
         listed, settings = self._state.listed, self._router.settings()
         earlier = listed.get(key)
-        were_open = opened_by(earlier, settings if before is None else before)
+        before = settings if before is None else before
+        were_open = opened_by(earlier, before)
         if earlier:
             self._keys.pop(earlier.number, None)
         if page:
@@ -353,8 +355,14 @@ class Pages:
         are_open = opened_by(page, settings)
         if earlier:
             for one in sorted(were_open - are_open):
-                self._leftovers.add(Leftover(key, one, earlier.summary, earlier.time, earlier.labels))
-        self._leftovers.follow(key, are_open, partial(holds_open, page, settings))
+                where = () if one.receiver == "pager" else parse(before[one.receiver]).where
+                left = Leftover(key, one, earlier.summary, earlier.time, earlier.labels, where=where)
+                self._leftovers.add(left)
+        self._leftovers.follow(key, are_open, partial(holds_open, page, settings, self._has_cause))
+
+    def _has_cause(self, left: Leftover) -> bool:
+        """An overflow page does not remember its events, so it cannot tell."""
+        return _is_overflow(left.key) or any(map(compiled(left.where).match, self._labels(left.key)))
 
     def review(self) -> None:
         """Call it about once a second."""
@@ -403,6 +411,7 @@ class Pages:
             self._raise(self._state.news.get(key) or self._given(key)[-1].cause)
         elif not _is_overflow(key):
             self._withdraw_from_unmatched(key)
+            self._put(key, self._state.listed[key])  # A leftover may have lost its cause.
             self._check_labels(self._given(key)[-1].cause)
 
     def _check_labels(self, cause: Cause) -> None:
