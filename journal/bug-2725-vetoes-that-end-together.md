@@ -8,6 +8,6 @@
 
 **Fix.** `Controls.lift` knows a record by its position and its order.
 
-**Test.** `tests/gate/orders/test_vetoes_that_end_together.py`.
+**Test.** `tests/gate/orders/test_vetoes_that_end_together.py`. On five real processes, two of three vetoes stayed before the fix and none after, in one run each.
 
 **Cost.** None expected. Not timed.
