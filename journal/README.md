@@ -1019,3 +1019,7 @@ Redesigns and checks that came of them:
 | [2590](bug-2590-a-segment-damaged-everywhere.md) | a segment that was damaged on every member, in different places, could not be read |
 | [2630](bug-2630-only-one-reverted-action-is-remembered.md) | a target remembers only the last action that someone undid |
 | [2631](bug-2631-act-takes-an-instance-on-trust.md) | `act` takes an instance and its host on trust |
+| [2680](bug-2680-an-excuse-outlives-its-outage.md) | a bad deploy stayed excused after a long outage had ended |
+| [2691](bug-2691-a-renamed-receiver-gets-no-resolve.md) | a renamed receiver got no resolve while another team's host was faulty |
+| [2701](bug-2701-a-veto-across-an-upgrade.md) | a vetoed host that was away during the upgrade was drained again |
+| [2725](bug-2725-vetoes-that-end-together.md) | of several vetoes that one recovery ended, only the first went |
