@@ -14,4 +14,15 @@
 
 **Test.** `tests/runbooks/test_query_proxies.py`, which also stores a scrape between any two pieces.
 
-**Cost.** None where the GET passes. One refused request for a POST. In pieces, the dates are fetched at least twice. One piece holds a copy of the query that is about three times as long, and must still fit.
+**Cost.** None where the GET passes. One refused request for a POST. In pieces, the dates are fetched at least twice.
+
+## A piece that is longer than the query
+
+The copy over live series is up to three times as long as the query. If a proxy refuses it, it is now left out: it matters only where a series is overdue, and such a value is then dated by that series.
+With a real Prometheus behind a proxy that takes GETs of 8 KiB, a query of 7,000 characters drained no host before, and did after (one run each).
+
+**Test.** `test_a_query_that_nearly_fills_a_url_passes_and_no_ended_series_gets_a_new_date`.
+
+**Cost.** Up to two more refused requests and some repeated pieces for each answer. Beside an ended series, the value waits until Prometheus drops that, which takes up to five minutes. Not timed.
+
+**Left.** The questions about a join under a sum also hold a copy of it, and cannot be left out without [bug 2420](bug-2420-joined-query-undrains-a-dead-host.md). The fix of that bug's remainder added one for arithmetic on ranges: `tests/known_bugs/test_remainders.py`.

@@ -59,20 +59,16 @@ def test_2423_a_restart_holds_up_no_rollback(server, is_deploy_first):
 
 @pytest.fixture(scope="module")
 def ask(tmp_path_factory):
-    """A real Prometheus. The disk `own` of `h0` is last scraped at 300 s."""
-    history = {}
-    for host, scrapes in ("h0", 21), ("h1", 61):
-        history[f'errors{{host="{host}",disk="own"}}'] = range(scrapes)
-        history[f'errors{{host="{host}",disk="spare"}}'] = range(61)
-        history[f'size{{host="{host}",disk="own"}}'] = [1] * 61
+    """A real Prometheus."""
+    history = {f'errors{{host="{host}"}}': range(61) for host in ("h0", "h1")}
     with serving(tmp_path_factory.mktemp("prometheus"), history) as ask:
         yield ask
 
 
-@with_control("selectors", 6, 16, "2422: one piece of a query's dates is longer than the query")
+@with_control("selectors", 6, 16, "2422: the question about a join of ranges is longer than the query")
 def test_2422_a_query_that_fits_a_url_passes_a_proxy_that_takes_only_get(ask, selectors):
     """aiohttp takes a URL of 8 KiB, as nginx does."""
-    terms = " + ".join(f'errors{{job!="{n}{"x" * 300}"}}' for n in range(selectors))
+    terms = " + ".join(f'rate(errors{{job!="{n}{"x" * 300}"}}[1m])' for n in range(selectors))
     query = Query(f"max by (host) ({terms})", 15, 120, None)
 
     async def answer(request):

@@ -22,13 +22,14 @@ def ask(tmp_path_factory):
     scrapes = [0] * 5 + [50] * 2 + [0] * 5 + [50] * 5
     left = [one for value in scrapes for one in (value, None)]
     history = {'left{host="h0"}': left, 'right{host="h0"}': [None, *left]}
+    history |= {'disk{host="h0",id="ended"}': [50] * 11, 'disk{host="h0",id="live"}': [1] * 30}
     with serving(tmp_path_factory.mktemp("prometheus"), history) as ask:
         yield ask
 
 
-def through_proxy(ask, methods):
+def through_proxy(ask, methods, text=LONG, now=START + 155):
     """aiohttp takes a URL of 8 KiB, as nginx does."""
-    query = Query(LONG, 15, 120, None)
+    query = Query(text, 15, 120, None)
 
     async def answer(request):
         if request.method not in methods:
@@ -43,13 +44,19 @@ def through_proxy(ask, methods):
             await caller.close()
             return elements
 
-    (one,) = query.measurements(asyncio.run(scenario()), START + 155)
+    (one,) = query.measurements(asyncio.run(scenario()), now)
     return one.value, one.ts - START
 
 
 @pytest.mark.parametrize("methods", [["GET", "POST"], ["GET"]])
 def test_a_long_query_passes_a_proxy_with_its_dates(ask, methods):
     assert through_proxy(lambda text: ask(text, START + 155), methods) == (600, 150)
+
+
+@pytest.mark.parametrize("now", [155, 305])
+def test_a_query_that_nearly_fills_a_url_passes_and_no_ended_series_gets_a_new_date(ask, now):
+    text = "max by (host) (" + " + ".join(f'disk{{job!="{n}{"x" * 300}"}}' for n in range(22)) + ")"
+    assert through_proxy(lambda one: ask(one, START + now), ["GET"], text, START + now) == (1100, 150)
 
 
 @pytest.mark.parametrize("requests", range(1, 14))

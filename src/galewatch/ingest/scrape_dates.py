@@ -32,6 +32,7 @@ from galewatch.policy.promql_text import NAME, instant, parsed, written
 from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
 
 TAG, NOW, ROUND, CONSTANT, LIVE = "galewatch_date", "now", "round", "constant", "live"
+NO_LIVE = "no live"
 _OF_THE_LAST_SCRAPE = "", "irate", "idelta", "last_over_time"
 """Other functions spread a scrape over their range, whether or not its series goes on."""
 DEFAULT_SCRAPE_S = 60.0
@@ -109,15 +110,18 @@ class Query(NamedTuple):
         """What is sent."""
         return " or ".join(self.parts())
 
-    def parts(self) -> list[str]:
-        """The query, and then each question that goes with it."""
+    def parts(self, is_brief: bool = False) -> list[str]:
+        """The query, and then each question that goes with it.
+
+        The copy over live series is the longest, and brief parts only say that it was left out.
+        """
         if not (inputs := outline_of(self.text).inputs):
             return [self.text]
         parts, reads = {NOW: "vector(time())"}, {one.reads for one in inputs}
         if "nothing" in reads:
             parts[CONSTANT] = _on_no_series(self.text)
         if live := _on_live_series(self.text, self.awaited_s):
-            parts[LIVE] = live
+            parts |= {NO_LIVE: "vector(1)"} if is_brief else {LIVE: live}
         if reads & {"nothing", "age", "date"}:
             parts[ROUND] = "time()-min(timestamp(up))"
         may_be_stale = bool(live) or "match" in reads
@@ -226,20 +230,25 @@ class _Dating:
     def _reads_alike_if_live(self, it: Measurement) -> bool:
         if not self._has_live:
             return True
+        if self._dates[NO_LIVE]:
+            return not self._overdue_behind(it)
         live = self._dates[LIVE].get(_UNTAGGED.of(it.labels))
         if live is None or live == it.value:
             return live is not None
         return all(one.met_by(it.value) == one.met_by(live) for one in self._query.thresholds)
 
-    def _date_by_overdue(self, it: Measurement) -> None:
-        """An overdue series may only be dated back, and then its date moves on."""
-        it.is_stale = True
+    def _overdue_behind(self, it: Measurement) -> list[float]:
         found = (
             self._dates[f"overdue {end} {number}"].get(one.grouping.of(it.labels))
             for number, (one, *_) in enumerate(self._inputs)
             for end in ("min", "max")
         )
-        if overdue := [one for one in found if one is not None]:
+        return [one for one in found if one is not None]
+
+    def _date_by_overdue(self, it: Measurement) -> None:
+        """An overdue series may only be dated back, and then its date moves on."""
+        it.is_stale = True
+        if overdue := self._overdue_behind(it):
             it.ts, it.span_s = max(overdue), max(max(overdue) - min(overdue), self._least_s)
         else:
             it.span_s += self._outline.look_back_s + LINGERS_S

@@ -175,16 +175,20 @@ async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float)
 
 
 async def fetch(caller: Caller, base: URL, query: Query) -> list[Element]:
-    """The query's answer with its dates, in several requests if a proxy takes only short ones.
-
-    Those ask about one moment, but a scrape that began before it may be stored between them. So the values
-    count only if the dates were the same before and after they were read.
-    """
+    """The query's answer with its dates, in several requests if a proxy takes only short ones."""
     with contextlib.suppress(TooLong):
         return await send_query(caller, base, query.with_dates(), elements_of)
     for now in await send_query(caller, base, "vector(time())", elements_of):
         base = base.update_query(time=now.value[1])
-    (text, *questions), before = query.parts(), None
+    with contextlib.suppress(TooLong):
+        return await _fetch_pieces(caller, base, query.parts())
+    return await _fetch_pieces(caller, base, query.parts(is_brief=True))
+
+
+async def _fetch_pieces(caller: Caller, base: URL, parts: list[str]) -> list[Element]:
+    """They ask about one moment, but a scrape that began before it may be stored between them. So the values
+    count only if the dates were the same before and after they were read."""
+    (text, *questions), before = parts, None
     values = list[Element]()
     for _ in range(ROUNDS_MAX):
         dates = [

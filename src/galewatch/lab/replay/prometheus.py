@@ -8,8 +8,8 @@ Invariant: what is given out does not depend on where the pieces join.
 
 import re
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Iterator
-from contextlib import aclosing
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from contextlib import aclosing, suppress
 from functools import partial
 from heapq import merge
 from operator import attrgetter
@@ -191,10 +191,7 @@ class _Server:
                 step = f"{times.step}ms" if times.step % 1000 else str(times.step // 1000)
                 span = {"start": _seconds(times[0]), "end": _seconds(times[-1]), "step": step}
                 ask = partial(fetch, "query_range", query.text, **span)
-                try:
-                    answers[query] = await ask(query=query.with_dates())
-                except _Refused:
-                    answers[query] = _joined([await ask(query=one) for one in in_pieces(query.parts())])
+                answers[query] = await _in_any_form(query, ask)
         return _joined(raw), answers, labels
 
     async def _matrix(
@@ -245,6 +242,14 @@ def _points_of(series: _Series, labels: dict[int, Labels]) -> Points:
 
 def _runs(points: Points, by: Integers) -> list[Points]:
     return np.split(points, np.flatnonzero(np.diff(by)) + 1) if len(points) else []
+
+
+async def _in_any_form(query: Query, ask: Callable[..., Awaitable[Points]]) -> Points:
+    """With its dates, in the first form that a proxy passes, as a gateway asks."""
+    for texts in [query.with_dates()], in_pieces(query.parts()):
+        with suppress(_Refused):
+            return _joined([await ask(query=one) for one in texts])
+    return _joined([await ask(query=one) for one in in_pieces(query.parts(is_brief=True))])
 
 
 def _answers(
