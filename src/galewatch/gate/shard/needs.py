@@ -15,6 +15,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from galewatch.evidence.conditions.conditions import UNKNOWN
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
@@ -48,6 +49,19 @@ _PRESENT = Level(has_gone=False)
 def _next_look_for_a_run(watch: Watch, time: float) -> float:
     """A bad run takes as long as a healthy one, so this misses none."""
     return time + min(max(RUN_EVERY_S, (time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
+
+
+def _awaits_a_newcomer(found: Premises, watch: Watch) -> bool:
+    """Whether an outcome may turn on a new instance's first samples, which change no state."""
+    level = watch.told
+    if level.items:
+        left = (one for one in level.items.values() if one.left_at < NEVER and not one.is_past)
+        return found.action.aimed_at == "instance" and any(
+            not one.successors or any(it.shows is UNKNOWN for it in one.successors) for one in left
+        )
+    judged_by = watch.absent_since + found.action.timeout_s + found.action.settling_s
+    is_unheard = level.shows is UNKNOWN and all(one.total for one in found.censuses)
+    return is_unheard and found.time <= judged_by < NEVER
 
 
 class Surroundings(Protocol):
@@ -332,6 +346,8 @@ class Needs:
         if level.may_be_old:  # A newcomer's first samples change no state.
             waited_s = found.time - min(found.time, level.failing_since)
             return found.time + min(max(RUN_EVERY_S, waited_s / 30), RUN_EVERY_S_MAX)
+        if _awaits_a_newcomer(found, watch):
+            return found.time + RUN_EVERY_S
         if watch.absent_since < NEVER:
             return _next_look_for_a_run(watch, found.time)
         is_unproven = level.other_causes and any(

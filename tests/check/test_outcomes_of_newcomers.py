@@ -1,16 +1,16 @@
-"""A new instance's healthy samples change no state, so the gate reads them only every ten seconds."""
+"""A new instance's healthy samples change no state, so the gate must look for them."""
 
+import pytest
 from msgspec.structs import replace
 
 from galewatch.lab.check import api
 from galewatch.lab.check.policy import REFERENCE, Kind
 from tests.check.test_absences import ON_ERRORS, errors_of_pair, place
 from tests.check.test_stories import Story
-from tests.known_bugs.staging import with_control
 
 
-@with_control("away_s", 30, 55, "2441: an outcome can overlook a newcomer's first healthy samples")
-def test_2441_an_action_has_helped_if_its_hosts_new_instance_is_well_when_it_is_judged(away_s):
+@pytest.mark.parametrize("away_s", [30, 48, 52, 55])
+def test_an_action_has_helped_if_its_hosts_new_instance_is_well_when_it_is_judged(away_s):
     story = Story(replace(REFERENCE, actions={"reboot": Kind("host", ON_ERRORS)}, rules={}))
     story.change(api.Patch(hosts=[api.Host("new", "r0")]))
     place(story, "new")
