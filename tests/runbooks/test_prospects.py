@@ -1,5 +1,7 @@
 """Each state that `why TARGET` gives a kind of action, with its reason."""
 
+import pytest
+
 from galewatch.evidence.portrait import portray
 from galewatch.gate import records
 from galewatch.gate.view.prospects import explain
@@ -142,3 +144,12 @@ def test_a_host_that_fell_silent_while_failing_does_not_read_like_a_healthy_one(
     rig.wait(1)
     assert why(rig, "drain_host", "h1").startswith(f"unknown: {NOT_SHOWN}; host_faulty cannot be judged")
     assert why(rig, "drain_host", "h2") == f"not_needed: {NOT_SHOWN}"
+
+
+@pytest.mark.parametrize(("silent", "state"), [(1, "not_needed"), (2, "not_needed"), (3, "unknown")])
+def test_silent_instances_leave_a_need_unknown_only_if_they_are_enough_to_call_for_it(silent, state):
+    fleet = Fleet("restart: {target: service, when: [{condition: crashing, is: firing, on_more_than: 0.4}]}")
+    fleet.place(**dict.fromkeys("abcde", "h1"))
+    fleet.pods(5, **dict.fromkeys("abcde", 0))
+    fleet.pods(130, **dict.fromkeys("abcde"[silent:], 0))
+    assert why(fleet, "restart", "cart", "service").startswith(f"{state}: ")

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from galewatch.evidence.conditions.conditions import FIRING, UNKNOWN, Reading
-from galewatch.evidence.deploys.census import Censuses
+from galewatch.evidence.deploys.census import Census, Censuses
 from galewatch.evidence.deploys.releases import Notice
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, Symptoms, explaining_fact
@@ -58,6 +58,8 @@ class NeedView(msgspec.Struct, frozen=True):
     symptoms: Symptoms | None
     look_alike: str | None
     notices: tuple[Notice, ...]
+    outnumbered: tuple[str, ...] = ()
+    """The conditions that could not bear their premises out, whatever their unknown instances did."""
 
 
 class Portrait(msgspec.Struct, frozen=True):
@@ -87,7 +89,14 @@ def _need(seen: Observations, need: Need) -> NeedView:
     # Censuses of its own, so that a question leaves nothing in those that the gate keeps.
     premises = Premises(need, seen, seen.time, Censuses(seen).of(need))
     because, _ = explaining_fact(need, seen)
-    return NeedView(premises.is_selected, premises.symptoms(), because, premises.notices)
+    shared = () if need.kind in seen.world.sources else premises.censuses  # An item needs no share.
+    outnumbered = tuple(one.premise.condition for one in shared if _is_outnumbered(one))
+    return NeedView(premises.is_selected, premises.symptoms(), because, premises.notices, outnumbered)
+
+
+def _is_outnumbered(census: Census) -> bool:
+    unheard = sum(not census.was_heard(series) for series in census.instances)
+    return bool(census.unknown) and len(census.witnesses) + census.unknown + unheard < census.enough
 
 
 def _condition(seen: Observations, name: str, numbers: list[int]) -> ConditionView:

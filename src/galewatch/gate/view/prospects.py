@@ -89,10 +89,12 @@ def _on_its_ladder(view: View, need: Need, standing: Standing) -> Prospect | Non
     return Prospect("waiting", f"it is taken only once {earlier[0]} has not helped")
 
 
-def _not_shown(action: Action, portrait: Portrait) -> Prospect:
+def _not_shown(action: Action, portrait: Portrait, outnumbered: Sequence[str]) -> Prospect:
     """Tells evidence against the action from a lack of evidence."""
     states = {premise.condition: portrait.conditions[premise.condition].state for premise in action.when}
     wanted = " and ".join(f"{premise.condition} is {premise.state}" for premise in action.when)
+    if outnumbered:
+        return Prospect("not_needed", f"too few of its instances could show that {wanted}")
     lacks = [f"; {name} {_LACKS[state]}" for name, state in states.items() if state in _LACKS]
     may_be_needed = "unknown" in states.values() and all(
         states[premise.condition].replace("pending", "clear") in (premise.state, "unknown")
@@ -112,7 +114,7 @@ def _awaited(view: View, need: Need, portrait: Portrait, coverage: Coverage) -> 
     # The evidence is that of the whole target. An item has its turn only if its own series call for it.
     symptoms, has_turn = evidence.symptoms, kind in standing.turns
     if not (symptoms or has_turn):
-        return _not_shown(action, portrait)
+        return _not_shown(action, portrait, evidence.outnumbered)
     if prospect := _on_its_ladder(view, need, standing):
         return prospect
     if kind in view.kinds.sources and not (has_turn or action.undoes or evidence.look_alike):
