@@ -15,7 +15,7 @@ So it costs that many visits once, and then one a scrape. [The design's entry](o
 The script's host was then drained at once (one run, at a load average of 45).
 
 **Equal labels.** Agents that put no label of their own on `up` still passed for one busy exporter. Only their pace tells, so each waiting series now keeps a leaky bucket of those samples, in spare bits.
-Once that fills, it listens only for its owner's `up`. A pair that scrapes every second does not fill it, nor does a backlog. Such agents then count as sending no `up`, as in 0.8.0.
+Once that fills, it listens only for its owner's `up`. A pair that scrapes every second does not fill it, nor does a backlog. Only their [failed scrapes](bug-2381-anothers-exporter-holds-an-undo.md#many-agents-whose-up-names-no-host) then count.
 A first try counted samples with no gap of 0.2 s between them. It missed 1,000 agents whose writes were delayed by up to 5 s, since few of their samples are the newest.
 On real processes, with 1,000 such samples a second and 100 hosts under test, a faulty host was not drained in 45 s before, and in 2.6 s after (one run each, at a load average of about 70).
 

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from galewatch.evidence.facts.book import FactBook
-from tests.evidence.test_exporters import POLICY, A, B, Site, each_sort, hand_over
+from tests.evidence.test_exporters import NODE, POLICY, A, B, Site, each_sort, hand_over
 
 
 def local(host):
@@ -127,3 +127,74 @@ def test_its_own_clusters_up_counts_among_many_and_after_a_gap(signal, seed):
     site.alert(signal, labels, is_firing=False)
     site.scrape(*after, times=6)
     assert site.has_ended(signal) == own
+
+
+def among_agents(signal, alert, agents, count, down, every_s=15):
+    """An alert has resolved 90 s ago, just after the `down` agents began to fail.
+    Returns the site, and what runs more scrapes."""
+    site = Site(POLICY.replace("signal: heat,", "signal: heat, samples: 1,"))
+
+    def run(seconds, down):
+        for _ in range(seconds // every_s):
+            for n in range(count):
+                site.expire(every_s / count)
+                site.write(("up", BARE | agents(n), int(n not in down)))
+            site.write(("load", NODE, 0))
+            site.restart()
+
+    site.alert(signal, local("h0") | alert, is_firing=True)
+    run(30, ())
+    run(every_s, down)
+    site.alert(signal, local("h0") | alert, is_firing=False)
+    run(90, down)
+    return site, run
+
+
+UNTOLD = {
+    "equal": ({}, lambda n: {}),
+    "of one site": ({"env": "prod"}, lambda n: {"env": "prod", "agent": f"a{n}"}),
+    "by a label that the alert lacks": ({}, lambda n: {"agent": f"a{n}"}),
+    "by one of the alert's labels": ({"agent": "a17", "team": "db"}, lambda n: {"agent": f"a{n}"}),
+    "by their pods": ({}, lambda n: {"pod": f"agent-{n}"}),
+}
+
+
+@each_sort
+@pytest.mark.parametrize("fleet", UNTOLD)
+def test_any_failure_holds_an_alert_whose_own_up_is_lost_among_many(signal, fleet):
+    site, run = among_agents(signal, *UNTOLD[fleet], 30, down=[17], every_s=5)
+    assert not site.has_ended(signal)
+    run(60, [17])
+    assert not site.has_ended(signal) and site.pages(signal)
+    run(200, ())
+    assert site.has_ended(signal)
+
+
+@each_sort
+@pytest.mark.parametrize("fleet", UNTOLD)
+def test_an_alert_ends_among_many_that_answer_and_a_later_failure_does_not_hold_it(signal, fleet):
+    site, run = among_agents(signal, *UNTOLD[fleet], 30, down=(), every_s=5)
+    assert site.has_ended(signal)
+    run(10, [17])
+    assert site.has_ended(signal)
+
+
+@each_sort
+@pytest.mark.parametrize("count", [2, 30])
+@pytest.mark.parametrize("down", [0, 1])
+def test_any_label_that_an_alert_shares_with_an_up_names_its_site(signal, count, down):
+    alert = {"hall": "1", "severity": "page", "device": "sda"}
+    site, _ = among_agents(signal, alert, lambda n: {"hall": f"{n}"}, count, [down])
+    assert site.has_ended(signal) == (down != 1)
+
+
+def test_the_failures_of_many_agents_cost_about_one_visit_a_second(monkeypatch):
+    site, visits, hear_up = Site(), [], FactBook.hear_up
+    site.write(("burn_in", local("h0"), 1))
+    monkeypatch.setattr(FactBook, "hear_up", lambda *given: visits.append(hear_up(*given)))
+    for _ in range(2):
+        visits.clear()
+        site.expire(15)
+        for n in range(1000):
+            site.write(("up", BARE, 0), ts=site.time - 15 + 0.015 * n)
+    assert 0 < len(visits) <= 16

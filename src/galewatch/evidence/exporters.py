@@ -12,11 +12,12 @@ from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.native.fold import WATCHED_PLACES
 from galewatch.native.layouts import OWES, Records
-from galewatch.native.succession import Scrapes, Up, keys_of
+from galewatch.native.succession import FAILED, FAILURES_GRAIN_S, Scrapes, Up, keys_of
 from galewatch.native.table import Table
 
 _COLUMNS = [f"scrapes_{name}" for name in Scrapes._fields]
 _KEY = ["scrapes_target", "scrapes_namesakes"]
+_WATCH = [*_KEY, "scrapes_failed_from", "scrapes_failed_to"]
 
 
 def _are_wanting(rows: Records) -> Records:
@@ -28,20 +29,35 @@ class Exporters:
     def __init__(self) -> None:
         self._series: dict[int, set[int]] = {}
         """By `keys_of` their targets."""
+        self._outages: dict[int, dict[int, tuple[float, float]]] = {}
+        """By the keys for failures: each series, and between which times a failure is no news to it."""
         self.watched = np.zeros(WATCHED_PLACES, np.int32)
         """How many of those keys have each remainder. The fold passes over the `up` of all others."""
 
-    def watch(self, target: int, namesakes: int, series: int) -> None:
+    def watch(self, series: int, target: int, namesakes: int, failed_from: float, failed_to: float) -> None:
         for key in filter(None, keys_of(target, namesakes)):
-            self.watched[key % WATCHED_PLACES] += key not in self._series
-            self._series.setdefault(key, set()).add(series)
+            self.watched[key % WATCHED_PLACES] += key not in self._series and key not in self._outages
+            if not key & FAILED:
+                self._series.setdefault(key, set()).add(series)
+                continue
+            known, until = self._outages.setdefault(key, {}), failed_to + FAILURES_GRAIN_S
+            first, last = known.get(series, (failed_from, until))  # Another variant may know less.
+            known[series] = max(first, failed_from), min(last, until)
 
     def take(self, up: Up) -> set[int]:
         """The series that it may bear on. Those that still want an `up` must be watched again."""
         found = set[int]()
-        for key in filter(self._series.__contains__, up.keys):
+        for key in filter(self._series.__contains__, keys := up.keys):
             self.watched[key % WATCHED_PLACES] -= 1
             found |= self._series.pop(key)
+        for key in filter(self._outages.__contains__, keys):
+            known, ts = self._outages[key], up.ts
+            for series in [series for series, (first, last) in known.items() if not first <= ts < last]:
+                found.add(series)
+                del known[series]
+            if not known:
+                self.watched[key % WATCHED_PLACES] -= 1
+                del self._outages[key]
         return found
 
     def watch_rows(self, tables: Tables, series: int) -> None:
@@ -50,8 +66,8 @@ class Exporters:
         for table in tables.of_series(series).values():
             if table.has_scrapes and not table.is_calm(slot):
                 rows = table.copy_rows(np.array([slot]))
-                for target, namesakes in rows[_are_wanting(rows)][_KEY].tolist():
-                    self.watch(target, namesakes, series)
+                for scrapes in rows[_are_wanting(rows)][_WATCH].tolist():
+                    self.watch(series, *scrapes)
 
     def watch_all_rows(self, tables: Tables) -> None:
         for signal, _, table in tables:
@@ -59,8 +75,8 @@ class Exporters:
                 rows = table.rows[: table.native.used]
                 rows = rows[_are_wanting(rows)]
                 series = tables.world.series[signal][rows["slot"]].tolist()
-                for (target, namesakes), one in zip(rows[_KEY].tolist(), series, strict=True):
-                    self.watch(target, namesakes, one)
+                for one, scrapes in zip(series, rows[_WATCH].tolist(), strict=True):
+                    self.watch(one, *scrapes)
 
 
 def tell_rows(table: Table, slot: int, up: Up, settles_s: float) -> bool:

@@ -249,7 +249,7 @@ def _fields_of(
     hashes = hash(target) if all(target) else 0, hash(record.name), hash(job) if job and is_scraped else 0
     is_up = record.name == "up" and record.origin != Origin.ALERT
     needs_target = is_up or (reader and (reader.role == "fact" or reader.of in SCRAPED_SUBJECTS))
-    stored_target = targets.of(labels, is_up) if needs_target else 0
+    stored_target = targets.of(labels, is_up, record.origin == Origin.ALERT) if needs_target else 0
     return _Fields(0, record.version, *hashes, stored_target=stored_target, flags=UP * is_up)
 
 

@@ -27,6 +27,12 @@ more mark those that were heard beside the owner's. The top bits are the weight 
 _HEARD, _OWNER_HEARD, _BURST, _OWNERS_ONLY = (1 << _PLACES) - 1, 1 << 2 * _PLACES, 2 << 2 * _PLACES, -1
 _OWNERS_OR_SITES = -2
 """From here down, `Scrapes.namesakes` is this less the weight of its own site's burst."""
+_ANY_OF_ITS_SITE, _ANY_AT_ITS_ADDRESS = -1000, -1001
+"""It cannot tell its own `up` from many others, so any of their failures may be its exporter's."""
+FAILED = IS_UP
+"""In a key: it is only for failed scrapes."""
+FAILURES_GRAIN_S = 1.0
+"""Of many exporters' failures, one in so long is enough."""
 
 
 class Succession(enum.IntEnum):
@@ -46,7 +52,8 @@ class Up(NamedTuple):
     def keys(self) -> set[int]:
         """It may bear on the series whose `keys_of` has one of these."""
         address, owner = self.target & ADDRESS, self.target & OWNER
-        return {address, address | owner, address | within(SITE, owner)}
+        keys = {address, address | owner, site := address | within(SITE, owner)}
+        return keys | {address | FAILED, site | FAILED} if self.value == 0 else keys
 
 
 def within(mask: int, number: int) -> int:
@@ -59,8 +66,12 @@ def keys_of(target: int, namesakes: int) -> tuple[int, ...]:
     """An `up` must have one of these in common with a series."""
     if namesakes >= 0:
         return (target & ADDRESS,)
-    owners = target & (ADDRESS | OWNER)
-    return (owners,) if namesakes == _OWNERS_ONLY else (owners, target & (ADDRESS | SITE))
+    owners, sites = target & (ADDRESS | OWNER), target & (ADDRESS | SITE)
+    if namesakes == _ANY_AT_ITS_ADDRESS:
+        return owners, target & ADDRESS | FAILED, *[sites] * bool(target & SITE)
+    if namesakes == _ANY_OF_ITS_SITE:
+        return owners, sites | FAILED
+    return (owners,) if namesakes == _OWNERS_ONLY else (owners, sites)
 
 
 class Scrapes(NamedTuple):
@@ -80,21 +91,29 @@ class Scrapes(NamedTuple):
         An exporter may report on other hosts than its own, or be relabelled. So every `up` at the series'
         address counts, except those heard beside one that has the series' owner or site. If there are too
         many for the address to mean one exporter, only the owner's counts, or the site's until that is heard.
+        While it cannot be told which of many is its own, each failure counts, and no success.
         """
         if up.keys.isdisjoint(keys_of(self.target, self.namesakes)):
             return self
         known, counts = self._with_own(up) if self.namesakes < 0 else self._with_namesake(up)
         if not counts:
-            return known
+            return known._with_anyones(up, silence_s) if known.namesakes <= _ANY_OF_ITS_SITE else known
         return known._with_scrape(up.ts, up.value, heard, settles_s)._with_witness(up, settles_s, silence_s)
 
     def _with_own(self, up: Up) -> tuple["Scrapes", bool]:
         """And whether that `up` counts. One site too may have many agents at the address."""
-        if up.target & OWNER == self.target & OWNER:
+        is_owners = up.target & OWNER == self.target & OWNER
+        if self.namesakes <= _ANY_OF_ITS_SITE:
+            is_sites = within(SITE, up.target & OWNER) == self.target & SITE
+            if math.isnan(up.value) or not (is_owners or (is_sites and self.namesakes < _ANY_OF_ITS_SITE)):
+                return self, False
+            known = Scrapes(self.target) if up.value else self
+            return known._replace(namesakes=_OWNERS_ONLY if is_owners else _OWNERS_OR_SITES), True
+        if is_owners:
             return self._replace(namesakes=_OWNERS_ONLY), True
         if (burst := self._burst_with(up.ts, _OWNERS_OR_SITES - self.namesakes)) < BURST_MAX:
             return self._replace(namesakes=_OWNERS_OR_SITES - burst), True
-        return Scrapes(self.target, namesakes=_OWNERS_ONLY), False
+        return self._failures_only(_ANY_OF_ITS_SITE), False
 
     def _with_namesake(self, up: Up) -> tuple["Scrapes", bool]:
         """And whether that `up` counts."""
@@ -112,9 +131,23 @@ class Scrapes(NamedTuple):
         burst = 0 if is_owners else self._burst_with(up.ts, burst) if counts else burst + 1
         if (names & _HEARD).bit_count() <= NAMESAKES_MAX and burst < BURST_MAX:
             return known._replace(namesakes=names + burst * _BURST), counts
-        is_mixed = not names & _OWNER_HEARD or (counts and burst >= BURST_MAX)
+        if not names & _OWNER_HEARD:
+            return self._failures_only(_ANY_AT_ITS_ADDRESS), False
         narrowed = _OWNERS_OR_SITES if self.target & SITE else _OWNERS_ONLY
-        return (Scrapes(self.target) if is_mixed else self)._replace(namesakes=narrowed), False
+        is_mixed = counts and burst >= BURST_MAX
+        return self._failures_only(narrowed) if is_mixed else self._replace(namesakes=narrowed), False
+
+    def _failures_only(self, namesakes: int) -> "Scrapes":
+        """The good scrapes that it has heard may be others'. The failed ones may be its own."""
+        return Scrapes(self.target, self.failed_to, 0.0, self.failed_from, self.failed_to, namesakes)
+
+    def _with_anyones(self, up: Up, silence_s: float) -> "Scrapes":
+        """Since no good scrape is known to be its own, only `silence_s` with no failure ends an outage."""
+        if up.value != 0 or self.failed_from <= up.ts < self.failed_to + FAILURES_GRAIN_S:
+            return self
+        is_new = up.ts > self.failed_to + silence_s
+        since, last = up.ts if is_new else min(self.failed_from, up.ts), max(self.failed_to, up.ts)
+        return self._replace(last=last, failed_from=since, failed_to=last)
 
     def _burst_with(self, ts: float, burst: int) -> int:
         """An older sample, as from a scraper that is catching up, says nothing of the pace."""

@@ -102,4 +102,7 @@ class FactBook:
             self._doubles.note(signal, series, its, self.rules[signal])
         if any(one.scrapes.target for one in its):
             for one in facts.holders(its, self.holding.get(self._world.signal_of(series), ())):
-                self._exporters.watch(one.scrapes.target, one.scrapes.namesakes, series)
+                known = one.scrapes
+                self._exporters.watch(
+                    series, known.target, known.namesakes, known.failed_from, known.failed_to
+                )

@@ -7,6 +7,7 @@ A row has one if it is a sample of a host or a tenant, a fact, or an `up`. See `
     bits 32-48  a hash of its *owner*: the host that it names, or else its pod, tenant, service or site.
                 Agents that all scrape `localhost:9100` differ here
     bits 49-62  of any row but an `up`: a hash of its *site*, such as its cluster, or 0 if it names none
+                An alert or an `up` with none of the usual labels has all its other ones for a site
     bits 49-55  of an `up`: a hash of all its labels but the replica's
     bits 56-62  of an `up`: its replica label, which tells the servers of an HA pair apart
 """
@@ -35,6 +36,7 @@ SITE_LABELS = (
     "environment",
 )
 """The usual external labels, which a scraper puts on all that it sends, `up` and alerts included."""
+_OF_NO_SITE = "__name__", "job", "instance", INSTANCE_ID, EXPORTED + "job", EXPORTED + "instance", "severity"
 
 
 def job_and_address(labels: Mapping[str, str]) -> tuple[str, str] | None:
@@ -49,14 +51,19 @@ class TargetNumbers:
         # A label that the scraper added keeps its name, and is the one that `up` has too.
         self._owners = [key for its in sorts for key in sorted(spelt(its), key=lambda one: EXPORTED in one)]
         self._replicas = names.replica
+        self._of_no_site = {*_OF_NO_SITE, *self._owners, *names.replica, *names.device}
 
-    def of(self, labels: Mapping[str, str], is_up: bool) -> int:
+    def of(self, labels: Mapping[str, str], is_up: bool, is_alert: bool = False) -> int:
         """0 if the labels name no target. Under federation, each original target has an `up` of its own."""
         if not (names := job_and_address(labels)):
             return 0
         originals = labels.get(EXPORTED + "job", ""), labels.get(EXPORTED + "instance", "")
         site = [f"{key}={labels[key]}" for key in SITE_LABELS if labels.get(key)]
         name = next(filter(None, map(labels.get, self._owners)), "")
+        if not site and (is_alert or (is_up and not name)):  # A scraper puts its own labels on both.
+            site = sorted(
+                f"{key}={one}" for key, one in labels.items() if one and key not in self._of_no_site
+            )
         site_as_owner = within(OWNER, _hash(*site))
         owner = within(OWNER, _hash(name)) if name else site_as_owner
         number = (_hash(*names, *originals) % IS_UP or 1) | owner
