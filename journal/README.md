@@ -1023,3 +1023,4 @@ Redesigns and checks that came of them:
 | [2691](bug-2691-a-renamed-receiver-gets-no-resolve.md) | a renamed receiver got no resolve while another team's host was faulty |
 | [2701](bug-2701-a-veto-across-an-upgrade.md) | a vetoed host that was away during the upgrade was drained again |
 | [2725](bug-2725-vetoes-that-end-together.md) | of several vetoes that one recovery ended, only the first went |
+| [2580](bug-2580-why-doubts-a-host-with-one-silent-instance.md) | `why` says `unknown` when too few instances are silent to matter |
