@@ -1024,3 +1024,6 @@ Redesigns and checks that came of them:
 | [2701](bug-2701-a-veto-across-an-upgrade.md) | a vetoed host that was away during the upgrade was drained again |
 | [2725](bug-2725-vetoes-that-end-together.md) | of several vetoes that one recovery ended, only the first went |
 | [2580](bug-2580-why-doubts-a-host-with-one-silent-instance.md) | `why` says `unknown` when too few instances are silent to matter |
+| [2750](bug-2750-a-departure-ends-an-items-veto.md) | Another instance's departure ends an item's veto |
+| [2751](bug-2751-recoveries-that-the-checker-missed.md) | The checker missed three kinds of recovery, and so faulted right actions |
+| [2753](bug-2753-untraced-histories-with-items.md) | The gate and the checker disagree on an item's outcome, and on an item's need |
