@@ -4,7 +4,7 @@
 
 **Cause.** Instances with no listed version speak only for the current version, so an earlier one keeps the verdict that it had. A notice that came after its successor's had none, and passed for ready.
 
-**Fix.** Such a notice is marked as never ready if the current version is, and those instances have not been ready since its date. [Bug 2521's fix](bug-2521-late-notice-after-a-recovery.md) has replaced this.
+**Fix.** Such a notice is marked as never ready if the current version is, and those instances have not been ready since its date. [Bug 2521's fix](bug-2521-late-notice-after-a-recovery.md) adds to this.
 
 **Test.** `test_a_version_that_was_never_ready_is_passed_over_whenever_its_notice_comes` in `tests/gate/deploys/test_rollouts.py`, and the seed.
 

@@ -14,7 +14,7 @@ The same happened if v3's notice was the late one: the recovery was then credite
 **Runs.** Two of two, and once on 0.8.0. With the notice in order, or before the pods were ready, the rollback went to v1.
 
 **Fix.** `Ledger.unready` keeps the last periods in which no more than half of such a service's instances were ready. A replaced version was never ready if one period covers all of its time.
-`timeline.with_rollouts` works that out afresh, so the special case in `Deploys.notice` is gone.
+`timeline.with_rollouts` works that out afresh. Removing the special case in `Deploys.notice` caused [bug 2730](bug-2730-stuck-pods-beside-ones-that-serve.md), which says what is still open.
 
 **A failed attempt.** An earlier fix went wrong on seed 110713 of `tests/evidence/histories.py`, whose inventory lags. So if the inventory comes to a version only after it was replaced, the period must last until the inventory leaves it.
 

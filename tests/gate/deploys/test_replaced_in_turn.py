@@ -101,3 +101,16 @@ def test_a_failure_of_all_that_their_replacement_cures_does_not_page(has_version
     web.record(records.Hold("service", "web", False))
     web.scrape(names, times=70)
     assert paged(web) == []
+
+
+def test_half_of_the_pods_that_fail_once_and_leave_together_do_not_page():
+    web, names = Web(6, V1), [*V2, *(f"{name}b" for name in V2)]
+    web.scrape(V1)
+    web.deploy("v2")
+    listed = [{"id": name, "host": f"h{at % 6}", "version": "v2"} for at, name in enumerate(names)]
+    web.patch(updates=[{"service": "web", "instances": listed, "remove": V1, "version": "v2"}])
+    web.scrape(names)
+    web.scrape(names[:6], names[6:])
+    web.patch(updates=[{"service": "web", "remove": names[6:]}])
+    web.scrape(names[:6], times=70)
+    assert (web.proposed, paged(web)) == (None, [])

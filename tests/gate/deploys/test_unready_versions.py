@@ -63,3 +63,41 @@ def test_a_lagging_inventory_can_still_show_that_a_version_was_ready(late):
     set_ready(web, True, version="v2")
     set_ready(web, True, version="v3")
     assert deploys.fail() == ("v3", "v2")
+
+
+def last_good_beside_stuck_pods(notice):
+    """v2's pods are never ready, beside v1's that serve and one that lists no version."""
+
+    def change(version, count, ready=True, remove=()):
+        names = [f"{version}-0-{number + 1}" for number in range(count)]
+        listed = [{"id": name, "host": "h0", "version": version, "ready": ready} for name in names]
+        web.patch(updates=[{"service": "web", "instances": listed, "remove": list(remove)}])
+        return names
+
+    def tell_of_v2(when):
+        if when == notice:
+            web.deploy("v2", age_s=web.time - began)
+
+    web = Web(1, NAMES)
+    set_ready(web, True)
+    old = change("v1", 4)
+    web.scrape([*NAMES, *old])
+    web.wait(1)
+    began = web.time
+    tell_of_v2("on time")
+    stuck = change("v2", 2, ready=False)
+    web.scrape([*NAMES, *old, *stuck], times=12)
+    web.deploy("v3")
+    change("v2", 0, remove=stuck)
+    web.scrape([*NAMES, *old])
+    tell_of_v2("before v3 is ready")
+    new = change("v3", 4, remove=old)
+    web.scrape([*NAMES, *new], times=8)
+    tell_of_v2("after v3 is ready")
+    web.scrape(NAMES, new, times=10)
+    return web.proposed and web.proposed[1]
+
+
+@pytest.mark.parametrize("notice", ["on time", "before v3 is ready"])
+def test_a_version_whose_own_pods_were_stuck_is_passed_over(notice):
+    assert last_good_beside_stuck_pods(notice) == "v1"

@@ -82,6 +82,10 @@ class Deploys:
         old = self._histories.of(service := self._world.subject_name(series, "service"))
         ledger, topology = self._histories.ledgers.get(series, BLANK), self._world.topology
         slot = topology.targets["service"][service]
+        # The periods in `ledger.unready` are the whole service's, so they miss pods that were stuck beside
+        # an earlier version's.
+        if new.ts < old[-1].ts and old[-1].never_ready and ledger.unversioned_ready_until <= new.ts:
+            new = replace(new, never_ready=True)  # As it would have been found, had it come in order.
         if copies.is_contradicted(new, old, topology.census(slot), topology.versions[slot]):
             self._histories.put(series, replace(ledger, contradicted=new))
         elif (history := timeline.with_notice(old, new)) is not old:

@@ -415,7 +415,10 @@ class Rollouts:
             if bounded(self._topology.instance_version(slot) or current.version) == current.version:
                 count = count + 1 if were_bad[slot] else 0
         census = self._topology.census(service)
-        are_many = count >= CUT_SHORT_MIN and count >= count_on(census, current.version).total
+        before = self._touched.old_census.get(service, census)
+        are_many = count >= max(
+            CUT_SHORT_MIN, *(count_on(one, current.version).total for one in (before, census))
+        )
         since = min(rollout.cut_short_since, self._time) if are_many else math.inf
         return _with_rollout(ledger, current.version, cut_short=count, cut_short_since=since)
 
