@@ -1027,3 +1027,5 @@ Redesigns and checks that came of them:
 | [2750](bug-2750-a-departure-ends-an-items-veto.md) | Another instance's departure ends an item's veto |
 | [2751](bug-2751-recoveries-that-the-checker-missed.md) | The checker missed three kinds of recovery, and so faulted right actions |
 | [2753](bug-2753-untraced-histories-with-items.md) | The gate and the checker disagree on an item's outcome, and on an item's need |
+| [2730](bug-2730-stuck-pods-beside-ones-that-serve.md) | a late notice sent a rollback to a version whose pods were stuck |
+| [2731](bug-2731-one-lost-zone-pages-cut-short.md) | half of a service's pods failed once, and a good deploy paged `cut short` |
