@@ -40,3 +40,8 @@ The replay still takes one process. Dividing it is not a small change: a retract
 - Six warnings that a `Welcome is out of place`, from gates. By the code, a dial was cancelled just before its answer was read, which is harmless. It was not reproduced.
 - Workers repaired one series' beliefs from their peers five times, in minutes 53 to 58, with no fault in force. The cause was not traced.
 - `nice` did not protect the run from my other work at first, since the kernel shared the cores between sessions before it looked at priorities.
+
+## With 0.9.0's fixes
+
+The same command ran at `f035a633`, on a shared host of 32 cores whose load average was mostly 30 to 90. Faults went on to the end of the hour, so no rejoin passed its 60 s.
+**The other promises again have no verdict.** The checker was still replaying in one process after 70 minutes, with 23 GB. A run with seed 9401 had ended in the same way.

@@ -77,7 +77,7 @@ class ExecutorServer:
         self._outbox: dict[str, Claim | Result] = {}
 
     async def run(self) -> None:
-        wall_time.clock.set(self._log.clock.time)
+        wall_time.clock.set(self._log.median_clock.time)
         server = Server(self._site)
         server.on(executor_api.TROUBLES, self._tell_troubles)
         server.on(executor_api.CREDENTIALS, self._settings.give_credentials)

@@ -77,6 +77,7 @@ class FromLeader(msgspec.Struct, frozen=True, array_like=True):
     replaced: bool = False
     wait_s: float = 0.0
     agreed_time: float = 0.0
+    median_time: float = 0.0
     """It comes with a head. See `agreed_clock.py`."""
 
 

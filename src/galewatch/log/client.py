@@ -45,7 +45,7 @@ class LogClient:
     """
 
     def __init__(self, site: Site) -> None:
-        self.clock = AgreedClock(time)
+        self.clock, self.median_clock = AgreedClock(time), AgreedClock(time)
         """Each barrier sets it."""
         self._site = site
         self._router = Router(site)
@@ -215,6 +215,7 @@ class LogClient:
                         future.set_exception(Unavailable(str(error)))
             else:
                 self.clock.hear(answer.agreed_time, asked_at)
+                self.median_clock.hear(answer.median_time, asked_at)
                 for _, future in callers:
                     if not future.done():
                         future.set_result(head)

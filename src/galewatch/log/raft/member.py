@@ -107,6 +107,14 @@ class Member:
         return min(times[0], state.median_wall_clock()) + state.clock.monotonic() - state.now
 
     @property
+    def median_time(self) -> float:
+        """The same with no cap, for what other systems judge by their clocks. Log time can lose an outage."""
+        state = self.state
+        if not (self.times and state.wall_clock()):
+            return 0.0
+        return state.median_wall_clock() + state.clock.monotonic() - state.now
+
+    @property
     def members(self) -> Members:
         return self.state.members if self._rejoin.done else self._rejoin.members
 

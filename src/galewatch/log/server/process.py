@@ -385,7 +385,11 @@ class _Process:
             case Head() if caller.wants_members:
                 caller.reply.set_result(api.FromLeader(members=member.store.ledger.members or member.members))
             case Head():
-                caller.reply.set_result(api.FromLeader(head=answer, agreed_time=member.agreed_time))
+                caller.reply.set_result(
+                    api.FromLeader(
+                        head=answer, agreed_time=member.agreed_time, median_time=member.median_time
+                    )
+                )
             case Declined():
                 caller.reply.set_result(api.FromLeader(answer))
             case Unknown(reason):
