@@ -1029,3 +1029,8 @@ Redesigns and checks that came of them:
 | [2753](bug-2753-untraced-histories-with-items.md) | The gate and the checker disagree on an item's outcome, and on an item's need |
 | [2730](bug-2730-stuck-pods-beside-ones-that-serve.md) | a late notice sent a rollback to a version whose pods were stuck |
 | [2731](bug-2731-one-lost-zone-pages-cut-short.md) | half of a service's pods failed once, and a good deploy paged `cut short` |
+| [2740](bug-2740-one-slow-clock-dates-every-call.md) | after an outage, one slow clock expired every machine's calls |
+| [2741](bug-2741-recover-after-a-start-mends-no-open-segment.md) | once the members have started, `recover` mends no open segment (open) |
+| [2742](bug-2742-a-late-trigger-after-a-retry.md) | a dead sender's late trigger stands, if its own retry was taken (open) |
+| [2743](bug-2743-a-backup-lacks-a-sealed-segment.md) | `backup` accepts a stopped member that has lost a sealed segment (open) |
+| [Entry](record-of-the-promises-of-0.9.0.md) | A record against every promise |
