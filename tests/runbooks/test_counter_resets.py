@@ -9,6 +9,7 @@ from google.protobuf import json_format
 from google.protobuf.wrappers_pb2 import Int64Value
 from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
+from galewatch.evidence.conditions.silence import crowded
 from galewatch.ingest import otlp
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import VERSION_2, decode_remote_write
@@ -86,14 +87,32 @@ def test_a_rate_stays_near_the_truth_however_its_samples_are_delayed_repeated_an
 @pytest.mark.parametrize("route", WITH_STARTS)
 @pytest.mark.parametrize("age_s", [-3, 1, 15, 16, 50])
 @pytest.mark.parametrize("growth", [0, 1, -1])
-def test_a_new_start_is_a_reset_whether_or_not_the_value_falls(route, age_s, growth):
-    """An exporter's clock dates the start, and it may differ from its scraper's."""
+def test_a_total_that_is_seen_once_under_each_start_has_a_rate_only_if_it_falls(route, age_s, growth):
+    """Else it may be another's. An exporter's clock dates the start, and may differ from its scraper's."""
     gateway = Gateway(POLICY)
     for turn in range(10):
         send(gateway, route, ts := gateway.time + 15, 300 + growth * turn, ts - age_s)
         send(gateway, route, ts, 300 + growth * turn, ts - age_s)
         gateway.restart()
-    assert (gateway.value(), gateway.states()) == (pytest.approx(20, abs=1), {"bad": "firing"})
+    if growth < 0:
+        assert (gateway.value(), gateway.states()) == (pytest.approx(20, abs=1), {"bad": "firing"})
+    else:
+        assert gateway.value() is None
+    assert crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")] * (growth >= 0)
+
+
+@pytest.mark.parametrize("route", WITH_STARTS)
+@pytest.mark.parametrize("growth", [0, 1, -1])
+def test_a_new_start_of_a_total_that_was_seen_to_be_counted_is_a_reset_though_it_does_not_fall(route, growth):
+    gateway = Gateway(POLICY)
+    for turn in range(10):
+        start, total = gateway.time + 1, 1000 + growth * turn
+        for value in (100, total) if turn % 2 else (total,):
+            send(gateway, route, gateway.time + 15, value, start)
+        gateway.restart()
+        if turn == 8:  # The window has the whole of this life and the last, and the one before.
+            assert gateway.value() == pytest.approx(50, abs=1)
+    assert gateway.states() == {"bad": "firing"}
 
 
 @pytest.mark.parametrize("every", [1, 7])
@@ -154,8 +173,8 @@ def test_a_counters_start_is_no_reading_for_a_signal_that_takes_it_as_a_level(is
         f"signals: {{{', '.join(signals[:: -1 if is_level_first else 1])}}}\n"
         f"conditions: {{bad: {{signal: errors, {limits}}}, high: {{signal: all, {limits}}}}}\n"
     )
-    for _ in range(8):
-        send(gateway, "created_timestamp", gateway.time + 15, 300, gateway.time + 5)
+    for turn in range(8):
+        send(gateway, "created_timestamp", gateway.time + 15, 300 - turn, gateway.time + 5)
     assert gateway.states() == {"bad": "firing", "high": "firing"}
 
 

@@ -1,5 +1,8 @@
 """An agent passes on another's total, and gives its own start as the start time."""
 
+import pytest
+
+from galewatch.evidence.conditions.silence import crowded
 from tests.runbooks.gateway import Gateway
 from tests.runbooks.test_counter_resets import POLICY, send
 
@@ -11,3 +14,47 @@ def test_2321_a_total_that_never_moves_does_not_fire_when_its_agent_restarts_twi
         for _ in range(reports):
             send(gateway, "otlp_json", gateway.time + 15, 5000, start)
     assert gateway.states() != {"bad": "firing"}
+
+
+def states_over(gateway, lives, total, step):
+    """`lives` has how many reports each run of the agent sends. Returns the state after each report."""
+    states = []
+    for reports in lives:
+        start = gateway.time + 14
+        for _ in range(reports):
+            send(gateway, "otlp_json", gateway.time + 15, total := total + step, start)
+            states.append(gateway.states()["bad"])
+        gateway.restart()
+    return states
+
+
+@pytest.mark.parametrize("lives", [[1] * 16, [8, 1, 1, 1, 1, 12], [2, 1, 2, 1, 1, 3, 1, 1, 1]])
+@pytest.mark.parametrize("step", [0, 3])
+def test_2696_a_healthy_total_does_not_fire_however_few_reports_each_run_sends(lives, step):
+    assert "firing" not in states_over(Gateway(POLICY), lives, 100_000, step)
+
+
+@pytest.mark.parametrize("reports", [1, 2])
+def test_2696_the_runs_that_follow_a_true_reset_are_not_taken_for_more(reports):
+    gateway = Gateway(POLICY)
+    states_over(gateway, [8], 100_000, 0)
+    assert "firing" not in states_over(gateway, [reports] * 12, 200, 0)
+
+
+def test_2696_a_person_is_told_while_it_lasts():
+    gateway = Gateway(POLICY)
+    states_over(gateway, [1] * 16, 100_000, 3)
+    assert crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")]
+    assert states_over(gateway, [16], 100_048, 3)[-1] == "clear"
+    assert not crowded(gateway.seen.tables, gateway.time)
+
+
+def test_2696_a_rate_that_is_bad_either_way_fires():
+    assert states_over(Gateway(POLICY), [1] * 10, 100_000, 150)[-1] == "firing"
+
+
+@pytest.mark.parametrize(("total", "state"), [(5, "clear"), (300, "unknown")])
+def test_2696_a_fault_ends_only_if_the_rate_is_healthy_either_way(total, state):
+    gateway = Gateway(POLICY)
+    assert states_over(gateway, [10], 0, 300)[-1] == "firing"
+    assert states_over(gateway, [1] * 20, total, 0)[-1] == state

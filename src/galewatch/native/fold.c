@@ -143,6 +143,7 @@ static uint32_t *least_wanted(struct table *t, int64_t slot) {
 }
 
 // Counts a bad sample of a variant that was never seen. Many such, and no second of any, can make no run.
+// A meter counts the samples that a new start time leaves with no rate.
 static void count_stranger(struct table *t, struct series *series, double time) {
     if (!series->strangers || series->strangers_to + t->rule.unknown_after_s < time)
         series->strangers = 0, series->strangers_from = time;
@@ -789,6 +790,18 @@ static void note_start(struct table *const *tables, int64_t slot, struct sample 
     if (row) counter_of(row)->next_start = s.sent_ts;
 }
 
+// Whether a threshold lies between the least and the most that a rate may be.
+static bool is_undecided(struct table *const *tables, int64_t slot, double least, double most) {
+    while (*++tables) {
+        const struct table *t = *tables;
+        const struct rule *rule = t->overrides ? t->overrides + t->choices[slot] : &t->rule;
+        if (rule->silent_for_s) continue;
+        if ((rule->fires_sign * least > rule->fires) != (rule->fires_sign * most > rule->fires)) return true;
+        if ((rule->clears_sign * least > rule->clears) != (rule->clears_sign * most > rule->clears)) return true;
+    }
+    return false;
+}
+
 // Gives a sample the value that the first of its signal's tables measures. False if it counts for nothing.
 __attribute__((noinline)) static bool measure(struct table *const *tables, int64_t slot, struct sample *s, int mark, int *news) {
     const struct table *t = *tables;
@@ -804,6 +817,12 @@ __attribute__((noinline)) static bool measure(struct table *const *tables, int64
                              : measure_rate(t, row, s->sent_ts, s->ts, s->time, &s->value);
     if (counts && text && is_too_low_to_tell(tables, slot, s)) {
         if (s->ts < row->heard) return false;
+        s->value = NAN;
+    }
+    const struct past *past = past_of(row);
+    if (counts && !text && past->doubt > 0 && is_undecided(tables, slot, s->value, s->value + past->doubt)) {
+        if (s->ts < row->heard) return false;
+        if (past->doubted == s->sent_ts) count_stranger(*tables, series_to_write(*tables, slot), s->time);
         s->value = NAN;
     }
     if (counts && s->ts >= row->heard) row->heard = s->ts, row->position[DEPTH - 1] = s->position;

@@ -16,6 +16,16 @@ struct mark {
 
 static inline struct mark *marks_of(const struct table *t, struct row *row) { return (struct mark *)(BUFFER_TS(t, row) + DEPTH); }
 
+// More of what a counter's row knows. It lies in the unused buffer's values, and NaN is for what is not known.
+struct past {
+    double least_lag_s;  // The shortest time lately from a sample's date to its arrival.
+    double first;  // The total at the first sample of the count which the newest mark belongs to.
+    double doubted;  // The date of the last DOUBTFUL step, while that is in the window.
+    double doubt;  // The most that such steps would add to the rate, if they were resets.
+};
+
+static inline struct past *past_of(struct row *row) { return (struct past *)row->value; }
+
 // Forgets the marks that are dated after `ts`, so that a sample which was dated ahead of log time does not make
 // those after it late. If one of them was a reset, it has changed the older marks, and they go too.
 static inline void drop_marks_after(const struct table *t, struct row *row, double ts) {
@@ -40,6 +50,7 @@ static inline bool follow_clock(const struct table *t, struct row *row, double t
     if (has_leapt && value >= newest->value && row->ended < newest->ts) {
         for (struct mark *one = marks; one <= newest; one++) one->ts += one->ts ? leap_s : 0;
         row->ended += row->ended ? leap_s : 0;
+        past_of(row)->doubted += leap_s;
         return true;
     }
     if (is_back) drop_marks_after(t, row, ts);
@@ -93,20 +104,22 @@ static inline bool may_have_crossed(struct row *row, const struct mark *newest, 
     return newest->value - value < newest->value / (least > 0 ? 2 : is_even ? 64 : 8);
 }
 
-enum step { RISEN, RESET, STALE, UNTOLD };
+enum step { RISEN, RESET, STALE, DOUBTFUL, UNTOLD };
 
 // What a counter did between its newest mark and a later sample. A STALE sample was read before that mark.
+// A DOUBTFUL step is a rise or a reset. The marks take it for a rise, which is the smaller.
 static inline enum step step_of(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double start) {
     const struct counter *counter = counter_of(row);
     if (!newest->ts) return RISEN;
     if (is_new_start(counter, newest, start)) {
         // A sender that passes on another's total, such as the kernel's, gives it a new start whenever it restarts itself.
         const bool is_old = newest->ts - counter->start > 2 * larger(t->rule.window_s, t->rule.unknown_after_s);
-        // A total that was mostly there at the oldest mark was not seen to be counted under this start either.
+        // A total that was mostly there at the oldest mark, or at its first sample, was not seen to be
+        // counted under this start either.
         const struct mark *oldest = newest;
         while (oldest > marks_of(t, row) && oldest[-1].ts) oldest--;
-        const bool was_there = oldest < newest && 2 * oldest->value > newest->value;
-        return (is_old || was_there) && newest->value <= value && value < 2 * newest->value ? UNTOLD : RESET;
+        const bool was_there = 2 * oldest->value > newest->value || 2 * past_of(row)->first > newest->value;
+        return (is_old || was_there) && newest->value <= value && value < 2 * newest->value ? DOUBTFUL : RESET;
     }
     if (start < counter->start && ts - row->ended <= OVERLAP_S) return STALE;
     if (value >= newest->value) return RISEN;
@@ -115,9 +128,6 @@ static inline enum step step_of(const struct table *t, struct row *row, const st
 
 #define LAG_CREEP 0.05  // The least lag rises by this share of each gap, so that it follows a clock which falls behind.
 
-// The shortest time lately from a sample's date to its arrival, or NaN. It lies in the unused buffer.
-static inline double *least_lag_of(struct row *row) { return row->value; }
-
 // Whether the sender's clock may have stepped forwards since the newest mark, by enough to matter. The gap is then
 // longer than the last one, and than that between the two arrivals, and the counter has not risen to match.
 // A batch of uneven samples can look the same, but its lag is no shorter than the earlier batches' was.
@@ -125,7 +135,7 @@ static inline double *least_lag_of(struct row *row) { return row->value; }
 static inline bool may_have_stepped(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double time) {
     const double gap_s = ts - newest->ts, real_s = larger(counter_of(row)->gap_s, time - row->ahead_from);
     const double slack_s = larger(t->rule.window_s / 10, 1);
-    if (!newest[-1].ts || gap_s - real_s <= slack_s || *least_lag_of(row) - (time - ts) <= slack_s) return false;
+    if (!newest[-1].ts || gap_s - real_s <= slack_s || past_of(row)->least_lag_s - (time - ts) <= slack_s) return false;
     const double rate = (newest->value - newest[-1].value) / (newest->ts - newest[-1].ts);
     return value - newest->value < rate * (gap_s + real_s) / 2;
 }
@@ -137,21 +147,26 @@ static inline bool may_have_stepped(const struct table *t, struct row *row, cons
 // newest mark that is old enough is the newest such sample, or within a quarter of the window's start. Any
 // three marks span over a quarter, so the window holds at most eight. `row->ended` dates the last reset.
 // `dated` is the earlier of `ts` and the sample's arrival, as `row->heard` is for the newest mark.
+// The true rate may be higher by the row's `doubt`.
 static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double time, double *value) {
     struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
     const bool is_timed = follow_clock(t, row, ts, dated, *value);
     struct counter *counter = counter_of(row);
+    struct past *past = past_of(row);
     const double start = take_start(counter, ts);
     if (ts > newest->ts) {
         enum step step = step_of(t, row, newest, ts, *value, start);
         if (step == STALE) return false;
         if (step == RISEN && may_have_stepped(t, row, newest, ts, *value, time)) step = UNTOLD;
-        const double least_s = *least_lag_of(row) + LAG_CREEP * (time - row->ahead_from);
-        *least_lag_of(row) = least_s < time - ts ? least_s : time - ts;
+        const double least_s = past->least_lag_s + LAG_CREEP * (time - row->ahead_from);
+        past->least_lag_s = least_s < time - ts ? least_s : time - ts;
         row->ahead_from = time;
         counter->gap_s = newest->ts ? ts - newest->ts : 0;
         counter->start = step == RISEN && newest->ts ? larger(counter->start, start) : start;
         if (step != RISEN) row->ended = ts;
+        if (step != RISEN || !newest->ts) past->first = *value;
+        if (step == DOUBTFUL) past->doubt = larger(past->doubt > 0 ? past->doubt : 0, newest->value / counter->gap_s);
+        if (step == DOUBTFUL || past->doubted > ts) past->doubted = ts;
         if (step == UNTOLD) memset(marks, 0, t->rule.marks * sizeof *marks);
         if (step == RESET)
             for (struct mark *one = marks; one <= newest; one++) one->value -= one->ts ? newest->value : 0;
@@ -166,6 +181,7 @@ static inline bool measure_rate(const struct table *t, struct row *row, double t
     const struct mark *from = newest;
     while (from > marks && ts - from->ts < t->rule.window_s - ROUNDING_S) from--;
     const bool is_known = is_timed && from->ts && ts - from->ts >= t->rule.window_s - ROUNDING_S;
+    if (ts == newest->ts && from->ts >= past->doubted) past->doubted = past->doubt = NAN;
     *value = is_known ? (*value - from->value) / (ts - from->ts) : NAN;
     return is_known || ts == newest->ts;
 }

@@ -187,7 +187,8 @@ class Arbiter:
         for signal, subject in silence.crowded:
             summary = (
                 f"Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label "
-                "differs on every sample, or it has too many series. Drop that label"
+                "differs on every sample, or it has too many series. Drop that label. Or they are totals "
+                "under ever new start times, which may or may not be resets: send deltas, or keep one start"
             )
             causes[f"silence crowded {signal}\n{subject}"] = Cause(
                 f"crowded {signal}", summary, {"target": subject}
