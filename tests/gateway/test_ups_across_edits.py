@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from galewatch.gateway.api.telemetry import reader_of
 from galewatch.gateway.backend.ups import Ups
+from galewatch.ingest.series import SeriesReader
+from tests.evidence.test_exporters import Site
 from tests.ingest.decoding import POLICY, Decoded
-from tests.ingest.test_disputes import new_reader, write
+from tests.ingest.test_disputes import new_reader, pairs, write
 
 TARGET = "job=burnin instance=h7:8080"
 
@@ -19,8 +21,10 @@ class Gateway:
         self.names = SimpleNamespace(directory=new_reader()._directory)
         self.siblings, self.site = SimpleNamespace(ups=Ups()), SimpleNamespace(number=0)
 
-    def host_under_test(self, up=None):
-        return Decoded(write(reader_of(self), "burn_in", f"{TARGET} host=h3", up)).events[0].host
+    def host_under_test(self, up=None, labels="host=h3"):
+        """None if it is disputed."""
+        decoded = Decoded(collected := write(reader_of(self), "burn_in", f"{TARGET} {labels}", up))
+        return None if collected.series[0].dispute else decoded.events[0].host
 
 
 @pytest.mark.parametrize("what", ["policy", "directory"])
@@ -34,3 +38,22 @@ def test_a_central_exporters_fact_keeps_its_host(what):
         gateway.names.directory = new_reader()._directory
     assert reader_of(gateway) is not earlier
     assert gateway.host_under_test() == "h3"
+
+
+@pytest.mark.parametrize("up_at_the_end", [None, TARGET, f"{TARGET} host=h0"])
+@pytest.mark.parametrize("up_at_the_start", [None, TARGET])
+def test_a_look_alike_that_its_instance_disputes_holds_its_host_until_it_ends(up_at_the_start, up_at_the_end):
+    site = Site()
+
+    def restart_and_alert(up, is_firing):
+        site.reader, site.notices = SeriesReader(site.world.policy, new_reader()._directory), {}
+        if up:
+            site.scrape(("up", pairs(up), 1))
+        site.alert("burn_in", pairs(f"{TARGET} host=h0"), is_firing)
+        assert list(site.notices) == ["disputed burn_in"] * (up != TARGET)
+        site.scrape(times=10)
+
+    restart_and_alert(up_at_the_start, is_firing=True)
+    assert not site.has_ended("burn_in")
+    restart_and_alert(up_at_the_end, is_firing=False)
+    assert site.has_ended("burn_in")

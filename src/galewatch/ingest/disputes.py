@@ -4,7 +4,7 @@
 who wrote it: Prometheus renames only the labels that clash, and a Collector stamps its own `host.name` on the
 targets that it scrapes. Two things still tell. A target's `up` has exactly the labels that the scraper adds,
 and a Collector's receiver names its target in a way of its own. Where neither does, the series is *disputed*:
-it is stored with no subject, and a person is paged.
+it is stored with no subject, and a person is paged. But see `Dispute.has_one_candidate`.
 
 Each gateway goes by the `up` series that it has seen itself: see `scrape_targets.py`.
 """
@@ -43,6 +43,9 @@ class Dispute(NamedTuple):
     of: Subject
     labels: str
     """The two that disagree, for a person."""
+    has_one_candidate: bool
+    """An `up` can only confirm the host that it names, or leave the dispute. A fact, which can only hold
+    actions back, is then stored for that host. Its end goes there too, whatever has been heard by then."""
 
     def notice(self, signal: str) -> tuple[str, str]:
         """The key and the text of the page."""
@@ -88,7 +91,10 @@ class Referee:
         if not (rivals := judge(reading, of_point)):
             return None
         shown = " and ".join(f"{key}={reading.labels[key][:100]!r}" for key in rivals)
-        return Dispute(target_of(reading.labels), "tenant" if of == "tenant" else "host", shown)
+        key, rival = rivals
+        has_one_candidate = rival == reading.roles.address and rival.count(EXPORTED) <= key.count(EXPORTED)
+        about: Subject = "tenant" if of == "tenant" else "host"
+        return Dispute(target_of(reading.labels), about, shown, has_one_candidate)
 
     def _about_tenant(self, reading: Reading, of_point: tuple[str, ...]) -> Rivals | None:
         """An `exported_namespace` outranks a `tenant` only if the scraper added that."""

@@ -446,14 +446,16 @@ class SeriesReader:
         reading.ts = ts
         dispute = self.referee.judge(declared.of, reading, of_point)
         flags, version = RESTS_ON_UP * reading.rests_on_up, version if reading.lasts else _NEVER
-        if not dispute:
+        if dispute:
+            flags, version = flags | DISPUTED, _NEVER
+        if not dispute or (declared.role == "fact" and dispute.has_one_candidate):
             named, reading = self._subjects.read(declared.of, reading, of_point)
         if not any(named):
             series, _, fields = self._unplaced(record, sent, signal, declared)
             # These were found not to be its subject, and the gate would take them for it.
             series.service, series.host, series.tenant = None if dispute else series.service, None, None
-            series.dispute, fields.version = dispute, _NEVER if dispute else version
-            fields.flags |= flags | DISPUTED * bool(dispute)
+            series.dispute, fields.version = dispute, version
+            fields.flags |= flags
             return series, buckets_of(reading.consulted), fields
         fields = _fields_of(record, sent, declared, self._targets)
         fields.flags, fields.version = fields.flags | flags, version
@@ -482,6 +484,7 @@ class SeriesReader:
             None,
             instance,
         )
+        series.dispute = dispute
         fields.flags |= PLACED | SAMPLED if declared.role == "sample" else PLACED
         fields.size = limits.bytes_in((*named, text))
         if declared.rate_s or declared.split_by:
