@@ -1034,3 +1034,4 @@ Redesigns and checks that came of them:
 | [2742](bug-2742-a-late-trigger-after-a-retry.md) | a dead sender's late trigger stands, if its own retry was taken (open) |
 | [2743](bug-2743-a-backup-lacks-a-sealed-segment.md) | `backup` accepts a stopped member that has lost a sealed segment (open) |
 | [Entry](record-of-the-promises-of-0.9.0.md) | A record against every promise |
+| [2696](bug-2696-an-agent-that-exports-once-a-run.md) | an agent that exports once a run got its healthy host drained |
