@@ -987,7 +987,7 @@ Redesigns and checks that came of them:
 | [2438](bug-2438-a-late-notice-passes-for-ready.md) | a rollback went back to a version that was never ready, if its notice came late |
 | [2439](bug-2439-untraced-histories.md) | the gate and the checker disagree on six random histories (open) |
 | [2440](bug-2440-a-flap-passes-for-a-rollbacks-echo.md) | a flapping inventory passed for the echo of an earlier rollback |
-| [2441](bug-2441-an-outcome-overlooks-a-newcomer.md) | an outcome overlooks a newcomer's healthy samples (open) |
+| [2441](bug-2441-an-outcome-overlooks-a-newcomer.md) | an outcome overlooks a newcomer's healthy samples |
 | [2445](bug-2445-a-drill-stopped-its-original.md) | a drill stopped its original, and resolved its incidents |
 | [2455](bug-2455-late-message-from-a-dead-machine.md) | a late message from a machine that then dies is not put right (open) |
 | [2485](bug-2485-an-archives-outage-made-a-recovery-yield.md) | an archive's outage made a real recovery yield to the old members |
@@ -1035,3 +1035,6 @@ Redesigns and checks that came of them:
 | [2743](bug-2743-a-backup-lacks-a-sealed-segment.md) | `backup` accepts a stopped member that has lost a sealed segment (open) |
 | [Entry](record-of-the-promises-of-0.9.0.md) | A record against every promise |
 | [2696](bug-2696-an-agent-that-exports-once-a-run.md) | an agent that exports once a run got its healthy host drained |
+| [2732](bug-2732-fast-churn-hides-a-bad-deploy.md) | pods that are replaced while most fire hide a barred rollback (open) |
+| [2733](bug-2733-an-old-veto-strands-a-later-drain.md) | an old veto of an undo keeps a later drain in force (open) |
+| [2734](bug-2734-an-undo-in-shadow-is-bypassed.md) | a live undo lifts a drain whose own undo is in shadow (open) |

@@ -6,6 +6,6 @@
 
 **Cause.** Hypothesis fails any example that takes over 0.2 s, unless told otherwise. Most of its tests here had turned that off, and four had not. None is about time. All of them also drew a new seed for each run.
 
-**Fix.** `tests/conftest.py` has one profile for all: no deadline, and a seed that follows from the test. What they assert is unchanged. `--hypothesis-seed N` tries other examples.
+**Fix.** `tests/conftest.py` has one profile for all: no deadline, and a seed that follows from the test. What they assert is unchanged.
 
-**Cost.** CI no longer tries new examples in each run.
+**Cost.** CI no longer tries new examples in each run, and a model-run reviewer found that `--hypothesis-seed` has no effect under this profile. Before the change, about 60 seeds showed no other failure.

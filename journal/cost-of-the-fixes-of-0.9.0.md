@@ -40,3 +40,22 @@ After the fixes to hangs, pages and overloads, `hard-leader-killed` was run in t
 | Acknowledgement, p99, ms | 92, 83, 140 | 107, 149, 154 |
 | Cores | 4.20, 3.95, 4.11 | 4.00, 3.78, 4.16 |
 | Memory, MB | 969, 947, 959 | 987, 988, 999 |
+
+## The whole release
+
+`ordinary` and `hard-storm`, with `--duration 36 --seed 5901`. The two commits took turns on 32 AMD EPYC cores. The two scenarios ran side by side, at a load average of 6 to 12, so each had some company.
+
+| | `ordinary`, 0.8.0 | `ordinary`, `507d7f32` | `hard-storm`, 0.8.0 | `hard-storm`, `507d7f32` |
+|---|---|---|---|---|
+| Promises | Kept | Kept | Kept | Kept |
+| Missed; look-alikes acted on | 0 of 450; 0 of 222 | 0 of 452; 0 of 222 | 0 of 6,715; 0 of 243 | 0 of 6,662; 0 of 243 |
+| Time to decision, p50, s | 0.61, 0.79, 0.68 | 0.82, 0.76, 0.66 | 1.11, 0.97, 0.89 | 1.08, 1.25, 1.14 |
+| p99, s | 2.36, 2.03, 2.06 | 2.15, 2.56, 2.28 | 2.80, 2.61, 2.49 | 2.89, 2.88, 2.81 |
+| p99 on fast series, s | 2.42, 1.70, 2.03 | 2.15, 3.18, 3.11 | 2.36, 2.70, 2.20 | 3.28, 3.51, 4.45 |
+| Acknowledgement, p99, ms | 55, 53, 54 | 55, 58, 54 | 62, 56, 56 | 57, 60, 58 |
+| Changes, p99, s | 0.30, 0.28, 0.29 | 0.29, 0.30, 0.29 | 0.91, 0.58, 0.53 | 1.05, 1.40, 0.74 |
+| Cores | 2.92, 2.60, 2.69 | 2.95, 3.13, 2.91 | 5.20, 4.59, 4.68 | 4.97, 5.31, 5.05 |
+| Memory, MB | 879, 880, 882 | 902, 907, 907 | 977, 965, 956 | 983, 1,005, 992 |
+| Gauge, ms | 54, 54, 54 | 54, 54, 54 | 57, 57, 57 | 56, 96, 54 |
+
+By the medians, the release costs about 0.2 to 0.3 s at p99, about 1.1 s on fast series, 8 to 10% more CPU and 3% more memory. The tail on fast series was not traced.

@@ -1,16 +1,16 @@
 """Bug 2671: an action is judged on what the gate last read, which may be ten seconds old."""
 
+import pytest
 from msgspec.structs import replace
 
 from galewatch.lab.check import api
 from galewatch.lab.check.policy import REFERENCE, Kind
 from tests.check.test_absences import ON_ERRORS, errors_of_pair, place
 from tests.check.test_stories import Story
-from tests.known_bugs.staging import with_control
 
 
-@with_control("well_s", 15, 1, "2671: a healthy run that changes no state is only looked for now and then")
-def test_2671_an_action_helped_if_its_instance_is_back_and_well_when_it_is_judged(well_s):
+@pytest.mark.parametrize("well_s", [15, 1])
+def test_an_action_helped_if_its_instance_is_back_and_well_when_it_is_judged(well_s):
     story = Story(replace(REFERENCE, actions={"reboot": Kind("host", ON_ERRORS, settles_s=60)}, rules={}))
     story.change(api.Patch(hosts=[api.Host("new", "r0")]))
     place(story, "new")
