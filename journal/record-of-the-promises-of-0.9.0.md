@@ -2,7 +2,9 @@
 
 A model-run tester recorded clients' requests under load and faults, and checked the record with checkers of its own. "Kept" covers only the clause that the evidence names.
 
-This run was at `f035a633`, before the release's last fixes: 288 kept, 136 not exercised and 9 broken. R10 was bug 2680, which is fixed. R5, S1 and part of B5 are the known bugs 229, 109 and 232.
+A run on the release's final code gave no table, since the script that writes it crashed. Its probe of R10 still failed once: the replicas did not agree in time. That was not traced.
+
+The table's run was at `f035a633`, before the release's last fixes: 288 kept, 136 not exercised and 9 broken. R10 was bug 2680. R5, S1 and part of B5 are the known bugs 229, 109 and 232.
 The rest are one event: a bad deploy just after all five machines were killed paged `deploy cannot tell`, and was not rolled back. That may be right, but its record was deleted before anybody checked.
 
 
