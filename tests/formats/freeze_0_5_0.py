@@ -309,7 +309,7 @@ def freeze(ending, scratch, out, port, story, handler, preamble):
     options = {"inventory": small_inventory(HOSTS), "actuator": f"http://127.0.0.1:{port + 99}"}
     with running_cluster(scratch, extra=nodes, **options) as cluster:
         story(cluster, told)
-        parts = ["backup"] if ending(cluster, told) else ["data", "witness", "archive"]
+        parts = ["backup", "secrets"] if ending(cluster, told) else ["data", "witness", "archive", "secrets"]
     (cluster.folder / "expected.json").write_text(json.dumps(told))
     with tarfile.open(out, "x:xz", preset=9) as packed:
         for name in "cluster.json", "client.json", "expected.json", "policy.yaml", "inventory.json", *parts:
