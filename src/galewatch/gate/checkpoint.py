@@ -36,12 +36,12 @@ T = TypeVar("T")
 _encode = msgspec.msgpack.encode
 _NO_SERIES = np.zeros(0, np.int64)
 
-FORMAT: Final = 6
+FORMAT: Final = 7
 """A release that changes this layout raises it, and adds a step to `upgrade/steps.py`."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    format: Literal[6]
+    format: Literal[7]
     world: bytes
     memory: Memory
     partition: ShardState

@@ -28,7 +28,7 @@ from galewatch.policy.items import WHOLE, Item, item_of
 from galewatch.policy.schema import ACTUATOR_NAME, Params, Policy, Target
 from galewatch.policy.world import Need, target_key
 
-RULES = 9
+RULES = 10
 """The version of the gate's rules. Seals name it, and a gate folds only what follows a seal of its own."""
 
 Mode = Literal["live", "approve", "shadow"]

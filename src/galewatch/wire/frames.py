@@ -14,7 +14,7 @@ from galewatch.errors import InvalidInput, Malformed
 
 T = TypeVar("T")
 
-VERSION = 6
+VERSION = 7
 LOG_VERSION = 5
 """What the log's processes speak, and the supervisors that vouch for their callers. The log knows none of the
 gate's rules, so members of two releases keep one log, and one majority, in the middle of an upgrade.

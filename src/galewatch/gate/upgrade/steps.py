@@ -108,6 +108,10 @@ def _from_0_8_0(state: Plain) -> None:
             target["undone"] = [undone]
 
 
+def _from_0_9_0(state: Plain) -> None:
+    drop_working_state(state)
+
+
 def _state_of_case(case: Plain) -> Plain:
     """Up to 0.7.0 a case had the fields of every state."""
     count = case.get("escalations", 0)
@@ -154,5 +158,6 @@ STEPS: dict[int, Callable[[Plain], None]] = {
     3: _from_0_6_0,
     4: _from_0_7_0,
     5: _from_0_8_0,
+    6: _from_0_9_0,
 }
 """By the format that each starts from."""
