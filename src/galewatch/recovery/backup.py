@@ -62,6 +62,7 @@ def back_up(data: Path, backup: Path, folders: Sequence[Path] = ()) -> None:
         _require_no_damage(draft, is_witnessed=reached is not None)
         _require_the_end(remains := Remains.read(draft), reached or 0)
         _require_a_seal(remains)
+        _require_no_gap(remains)
         for path in log_copy, seals_copy, draft:
             sync(path)
         draft.rename(backup)
@@ -90,6 +91,15 @@ def _require_the_end(copy: Remains, witnessed: int) -> None:
         raise InvalidInput(
             f"this member's log ends at entry {last}, but had reached {reached}, so back up another"
         )
+
+
+def _require_no_gap(copy: Remains) -> None:
+    """Each entry up to the snapshot is in a segment, is archived, or has expired."""
+    reached = max(copy.expired(), copy.latest().retention.horizon).index
+    for first, last in [*sorted((one.first_index, one.last_index) for one in copy.sealed), (copy.ledger().last.index + 1, 0)]:
+        if first > reached + 1:
+            raise InvalidInput(f"this member lacks entries {reached + 1} to {first - 1}, so back up another")
+        reached = max(reached, last)
 
 
 def _require_no_damage(copy: Path, is_witnessed: bool) -> None:

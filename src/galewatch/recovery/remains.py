@@ -14,7 +14,7 @@ from galewatch.log.ledger.ledger import Ledger, members_in
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.storage.expired import EXPIRED, horizon_in
-from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises
+from galewatch.log.storage.survey import DAMAGED, PROMISES, SNAPSHOT, Promises
 
 PARTS = ("roster.json", "replicas", "gate", "seals", "log")
 
@@ -51,8 +51,11 @@ class Remains:
     """The open segments that go on beyond what can be read, each with the last index before that."""
 
     @classmethod
-    def read(cls, data: Path) -> "Remains":
-        """A wiped folder has empty remains. One that holds other things is more likely a wrong path."""
+    def read(cls, data: Path, before_cuts: bool = False) -> "Remains":
+        """A wiped folder has empty remains. One that holds other things is more likely a wrong path.
+
+        With `before_cuts`, its open segments are as they were before a start cut them at their damage.
+        """
         folder = data / "log"
         if not folder.is_dir() and any(
             path.name not in (*PARTS, "lock", "lost+found", "secrets") for path in data.iterdir()
@@ -66,7 +69,10 @@ class Remains:
         for path in sorted(folder.glob("*")):
             if sealed := Segment.named(path.name):
                 remains.sealed[sealed] = path
-            elif path.suffix == ".open":
+            elif path.name.endswith(".open" + DAMAGED) if before_cuts else False:
+                with contextlib.suppress(OSError):
+                    remains.read_open_segment(path, [path.read_bytes()])
+            elif path.suffix == ".open" and not (before_cuts and Path(f"{path}{DAMAGED}").exists()):
                 with contextlib.suppress(OSError):
                     contents = path.read_bytes()
                     with contextlib.suppress(Malformed):  # It may have been about to be renamed.
@@ -131,8 +137,10 @@ def read_past_damage(folders: list[Remains]) -> None:
         for path in list(remains.damaged):
             copies = []
             for one in remains, *(other for other in folders if other is not remains):
-                with contextlib.suppress(OSError):
-                    copies.append((one.data / "log" / path.name).read_bytes())
+                names = path.name, *{path.name.removesuffix(DAMAGED) + its for its in ("", DAMAGED)} - {path.name}
+                for name in names:
+                    with contextlib.suppress(OSError):
+                        copies.append((one.data / "log" / name).read_bytes())
             if len(copies) > 1:
                 remains.read_open_segment(path, copies)
 
@@ -157,7 +165,8 @@ def _next_entry(
 
 
 def _first_index(path: Path) -> int:
-    return int(path.stem) if path.stem.isdecimal() else 0
+    number = path.name.partition(".")[0]
+    return int(number) if number.isdecimal() else 0
 
 
 def _ends_at(contents: bytes, offset: int) -> bool:

@@ -95,7 +95,7 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
         _read_snapshot(disk, found, settings)
     contents = {int(match[1]): read_file(disk, name) for name in names if (match := _OPEN.fullmatch(name))}
     for first_index, data in contents.items():
-        _read_open_segment(disk, first_index, data, found)
+        _read_open_segment(disk, first_index, data, found, testimony)
     _cross_examine(disk, names, found, testimony)
     # After a failed sync, the kernel serves bytes that it will never write. Only writing them anew helps.
     # The witness of a disk in doubt speaks of the time before, so it vouches for none of these bytes.
@@ -145,7 +145,9 @@ def _read_snapshot(disk: Disk, found: Findings, settings: Settings) -> None:
         found.tail = Tail(found.ledger.last, settings)
 
 
-def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: Findings) -> None:
+def _read_open_segment(
+    disk: Disk, first_index: int, data: bytes, found: Findings, testimony: Testimony | None
+) -> None:
     name, tail = open_name(first_index), found.tail
     if first_index <= tail.base_index:
         _finish_sealing(disk, name, data, found)
@@ -160,10 +162,13 @@ def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: Finding
             entry, end = records.decode(segment.ENTRY, data, offsets[-1])
             tail.append(entry)
             offsets.append(end)
-    except records.Torn:
+    except records.CutShort:
         pass  # If this was ever acknowledged, the witness will say so.
     except Malformed as error:
-        found.suspect(f"{name} is damaged: {error}")
+        if not isinstance(error, records.Torn):
+            found.suspect(f"{name} is damaged: {error}")
+        elif not (testimony and testimony.end.last_index > tail.last.index):
+            return  # What follows was never acknowledged.
         found.damaged.append(name + DAMAGED)
         found.repairs.append(partial(replace_file, disk, name + DAMAGED, data))
 
