@@ -64,11 +64,7 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     went_ts: float = 0
     """The time that this event speaks of, if it came late. Otherwise infinity."""
     owed_since: float = -math.inf
-    """The log time at which its target left or an instance returned, if a series that fired before then has
-    yet to recover. `went_at` says nothing of that one."""
-    absent_from: dict[Item, int] = {}
-    """Told once, when such an instance returns: where it had left, for each item that it may bear on. No
-    recovery since then counts."""
+    """The log time at which a failing instance last left."""
     is_blind: bool = False
     """Some premise is unknown on every instance, because the target does not report it."""
     last_heard: float = -math.inf

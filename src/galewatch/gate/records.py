@@ -301,7 +301,7 @@ class Hold(Switch, frozen=True):
     held: bool
     kind: str | None = None
     """The one kind of action that it keeps off the target, if not all."""
-    until: Literal["release", "recovery", "deploy"] = "release"
+    until: Literal["release", "recovery", "deploy", "person"] = "release"
     """A veto also ends by itself."""
     deploy: int = 0
     """The position of the deploy whose rollback it vetoes."""

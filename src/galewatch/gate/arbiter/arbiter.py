@@ -136,7 +136,7 @@ class Arbiter:
         for need, told in levels.items():
             level = self._after_redeploys(told, self.cases[need].level) if told.symptoms else told
             self.cases.hear(need, level)
-            if self._controls.holds or level.absent_from:
+            if self._controls.holds:
                 self.vetoes.hear(need, level)
             if (action := actions.get(need.kind)) and (
                 key := target_key(action.target, need.target)

@@ -164,6 +164,8 @@ class Rules:
             reason = f"it would also do the work of another undo, and {reason}"
         if is_unapproved(hold):  # Nobody has decided to leave the target alone.
             return Block("operator", reason, page_key=f"unapproved {hold.kind}", page_after_s=0)
+        if hold.until == "person":  # Its series left, so nobody can tell whether this is the same symptom.
+            return Block("operator", reason, page_key=f"old_veto {hold.kind}", page_after_s=60)
         return Block("operator", reason)
 
     def _hold_down(self, name: str, rule: HoldDown, taken: list[Past]) -> Block | None:

@@ -62,6 +62,8 @@ class Vetoes:
         veto = Hold(of, need.target, True, need.kind, "recovery", labels=labels, author=by, reason=reason)
         if deploy is not None:
             self._place(replace(veto, until="deploy", deploy=deploy, version=version), self._clock.time)
+        elif self._cases[need].level.owed_since > -math.inf and not is_unapproved(veto):
+            self._place(replace(veto, until="person"), self._clock.time)
         elif self._cases[need].level.of(item).has_gone:
             # The recovery came first, at some time after the action.
             state = self._targets[self._outline.key_of(need)]
@@ -76,16 +78,15 @@ class Vetoes:
 
     def hear(self, need: Need, level: Level) -> None:
         """Ends each of the need's vetoes for which this level shows what it was waiting for."""
-        for ended in self._controls.ended_vetoes.get(self._name(need), ()) if level.absent_from else ():
-            left_at = level.absent_from.get(ended.veto.item, math.inf)
-            if left_at < ended.positions[1] and ended.since <= level.owed_since:
-                self.restore(ended)
         for one in self._of(need):
             within_s = self._outline.policy.actions[need.kind].reverts_deploy_within_s
             if one.hold.until == "recovery":
-                if self._has_recovered(need, one, level):
+                if level.owed_since >= one.since and not is_unapproved(one.hold):
+                    self._end(one)
+                    self._place(replace(one.hold, until="person"), one.since)
+                elif self._has_recovered(need, one, level):
                     self._end_by_recovery(one)
-            elif level.notices and within_s and self._has_next_deploy(need, one, level, within_s):
+            elif one.hold.until == "deploy" and level.notices and within_s and self._has_next_deploy(need, one, level, within_s):
                 self._end(one)
 
     def _has_next_deploy(self, need: Need, veto: Placed, level: Level, within_s: float) -> bool:
@@ -104,9 +105,9 @@ class Vetoes:
         item, position = veto.hold.item, self._clock.position
         is_edit = position in self._controls.policies_at[-1:]
         own = level.of(item)
-        if item and not is_edit and own.went_at == position and own.owed_since < veto.since:
+        if item and not is_edit and own.went_at == position:
             return True
-        is_later = level.went_at > veto.position and level.owed_since < veto.since <= level.went_ts
+        is_later = level.went_at > veto.position and veto.since <= level.went_ts
         return is_later and self._ends_with_target(need, veto)
 
     def _ends_with_target(self, need: Need, veto: Placed) -> bool:
@@ -218,7 +219,7 @@ class Vetoes:
 
 def _departed(one: Placed, last_version: str) -> Hold:
     if (hold := one.hold).until != "deploy":
-        return hold
+        return replace(hold, until="person") if hold.is_veto else hold
     return replace(hold, version=hold.version or last_version, cast_at=hold.cast_at or one.since)
 
 

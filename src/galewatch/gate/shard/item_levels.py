@@ -56,9 +56,7 @@ def item_levels(
     recalled: Recalled,
     told: dict[Item, Level],
     position: int,
-    owed: dict[int, float],
 ) -> dict[Item, Level]:
-    """`owed` has the `owed_since` of instances, by slot."""
     levels, successors = dict[Item, Level](), dict[Item, tuple[Successor, ...]]()
     for item in items.known():
         was = told.get(item, Level(has_gone=not whole.action.undoes))  # An undo's premises usually hold.
@@ -75,8 +73,6 @@ def item_levels(
         was_away = was.is_blind or was.left_at < NEVER
         if was_away and level is QUIET and not symptom.has_gone(items.of(item), LONG_AGO):
             level = _UNPROVEN
-        if owed and item not in (OTHERS, UNNAMED) and not unit_of(item):
-            level = _with_debt(level, items.of(item), owed)
         if item == OTHERS:
             level = replace(
                 level, failing_since=min(whole.time, was.failing_since) if level.symptoms else NEVER
@@ -86,18 +82,12 @@ def item_levels(
             if items.is_only_unsettled(item):
                 level = replace(level, unsettled_since=min(was.unsettled_since, whole.time))
         elif level.has_gone and (
-            not was.has_gone or was.left_at < NEVER or level.owed_since < was.owed_since
+            not was.has_gone or was.left_at < NEVER
         ):
             level = replace(level, went_at=position)
         if level is not QUIET:
             levels[item] = level
     return levels
-
-
-def _with_debt(level: Level, found: Premises, owed: dict[int, float]) -> Level:
-    """For an item that is a whole instance, and so seems well as soon as any of its series does."""
-    slots = {found.seen.world.instance_of(one) for one in found.censuses[0].instances} & owed.keys()
-    return replace(level, owed_since=max(owed[one] for one in slots)) if slots else level
 
 
 def _of_one_that_left(whole: Premises, items: Items, item: Item, recalled: Recalled) -> Level:

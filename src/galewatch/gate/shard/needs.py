@@ -20,7 +20,6 @@ from galewatch.evidence.deploys import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.gate.levels import QUIET, Level, Persistence
-from galewatch.gate.shard.debtors import Debtors, with_debtors
 from galewatch.gate.shard.item_levels import NOTHING, Recalled
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
 from galewatch.gate.shard.watches import Watch, is_recovery, lacks_a_run
@@ -115,7 +114,7 @@ class Needs:
     def has_awaited_run(self, need: Need) -> bool:
         """Whether a healthy run has come that its watch has yet to look for."""
         watch = self.watches.get(need)
-        if watch is None or (watch.absent_since == NEVER and not watch.debtors):
+        if watch is None or watch.absent_since == NEVER:
             return False
         return watch.has_awaited_run(Premises(need, self._shard.seen, self._shard.time))
 
@@ -169,7 +168,7 @@ class Needs:
     def is_unrecovered(self, need: Need) -> bool:
         """Of a need with a watch: whether a veto may be waiting for its symptom to go."""
         watch = self.watches[need]
-        is_settled = watch.told.has_gone and watch.absent_since == NEVER and not watch.debtors
+        is_settled = watch.told.has_gone and watch.absent_since == NEVER
         return not is_settled and self._usual_level(need) is QUIET
 
     def await_recovery(self, need: Need, since: float) -> None:
@@ -177,12 +176,6 @@ class Needs:
         self.due.add(need)
         watch = self._watch(need)
         watch.absent_since = max(since, watch.absent_since) if watch.absent_since < NEVER else since
-
-    def await_debtors(self, need: Need, returned: Debtors) -> None:
-        self.due.add(need)
-        watch = self._watch(need)
-        watch.debtors = with_debtors(watch.debtors, returned.each, max(returned.since, watch.owed_since))
-        watch.absent_from = returned.absences() | watch.absent_from
 
     def retell(self, need: Need) -> None:
         """With no watch, only the policy implies what the arbiter was told. So a new policy needs this."""
@@ -353,7 +346,7 @@ class Needs:
         is_unproven = level.other_causes and any(
             cause.persistence is Persistence.UNPROVEN for cause in level.other_causes
         )
-        if is_unproven or level.unsettled_since < NEVER or watch.debtors:
+        if is_unproven or level.unsettled_since < NEVER:
             return found.time + RUN_EVERY_S_MAX
         if level.is_blind and found.need.kind in found.seen.world.undos:
             return found.time + BLIND_EVERY_S

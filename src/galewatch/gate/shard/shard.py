@@ -32,15 +32,8 @@ from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level, joined_targets, need
 from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.shard import ailments
-from galewatch.gate.shard.debtors import (
-    Debtor,
-    Debtors,
-    instances_debtors,
-    own_debtors,
-    unnoted_debtors,
-    with_debtors,
-)
 from galewatch.gate.shard.health import health_by_rule
+from galewatch.gate.shard.leavers import failing_instances
 from galewatch.gate.shard.line import Lines, Place
 from galewatch.gate.shard.needs import Needs
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
@@ -86,11 +79,7 @@ class LastLook(msgspec.Struct):
 
     recovered: list[Need] = []
     """Those whose healthy run has come since they were last read."""
-    unpaid: dict[Need, set[Debtor]] = {}
-    """Of the debtors that are back from an earlier absence."""
-    debtors: dict[Need, list[Debtor]] = {}
-    """Among the targets' own series."""
-    instances_debtors: list[tuple[Need, int, list[Debtor]]] = []
+    failing: list[tuple[Need, int]] = []
     last_heard: dict[Need, float] = {}
 
 
@@ -120,7 +109,7 @@ class Shard:
         self._common = state.common or Common()
         self.dismissals: dict[Need, Dismissal]
         self.dismissals = self._dismissals = Table(state.dismissals, 0, set())
-        self._lines, self._away, self._debtors = Lines(state.lines.values()), state.away, state.debtors
+        self._lines, self._away = Lines(state.lines.values()), state.away
         self.asked = set(state.watches)
         """Needs whose round or mood the replicas have yet to hear of."""
         self._voters: dict[str, int] = {}
@@ -167,7 +156,7 @@ class Shard:
         """All but the evidence."""
         due, lines = dict.fromkeys(self._needs.due), self._lines.places
         own = ShardState(
-            Observed(), self.dismissals, self.watches, due, lines, self._away, self._common, self._debtors
+            Observed(), self.dismissals, self.watches, due, lines, self._away, self._common
         )
         return ShardState.joined([own])
 
@@ -322,8 +311,6 @@ class Shard:
             if world.knows(need):
                 self._needs.await_recovery(need, vetoed[need])
             else:
-                if need not in self._away and not world.policy.actions[need.kind].undoes:
-                    self._debtors.setdefault(need, unnoted_debtors(vetoed[need]))
                 self._away[need] = vetoed[need]
         self._common.unsplit = [
             need
@@ -339,12 +326,11 @@ class Shard:
                 QUIET,
                 Poll(),
                 recalled=one.recalled,
-                debtors=one.debtors,
-                absent_from=one.absent_from,
+                owed_since=one.owed_since,
                 leavers_heard=one.leavers_heard,
             )
             for need, one in self.watches.items()
-            if one.recalled.traces or one.debtors or one.leavers_heard > QUIET.leavers_heard
+            if one.recalled.traces or one.leavers_heard > QUIET.leavers_heard
         }
         self._needs = Needs(self, kept)
 
@@ -447,7 +433,6 @@ class Shard:
             self._needs.drop(need)
         self._needs.due = {need for need in self._needs.due if need.kind in old and need.kind not in gone}
         self._away = {need: since for need, since in self._away.items() if need.kind not in gone}
-        self._debtors = {need: its for need, its in self._debtors.items() if need.kind not in gone}
         self._lines = Lines(one for one in self._lines.places.values() if one.need.kind not in gone)
 
     def before_patch(self, patch: Patch) -> LastLook:
@@ -465,13 +450,9 @@ class Shard:
             for need in world.needs_on(of, name)
         ]
         for need in filter(self.watches.__contains__, needs.union(leaving)):
-            if debtors := self.watches[need].debtors:
-                look.unpaid[need] = set(debtors.unpaid(need, self.seen))
             if need.kind in world.taking_out:
                 look.last_heard[need] = ailments.last_heard(Premises(need, self.seen, self.time))
-        look.instances_debtors.extend(instances_debtors(patch, self.watches, self.seen))
-        for need in filter(self.watches.__contains__, leaving):
-            look.debtors[need] = own_debtors(need, self.seen)
+        look.failing.extend(failing_instances(patch, self.watches, self.seen))
         return look
 
     def _needs_reading_instances(self, service: str) -> set[Need]:
@@ -487,7 +468,7 @@ class Shard:
         world, position = self.seen.world, self._clock.position
         for need in look.recovered:
             self._needs.confirm_recovery(need, position)
-        self._note_debtors(touched, look)
+        self._note_leavers(touched, look)
         self._is_patching = True
         self.seen.follow(touched, position, self._clock.time)
         for health in self._health.values():
@@ -504,7 +485,6 @@ class Shard:
             self._note_who_joined(touched)
         if self._away or self._common.unsplit:
             self._await_the_returned(touched)
-        self._note_returned_debtors(touched)
         if touched.rollouts:
             self._examine_rollouts(touched.rollouts)
         if world.topology.version_by_label or world.topology.unconfirmed:
@@ -516,39 +496,13 @@ class Shard:
         for kind, target in self._undos_of_instances:
             self.examine(Need(kind, name) for of, name in touched.targets if of == target)
 
-    def _note_debtors(self, touched: Touched, look: LastLook) -> None:
-        """Those that are away are kept apart from the watches, since most never return."""
-        world, left = self.seen.world, set(touched.left["instance"])
-        new = {need: [*its] for need, its in look.debtors.items()}
-        for need, slot, its in look.instances_debtors:
-            if slot in left:
-                new.setdefault(need, []).extend(its)
-        for need, unpaid in look.unpaid.items():
-            if debtors := self.watches[need].debtors:
-                staying = {one for one in unpaid if one.is_back(need, world)}
-                leaving = [one for one in debtors.each if one in unpaid and one not in staying]
-                new.setdefault(need, []).extend(leaving)
-                if leaving or need in look.recovered:
-                    self.watches[need].debtors = debtors.only(staying.__contains__)
-        for need, its in new.items():
-            items = tuple(item for item, one in self.watches[need].told.items.items() if not one.has_gone)
-            dated = (replace(one, left_at=self._clock.position, items=one.items or items) for one in its)
-            if its and (away := with_debtors(self._debtors.get(need), dated, float(self._clock.time))):
-                self._debtors[need] = away
+    def _note_leavers(self, touched: Touched, look: LastLook) -> None:
+        left = set(touched.left["instance"])
+        for need in (need for need, slot in look.failing if slot in left):
+            self.watches[need].owed_since = float(self._clock.time)
         for need, heard in look.last_heard.items():
             if heard < NEVER:
                 self.watches[need].leavers_heard = max(heard, self.watches[need].leavers_heard)
-
-    def _note_returned_debtors(self, touched: Touched) -> None:
-        """A veto that was cast while an instance was away waits for it too, as when a drain is undone."""
-        world = self.seen.world
-        for need in needs_touched(world, touched, self._debtors):
-            away = self._debtors.pop(need)
-            if back := tuple(one for one in away.each if one.is_back(need, world)):
-                since = float(self._clock.time) if any(one.instance for one in back) else away.since
-                self._needs.await_debtors(need, Debtors(since, back))
-            if rest := away.only(set(away.each).difference(back).__contains__):
-                self._debtors[need] = rest
 
     def _note_who_joined(self, touched: Touched) -> None:
         """An instance that leaves is judged on those that joined after its action was decided."""
@@ -623,7 +577,6 @@ class Shard:
             ):  # A little after the arbiter ends their vetoes.
                 oldest = time - AWAY_S_MAX - 2 * AWAY_EVERY_S
                 self._away = {need: since for need, since in self._away.items() if since > oldest}
-                self._debtors = {need: its for need, its in self._debtors.items() if its.since > oldest}
         return news
 
     def _recoveries(self) -> News:

@@ -7,7 +7,6 @@ import msgspec
 
 from galewatch.evidence.rations import COMMON
 from galewatch.evidence.stored.observed import Observed
-from galewatch.gate.shard.debtors import Debtors
 from galewatch.gate.shard.line import Place
 from galewatch.gate.shard.polls import Dismissal
 from galewatch.gate.shard.watches import Watch
@@ -40,8 +39,6 @@ class ShardState(msgspec.Struct):
     away: dict[Need, float] = {}
     """The needs whose targets left the inventory with no recovery, and when."""
     common: Common | None = None
-    debtors: dict[Need, Debtors] = {}
-    """Those that are out of the inventory."""
 
     def by_partition(self, policy: Policy) -> defaultdict[int, "ShardState"]:
         """All but `observed`."""
@@ -65,7 +62,7 @@ class ShardState(msgspec.Struct):
         return whole
 
 
-_BY_NEED = "dismissals", "watches", "due", "lines", "away", "debtors"
+_BY_NEED = "dismissals", "watches", "due", "lines", "away"
 
 
 def partition_of_need(need: Need, policy: Policy) -> int:

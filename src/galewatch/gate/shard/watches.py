@@ -26,11 +26,9 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, explaining_fact
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.shard import ailments, item_levels
-from galewatch.gate.shard.debtors import Debtors
 from galewatch.gate.shard.drain_causes import other_causes
 from galewatch.gate.shard.polls import Poll
 from galewatch.gate.timers import NEVER
-from galewatch.policy.items import Item
 from galewatch.policy.world import Need
 
 
@@ -131,27 +129,17 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """For a rollback: when it is next read for the sake of repeated notices."""
     may_be_reverted: bool = False
     """For a rollback: a replica or a person has been for it, so a repeated notice may be a redeploy."""
-    debtors: Debtors | None = None
-    """Those that are back from an absence. The watch is kept while it has any."""
-    absent_from: dict[Item, int] = {}
-    """As in `Level`, until the arbiter has been told."""
+    owed_since: float = -math.inf
+    """As in `Level`."""
     leavers_heard: float = -math.inf
     """As in `Level`."""
-
-    @property
-    def owed_since(self) -> float:
-        return self.debtors.since if self.debtors else QUIET.owed_since
 
     def went(self, found: Premises, position: int, ts: float = NEVER) -> None:
         """The evidence shows at this position that the symptom has gone."""
         self.went_at, self.went_ts = position, ts
-        if self.debtors and self.debtors.have_paid(found.need, found.seen):
-            self.debtors = None
 
     def has_awaited_run(self, found: Premises) -> bool:
-        if self.absent_since < NEVER:
-            return is_recovery(found, self.absent_since)
-        return bool(self.debtors and self.debtors.have_paid(found.need, found.seen) and is_recovery(found))
+        return self.absent_since < NEVER and is_recovery(found, self.absent_since)
 
     def look_for_a_run(self, found: Premises, position: int) -> None:
         """The fold does not announce a healthy run that changes no state."""
@@ -162,13 +150,10 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     def read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
         """The level, less the votes. `recalled` is its own, or for an undo that of its action's watch."""
         level = self._read(found, position, recalled)
-        if self.absent_from:
-            level = replace(level, absent_from=self.absent_from) if self.debtors else level
-            self.absent_from = {}
         return level if found.is_selected or not level.notices else _with_no_failing_deploy(level)
 
     def _read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
-        is_settled = self.told.is_quiet and self.absent_since == NEVER and not self.debtors
+        is_settled = self.told.is_quiet and self.absent_since == NEVER
         if is_settled and self._is_plainly_well(found):
             self.failing_since = self.looks_at = NEVER
             return Level(
@@ -183,9 +168,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             parts = Items(found, recalled.traces)
             if not found.action.undoes:
                 recalled = self.recalled = recalled.after(parts, found.time)
-            debtors = self.debtors if parts.are_instances else None
-            owed = debtors.by_instance(found.need, found.seen) if debtors else {}
-            items = item_levels.item_levels(found, parts, recalled, self.told.items, position, owed)
+            items = item_levels.item_levels(found, parts, recalled, self.told.items, position)
         symptoms = item_levels.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
@@ -198,8 +181,6 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             self.look_for_a_run(found, position)
         elif not self.told.has_gone and (not has_just_gone or symptom.is_unobserved(found)):
             self.absent_since = found.time
-        elif self.debtors:
-            self.look_for_a_run(found, position)
         if items and any(one.shows is State.UNKNOWN and not one.has_gone for one in items.values()):
             self.went_at = self.told.went_at  # The health of the rest must end no veto of that item.
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
