@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import math
-import re
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Literal
 
@@ -32,13 +31,6 @@ EXPIRES_HEADER, EXPIRES_AFTER_S = "Galewatch-Expires", 10
 _FORBIDDEN, _FENCED = 403, 409
 _CALLER_REJECTED = 401, 407
 _BUSY = 408, 425, 429
-_NAMES_FENCE = re.compile(
-    r"fenc|stale|\bold|outdated|obsolete|supersed|\blow|higher|newer|out.of.order|\bseq", re.IGNORECASE
-)
-_GIVES_NO_REASON = re.compile(r"conflict|error|no message available|status|code|http|[\W\d_]", re.IGNORECASE)
-"""The stock words of web frameworks."""
-_REASON_KEYS = "error", "message", "detail", "reason", "note"
-_REASON_BYTES_MAX = 4096
 
 
 class _Refusal(msgspec.Struct):
@@ -139,6 +131,8 @@ class Webhook:
                 if told.state != "unknown":
                     reply = Reply(Outcome(told.state), note, remembers_s=told.remembers_s)
                     is_fenced_off = told.fenced is True and told.state in ("void", "failed")
+                    if told.fenced is None and told.state == "failed":
+                        return dataclasses.replace(reply, conflict="unclear")
                     return dataclasses.replace(reply, conflict="fence") if is_fenced_off else reply
                 if note:
                     return Reply(Outcome.CANNOT_SETTLE, note)
@@ -164,15 +158,10 @@ class Webhook:
 
 
 def _conflict_in(body: bytes) -> Conflict:
-    """A webhook need not send `fenced`, and one that gives no reason may well mean the fence."""
+    """A webhook need not send `fenced`, and its words are no evidence."""
     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return "fence" if msgspec.json.decode(body, type=_Refusal).fenced else "other"
-    text = body[:_REASON_BYTES_MAX].decode(errors="replace").lstrip()
-    reason = text
-    if text.startswith(("{", "[")):  # Frameworks add a time, a path, a type or a trace of their own.
-        reason = " ".join(re.findall(rf'"(?:{"|".join(_REASON_KEYS)})"\s*:\s*"([^"]*)"', text))
-    gives_reason = not text.startswith("<") and _GIVES_NO_REASON.sub("", reason)  # HTML is a stock page.
-    return "unclear" if gives_reason and not _NAMES_FENCE.search(text) else "presumed"
+    return "presumed"
 
 
 def _quoting(outcome: Outcome, answer: Answer) -> Reply:

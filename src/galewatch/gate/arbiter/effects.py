@@ -144,6 +144,8 @@ class Effects:
                 return Block(OTHER_CAUSE, f"{stands}, and its {undo} waits: {level.look_alike}")
             elif (self._controls.mode(need.kind), self._controls.mode(undo)) == ("live", "approve"):
                 return Block(OTHER_CAUSE, f"{stands}, and its {undo} needs approval")
+            elif self._controls.mode(undo) == "shadow" != self._controls.mode(need.kind):
+                return _paging(need, f"{stands}, and its {undo} is in shadow mode")
         return None
 
     def _lasts(self, need: Need, force: Force) -> bool:

@@ -48,10 +48,6 @@ BLOCKED_PAGE_S = 60.0
 NOTE_CHARACTERS_MAX = 1000
 OVERDUE = "it has passed its deadline"
 SYMPTOM_GONE = "its symptom has gone"
-MAY_BE_FENCED = (
-    "its actuator's 409 did not say if the fence was too low. If the cluster was put back from snapshots,"
-    ' stop it. If not, release this hold, and have the actuator add `"fenced": false` to such answers'
-)
 
 Effect = Literal["none", "some", "all"]
 """How much of an action that has ended took effect."""
@@ -491,7 +487,7 @@ class Lifecycle:
         if result.outcome == "started" and act.state == "unknown":
             act = replace(act, state="claimed", never_ran=None)  # The target answers after all.
         act = replace(act, reported_position=self._clock.position)
-        is_fenced_off = result.conflict == "fence" and not (act.started or act.may_hide_attempts)
+        is_fenced_off = result.conflict in ("fence", "unclear") and not (act.started or act.may_hide_attempts)
         if is_fenced_off and self._fences.refusal_shows_loss(act):
             self._end_generation(act)
         elif result.is_fenced and act.state == "claimed" and not (act.settling or act.started):
@@ -504,10 +500,10 @@ class Lifecycle:
         may_show_loss = conflict != "other" and self._fences.refusal_shows_loss(act)
         if act.abort:  # An abort does not wait for a claim to settle, so one may have voided the attempt.
             self._learn(replace(act, settling=True), "refused")
-        elif may_show_loss and conflict != "unclear":
+        elif may_show_loss:
             self._end_generation(act)
         else:  # A proxy may have sent the call twice, and the 409 says only that the second did not run.
-            act = replace(act, settling=True, is_turned_away=True, may_show_loss=may_show_loss)
+            act = replace(act, settling=True, is_turned_away=True)
             self._learn(act, "refused")
 
     def _end_generation(self, act: Act) -> None:
@@ -610,9 +606,6 @@ class Lifecycle:
         note = f"aborted, because {act.abort}. {note}".strip() if act.abort and effect == "some" else note
         self.end(act, "failed", effect, note, refused=refused, overruled=overruled)
         summary = f"{act.kind} of {act.target} failed" + _quoted(note)
-        if act.may_show_loss and not act.started and self._outline.knows(act.need):
-            self._vetoes.hold(act.of, act.target, MAY_BE_FENCED)  # The next fence might pass a lost one.
-            summary += f". It is on hold: {MAY_BE_FENCED}"
         self._pages.notify(Cause(f"failed {act.kind} {act.target}", summary, {"action": act.id}))
 
 

@@ -70,6 +70,10 @@ class Requests:
             ).number
         if not self._targets.is_shadow(need, item):
             self._vetoes.lift(need, item)
+            in_force = self._targets[self._outline.key_of(need)].in_force
+            for name in sorted(lifted_by(self._outline, in_force, need.kind, item) & in_force.keys()):
+                if undo := self._outline.undos.get(in_force[name].kind(name)):  # It does their work too.
+                    self._vetoes.lift(Need(undo, need.target), in_force[name].item)
         self._veto_what_it_undoes(need, item, by)
         # A person who names the version has looked at what lies between.
         planned = (

@@ -221,7 +221,7 @@ class Dealer:
                 self._share_attendance()
             case records.Request():
                 self._shards.tell(cues.Requested(Need(record.kind, record.target)))
-                self._waiting.append(record)
+                self._waiting.append(self._vouched(record))
             case records.Configure():
                 self._configure(record)
             case records.Enlist():
@@ -229,6 +229,18 @@ class Dealer:
                     self._enlist(record)
             case _:
                 self._waiting.append(record)
+
+    def _vouched(self, request: records.Request) -> records.Record:
+        """Only the dealer has every instance. An undo may name one that has left."""
+        action, params = self.world.policy.actions.get(request.kind), request.params
+        if not action or action.undoes or action.aimed_at != "instance" or "host" not in params:
+            return request
+        host, name = str(params["host"]), str(params.get("instance", ""))
+        topology = self.world.topology
+        if request.target not in topology.targets["service"] or topology.instance(request.target, host, name) is not None:
+            return request
+        cause = f"params: {request.target} has no instance {name!r} on {host!r}"
+        return records.Refused(request, "invalid", cause, key=request.key, author=request.author)
 
     def _hear_report(self, report: records.Report) -> None:
         worker = self.roster.hear(report, self.clock)

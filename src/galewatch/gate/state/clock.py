@@ -45,14 +45,14 @@ class Clock(msgspec.Struct):
     resumed: float = -math.inf
     """The time of the first entry since the cluster was last down."""
     stepped_s: int = 0
-    """How far log time has jumped under a leader that saw no such time pass, since this was last taken."""
+    """How far log time has jumped while no leader saw such time pass, since this was last taken."""
 
     def advance(self, entry: Entry) -> None:
         if entry.term != self.term:
             # Nobody knows how long the gap between two leaders was.
             self.recent.clear()
             self.resumed = entry.time if entry.time - self.time > DOWN_S else self.resumed
-        elif (step_s := round((entry.time - self.time) - (entry.steady - self.steady))) >= STEP_S_MIN:
+        if self.index and (step_s := round((entry.time - self.time) - (entry.steady - self.steady))) >= STEP_S_MIN:
             self.stepped_s += step_s
         self.index, self.term, self.position = entry.index, entry.term, entry.last
         self.time, self.steady = entry.time, entry.steady

@@ -2,7 +2,7 @@
 
 The stop, each hold and each mode is a *switch*. An order that lifts one may arrive late, so it names what its
 sender saw, as a prefix of the log, and is refused if the switch was set after that. One that names
-nothing may be older than anything, so it lifts no stop, no mode and no other person's hold.
+nothing may be older than anything, so it lifts nothing.
 
 Invariant: each author's hold, and each veto of each item, is a record of its own. Only the same author's same
 order replaces one.
@@ -189,8 +189,6 @@ class Controls(msgspec.Struct):
 
     def place(self, new: Placed) -> None:
         before = self.holds.get(name := new.hold.name, ())
-        if any(_are_different_wishes(one.hold, new.hold) for one in before):
-            self._note_reused(name)
         for old in (one for one in before if is_repeat(one.hold, new.hold)):
             new = msgspec.structs.replace(new, outlasted=old.outlasted)
         self.holds[name] = (*(one for one in before if not is_repeat(one.hold, new.hold)), new)
@@ -200,7 +198,6 @@ class Controls(msgspec.Struct):
         """If others stay, the switch counts as set anew: a late release was not meant for those."""
         if not lifted:
             return
-        self._note_reused(name)
         authors = {one.hold.author for one in lifted}
         ended = [(one.position, one.hold) for one in lifted]  # They may have outlasted others since.
         staying = tuple(
@@ -246,10 +243,6 @@ class Controls(msgspec.Struct):
     def set_mode(self, order: SetMode, position: int) -> None:
         self.modes[order.kind], self.set_at[mode_name(order.kind)] = order, position
 
-    def _note_reused(self, name: str) -> None:
-        if len(self.reused) < REUSED_MAX:
-            self.reused[name] = None
-
     def prefix_of(self, name: str) -> int:
         """The earliest prefix that shows a switch as it now stands."""
         return max(self.set_at.get(name, 0), self.generation_at)
@@ -290,9 +283,7 @@ class Controls(msgspec.Struct):
             return False
         if isinstance(order, SetMode):
             return _FREEDOM[order.mode] > _FREEDOM[self.modes[order.kind].mode]
-        if isinstance(order, Stop) or order.name in self.reused or len(self.reused) >= REUSED_MAX:
-            return True
-        return any(one.hold.author not in (order.author, AGENT) for one in self.holds[order.name])
+        return True
 
     def _restraint(self, order: Stop | Hold | SetMode) -> Switch | None:
         """The order in force on the same switch, if it holds the agent back."""
@@ -308,10 +299,6 @@ def _name_of(order: Stop | Hold | SetMode) -> str:
     if isinstance(order, SetMode):
         return mode_name(order.kind)
     return "stop" if isinstance(order, Stop) else order.name
-
-
-def _are_different_wishes(old: Switch, new: Switch) -> bool:
-    return AGENT not in (old.author, new.author) and (old.author, old.reason) != (new.author, new.reason)
 
 
 def mode_name(kind: str) -> str:

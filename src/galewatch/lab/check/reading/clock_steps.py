@@ -17,9 +17,9 @@ class Tick(msgspec.Struct, gc=False):
 
 
 def steps_among(ticks: list[Tick], time_at: Callable[[int], float]) -> Iterator[Step]:
-    """Between two leaders, a jump is an outage. Under one, it is a step unless its steady time moved too."""
+    """A jump counts for no wait, unless steady time moved too."""
     for early, late in pairwise(ticks):
-        if early.term != late.term or early.steady is None or late.steady is None:
+        if early.steady is None or late.steady is None:
             continue
         if (size_s := round(late.time - late.steady - early.time + early.steady)) > 1:
             between = range(early.position + 1, late.position + 1)
