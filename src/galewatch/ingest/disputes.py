@@ -14,7 +14,6 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from galewatch.ingest.central_exporters import CentralExporters
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.scrape_targets import ScrapeTargets, target_of
 from galewatch.ingest.subjects import Reading
@@ -62,13 +61,13 @@ class Referee:
     def __init__(self, names: Labels, directory: Directory) -> None:
         self._directory, self._reads_addresses = directory, bool(names.address)
         self._watched = {*spelt(names.tenant), *spelt(names.host), *spelt(names.node)}
-        self._targets, self._centrals = ScrapeTargets(names), CentralExporters()
+        self._targets = ScrapeTargets(names)
         self._requests = Counter[int]()
         """For each target: how many requests have had a disputed series of it since its `up` came."""
 
     def inherit(self, earlier: "Referee") -> None:
         """Takes over what one with the same labels has heard. The next scrape may be a minute off."""
-        self._targets, self._centrals = earlier._targets, earlier._centrals
+        self._targets = earlier._targets
 
     def hear_up(self, labels: dict[str, str], ts: float, has_ended: bool) -> bool:
         """Returns whether all that has been read so far must be read again."""
@@ -159,21 +158,16 @@ class Referee:
     def _is_no_central(self, address: str, key: str, reading: Reading) -> bool:
         """A central exporter's `instance` is its own host, and no rival. But a node exporter has no other,
         and a scraper that names one host there, and adds another as `key`, has named two subjects.
-        With no `up` to tell, it may have done so, unless the target's other series show otherwise."""
+        With no `up` to tell, it may have done so."""
         labels = reading.labels
         if labels[address].endswith(NODE_EXPORTER_PORT):
             return True
         if not ((there := reading.known_host(labels[address])) and (host := reading.known_host(labels[key]))):
             return False
-        job = labels.get("job", "")
-        seems_central = job and self._centrals.hear(job, labels[address], host, reading.ts)
         if there == host or (is_added := self._is_added(key, reading)) is False:
             return False
         if is_added:
             return True
-        if seems_central:
-            reading.lasts = reading.lasts and self._centrals.is_surely_central(job, labels[address])
-            return False
         # Under `honor_labels`, the series' own `key` replaces one in which the scraper repeats the address.
         return not self._targets.judge(key, labels | {key: labels[address]}, reading.ts).is_added
 

@@ -51,12 +51,15 @@ static inline int succession(const struct handover *h) {
     // A pod that is being replaced is scraped beside its successor for a while.
     if (has_other_target && h->old.last > h->began + h->silence_s) return OTHER;
     if (has_other_target && h->time <= scraped_until(&h->old, h->silence_s)) return UNSURE;
+    if (has_other_target && !h->old.last && !h->old.removed) return UNSURE;  // No `up` has said that it is gone.
     return h->may_move && h->is_carried_on ? SAME : UNSURE;
 }
 
 // An alert also resolves when its exporter is away. If that may be why one ended at `ended_ts`, this is the time
 // until which it could not have fired again. Otherwise it is minus infinity.
 static inline double away_until(const struct scrapes *s, double ended_ts, double silence_s) {
+    if (s->target && !s->last && !s->removed) return INFINITY;  // No `up` has said that it answers.
     if (!s->failed_from || s->failed_from > ended_ts) return -INFINITY;
-    return s->failed_to < s->last ? s->failed_to : larger(s->failed_to, scraped_until(s, silence_s));
+    // A good scrape may be another's at that address. But no exporter is scraped less often than `silence_s`.
+    return s->removed >= s->last ? s->failed_to : s->failed_to + silence_s;
 }

@@ -98,7 +98,7 @@ class Scrapes(NamedTuple):
         known, counts = self._with_own(up) if self.namesakes < 0 else self._with_namesake(up)
         if not counts:
             return known._with_anyones(up, silence_s) if known.namesakes <= _ANY_OF_ITS_SITE else known
-        return known._with_scrape(up.ts, up.value, heard, settles_s)._with_witness(up, settles_s, silence_s)
+        return known._with_scrape(up.ts, up.value, heard, settles_s, silence_s)._with_witness(up, settles_s, silence_s)
 
     def _with_own(self, up: Up) -> tuple["Scrapes", bool]:
         """And whether that `up` counts. One site too may have many agents at the address."""
@@ -171,7 +171,7 @@ class Scrapes(NamedTuple):
         is_covered = self.witness_from < settled and 0 < self.failed_from < settled
         return self._replace(witness_to=up.ts, failed_from=settled if is_covered else self.failed_from)
 
-    def _with_scrape(self, ts: float, value: float, heard: float, settles_s: float) -> "Scrapes":
+    def _with_scrape(self, ts: float, value: float, heard: float, settles_s: float, silence_s: float) -> "Scrapes":
         """Failures within `settles_s` of each other are one outage."""
         if math.isnan(value):
             return self._replace(removed=max(self.removed, ts))
@@ -179,7 +179,7 @@ class Scrapes(NamedTuple):
             # A removed target's address may have gone to another exporter, unless the series is back too.
             is_reused = ts > self.removed >= max(self.last, heard)
             return self if is_reused else self._replace(last=max(self.last, ts))
-        had_ended = self.failed_to < self.last and self.failed_to + settles_s < ts
+        had_ended = self.failed_to < self.last and self.failed_to + silence_s + settles_s < ts
         failed_from = ts if had_ended or not self.failed_from else min(self.failed_from, ts)
         return self._replace(
             last=max(self.last, ts), failed_from=failed_from, failed_to=max(self.failed_to, ts)

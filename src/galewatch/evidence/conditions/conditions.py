@@ -5,7 +5,7 @@ import math
 
 import msgspec
 
-from galewatch.native.layouts import ALWAYS, NEVER, PATTERN, RATE, UNLESS_DOUBLED
+from galewatch.native.layouts import ALWAYS, NEVER, PATTERN, RATE
 from galewatch.native.table import Rule
 from galewatch.policy.schema import Condition, Policy, Threshold
 
@@ -87,7 +87,7 @@ def leads_to(condition: Condition, value: float) -> State | None:
 def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[Rule, ...]:
     """One for each of a condition's `alternatives`. With no condition, a table only keeps samples and says
     when each series was heard."""
-    of, of_hosts = policy.signals[signal].of, UNLESS_DOUBLED if policy.follow_exporters else NEVER
+    of, of_hosts = policy.signals[signal].of, ALWAYS if policy.follow_exporters else NEVER
     rule = Rule(
         scrape_s=policy.scrape_interval_s or 0.0,
         is_queried=bool(policy.signals[signal].query),

@@ -7,10 +7,8 @@ from operator import attrgetter
 
 from galewatch.evidence.exporters import Exporters
 from galewatch.evidence.facts import facts
-from galewatch.evidence.facts.doubles import Doubles
 from galewatch.evidence.facts.early import Early
 from galewatch.evidence.facts.facts import Fact, Facts
-from galewatch.evidence.frames.variants import family_of
 from galewatch.native.succession import Up
 from galewatch.policy.world import World
 
@@ -32,7 +30,7 @@ class FactBook:
         self.facts: dict[int, Facts] = {}
         self._reviews: list[tuple[float, int]] = []
         """A heap of each fact's `unsure_until`, with its series. Some may be outdated."""
-        self._doubles, self._exporters = Doubles(), exporters
+        self._exporters = exporters
         for series, its in kept:
             self.keep(series, its)
 
@@ -93,13 +91,9 @@ class FactBook:
         )
 
     def rules_for(self, signal: str, event: Early, time: float) -> facts.Rules:
-        rules = self.rules[signal]
-        is_doubled = self._doubles.has(signal, family_of(event.variant), self.facts, rules, time)
-        return rules._replace(holds_move=False) if is_doubled else rules
+        return self.rules[signal]
 
     def _note(self, series: int, its: Facts) -> None:
-        if len(its) > 1 and (signal := self._world.signal_of(series) or "") in self.rules:
-            self._doubles.note(signal, series, its, self.rules[signal])
         if any(one.scrapes.target for one in its):
             for one in facts.holders(its, self.holding.get(self._world.signal_of(series), ())):
                 known = one.scrapes
