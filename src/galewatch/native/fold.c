@@ -247,8 +247,9 @@ HOT bool is_repeat(const struct row *row, const struct sample *s) {
 // then a second server's view of the same scrape, or a recording rule's. The policy's own interval comes first.
 static inline bool is_same_scrape(const struct table *t, const struct row *row, const struct sample *s) {
     const int leads = leads_to(t, row, s->value);
-    if (!s->scrape_ms || t->rule.scrape_s || leads == NEITHER || leads == row->state) return false;
-    const double *ts = BUFFER_TS(t, row), scrape_s = least_gap(s->scrape_ms / 1000.0);
+    if (t->rule.scrape_s || leads == NEITHER || leads == row->state) return false;
+    const double *ts = BUFFER_TS(t, row), scrape_s = least_gap(interval_of(&t->rule, s->variant, s->scrape_ms));
+    if (scrape_s <= 0) return false;
     int next = 0;
     while (next < DEPTH && ts[next] <= s->ts) next++;
     for (int place = next ? next - 1 : 0; place <= next && place < DEPTH; place++)
@@ -814,7 +815,7 @@ __attribute__((noinline)) static bool measure(struct table *const *tables, int64
     if (!row) return false;
     if (text) s->scrape_ms = 0;
     const bool counts = text ? count_text(t, row, s->ts, text == NO_MATCH ? 0 : s->stamp * 0x9E3779B1u + text, &s->value)
-                             : measure_rate(t, row, s->sent_ts, s->ts, s->time, &s->value);
+                             : measure_rate(t, row, s->sent_ts, s->ts, s->time, interval_of(&t->rule, s->variant, s->scrape_ms), &s->value);
     if (counts && text && is_too_low_to_tell(tables, slot, s)) {
         if (s->ts < row->heard) return false;
         s->value = NAN;

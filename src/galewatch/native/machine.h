@@ -128,65 +128,13 @@ static inline void clear_without_proof(struct machine *m, double ts) {
 // The time since the sample before. Infinite if there was none.
 static inline double gap_before(const double *ts) { return ts[-1] == -INFINITY ? INFINITY : ts[0] - ts[-1]; }
 
-static inline bool is_whole_seconds(double seconds, double jitter_s) {
-    return seconds < 1e9 && fabs(seconds - (int64_t)(seconds + 0.5)) <= jitter_s;
-}
-
-// Whether a sample may be from one of two or three servers that take turns. Each keeps its phase, so its own
-// samples are whole seconds apart, or else as far apart as those of the server before it.
-static inline bool may_take_turns(const double *ts) {
-    for (int servers = 2; servers <= 3; servers++) {
-        const double turn_s = ts[0] - ts[-servers], before_s = ts[-1] - ts[-1 - servers];
-        const bool recurs = before_s < INFINITY && fabs(turn_s - before_s) <= TURN_JITTER_SHARE * turn_s;
-        if (turn_s > 0.5 && (recurs || is_whole_seconds(turn_s, BUSY_JITTER_S))) return true;
-    }
-    return false;
-}
-
-// The scrape interval, if the last three gaps are those of two servers that take turns. Otherwise 0.
-//
-// Each server keeps its own phase to within milliseconds, so the gaps alternate, and two of them add up to an
-// interval in whole seconds. A missed scrape looks the same, so the middle gap counts as no longer than the
-// one in its place a turn before. Equal gaps are a pair's too if nobody would scrape so, as every 7.5 s.
-static inline double interval_of_pair(const double *ts) {
-    const double first = gap_before(ts - 2), third = gap_before(ts);
-    const double second = smaller(gap_before(ts - 1), gap_before(ts - 3));
-    if (!(first > 0 && fabs(first - third) <= PHASE_JITTER_S && is_whole_seconds(second + third, PHASE_JITTER_S))) return 0;
-    const bool alternates = fabs(second - third) > 2 * PHASE_JITTER_S;
-    return alternates || (third > 2 && fabs(third - (int64_t)third - 0.5) < 0.1) ? second + third : 0;
-}
-
-// A recording rule that runs five times for each scrape gives every value five times. Once three values in
-// a row have each come equally often, that many samples count as one reading.
-HOT void learn_copies(struct machine *m, int leads, double value, double gap_s) {
-    if (hash_of(value) == m->value_hash) {
-        m->copies += m->copies < UINT8_MAX;
-        return;
-    }
-    if (leads == m->leads && !isnan(value)) {  // How long an incident lasted says nothing of the sender.
-        const int most = m->copies > m->copies_before ? m->copies : m->copies_before;
-        const int difference = 2 * most - m->copies - m->copies_before;
-        const bool agrees = most > 1 && difference <= (most > 3) && most * gap_s <= 1.1 * SLOWEST_SCRAPE_S;
-        m->steady = agrees ? m->steady + (m->steady < 2) : 0;
-        m->copies_usual = m->steady == 2 ? most : 0, m->copies_before = m->copies;
-    }
-    m->value_hash = hash_of(value), m->copies = 1;
-}
-
-// Follows the gaps of a run that has just taken a sample. A copy has the value of the sample before, unless
-// another server read it: a rate or a moving gauge differs a little between servers.
-static inline void measure_gaps(struct machine *m, const double *ts) {
-    const double gap_s = gap_before(ts);
-    if (m->count > 1) {
-        m->longest_gap_s = larger(m->longest_gap_s, gap_s);
-        m->pair_interval_s = larger(m->pair_interval_s, interval_of_pair(ts));
-        m->has_copies |= m->copies > 1 || may_take_turns(ts);
-        return;
-    }
-    // The gap before a run counts too, unless it was a pause. An interval recurs, and a pause does not.
-    const double recurring_s = larger(gap_before(ts - 1), larger(gap_before(ts - 2), gap_before(ts - 3)));
-    m->longest_gap_s = gap_s < INFINITY ? smaller(gap_s, smaller(recurring_s, USUAL_SCRAPE_S)) : 0;
-    m->pair_interval_s = m->has_copies = 0;
+// How far apart two samples must be to be two readings. Nothing is inferred: an interval that neither the policy
+// nor discovery gives is taken to be Prometheus's default, unless a replica label shows that there is one sender.
+static inline double interval_of(const struct rule *rule, int64_t variant, int64_t scrape_ms) {
+    if (rule->scrape_s || scrape_ms) return rule->scrape_s ? rule->scrape_s : scrape_ms / 1000.0;
+    const int origin = ORIGIN(variant);
+    if (origin == PLAIN || origin == ALERT || (origin == SCRAPE && LABELS(variant) && REPLICA(variant))) return 0;
+    return smaller(SLOWEST_SCRAPE_S, rule->unknown_after_s / 2);
 }
 
 // A busy server dates a scrape late, and so the next one seems early. Two scrapes are still this far apart.
@@ -199,21 +147,11 @@ static inline bool is_long_enough(const struct machine *m, const struct rule *ru
     return m->count >= samples_toward(rule, m->leads) && ts - m->first_ts >= span_toward(rule, m->leads) - ROUNDING_S;
 }
 
-// Whether the run is enough to change the state. It must last as long as so many real scrapes would. Copies
-// of one reading come close together, so its longest gap is the best guess at the interval. A run that
-// can hold no copies may come as unevenly as it likes.
+// Whether the run is enough to change the state. It must last as long as so many real scrapes would.
 static inline bool is_whole(const struct machine *m, const struct rule *rule, int64_t variant, double ts) {
-    const int origin = ORIGIN(variant);
     const double gaps = samples_toward(rule, m->leads) - 1, lasted_s = ts - m->first_ts;
     if (!is_long_enough(m, rule, ts)) return false;
-    if (origin == PLAIN) return !rule->is_queried || lasted_s >= 0.99 * gaps * rule->scrape_s;
-    double scrape_s = rule->scrape_s;
-    if (!scrape_s) {
-        if (m->count <= gaps * m->copies_usual) return false;
-        if (origin == SCRAPE && LABELS(variant) && REPLICA(variant)) return true;  // One server of a pair.
-        scrape_s = origin == SCRAPE ? m->pair_interval_s : USUAL_SCRAPE_S;
-    }
-    return (!m->has_copies || lasted_s >= (gaps - 0.5) * m->longest_gap_s) && lasted_s >= 0.99 * gaps * scrape_s;
+    return (ORIGIN(variant) == PLAIN && !rule->is_queried) || lasted_s >= 0.99 * gaps * rule->scrape_s;
 }
 
 // When the newest whole run began, for a rule with a span. The run in progress ends at `ts`, and is long enough.
@@ -243,23 +181,18 @@ struct tally {
 };
 
 // Two samples that are closer than this may be one reading. It goes by the same signs as `is_whole`.
-static inline double gap_of_readings(const struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
-    if (ORIGIN(variant) == PLAIN) return rule->is_queried ? least_gap(rule->scrape_s) : 0;
-    if (rule->scrape_s || ORIGIN(variant) != SCRAPE) return least_gap(rule->scrape_s ? rule->scrape_s : USUAL_SCRAPE_S);
-    if (LABELS(variant) && REPLICA(variant)) return 0;
-    const double last_s = gap_before(ts), before_s = gap_before(ts - 1);
-    const double longest_s = before_s < INFINITY ? smaller(larger(last_s, before_s), USUAL_SCRAPE_S) : 0;
-    return larger(least_gap(interval_of_pair(ts)), m->copies > 1 || may_take_turns(ts) ? 0.25 * longest_s : 0);
+static inline double gap_of_readings(const struct rule *rule, int64_t variant) {
+    return ORIGIN(variant) == PLAIN && !rule->is_queried ? 0 : least_gap(rule->scrape_s);
 }
 
 // The machine's last sample is at `ts`.
 static inline struct tally tally_bad(const struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
     const int64_t *bad = bad_beside(rule, ts);
-    const double gap_s = gap_of_readings(m, rule, variant, ts);
+    const double gap_s = gap_of_readings(rule, variant);
     struct tally found = {0, INFINITY, INT64_MAX, 0};
     for (int back = 0, next = 0; back < m->window && found.count < rule->samples && bad[-back] != AFRESH; back++) {
         if (!bad[-back] || back < next || found.first_ts - ts[-back] < gap_s) continue;
-        found.count++, found.first_ts = ts[-back], next = back + (rule->scrape_s ? 0 : m->copies_usual);
+        found.count++, found.first_ts = ts[-back], next = back;
         if (bad[-back] < found.first_position) found.first_position = bad[-back];
         if (bad[-back] > found.last_position) found.last_position = bad[-back];
     }
@@ -281,12 +214,7 @@ static inline bool step_out_of(struct machine *m, const struct rule *rule, int64
 static inline bool step_in_run(struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
     const int leads = m->leads;
     const bool is_timed = span_toward(rule, leads) > 0, leads_away = leads != NEITHER && leads != m->state;
-    if (leads_away && ORIGIN(variant) != PLAIN) {
-        measure_gaps(m, ts);
-    } else {
-        m->longest_gap_s = is_timed && m->count > 1 ? larger(m->longest_gap_s, gap_before(ts)) : 0;
-        m->pair_interval_s = m->has_copies = 0;
-    }
+    m->longest_gap_s = is_timed && m->count > 1 ? larger(m->longest_gap_s, gap_before(ts)) : 0;
     if (leads_away && is_whole(m, rule, variant, *ts)) {
         become(m, leads, *ts);
         m->proof_first = m->first_position, m->proof_last = m->last_position, m->window = 0;
@@ -317,7 +245,6 @@ HOT void step(
     struct machine *m, const struct rule *rule, int64_t variant, const double *ts, double value, int64_t position
 ) {
     const int leads = leads_by(rule, value);
-    if (ORIGIN(variant) != PLAIN) learn_copies(m, leads, value, gap_before(ts));
     if (leads != m->leads || !m->count)
         m->leads = leads, m->count = 0, m->first_ts = *ts, m->first_position = m->last_position = position;
     if (position < m->first_position) m->first_position = position;

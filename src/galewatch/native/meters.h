@@ -70,8 +70,6 @@ static inline struct counter *counter_of(struct row *row) { return (struct count
 #define OVERLAP_S 10.0  // For so long a process may still report after its successor has started.
 #define START_JITTER_S 1.0  // A start time that is worked out from an uptime wavers by this much.
 
-enum { SCRAPERS_MAX = 4 };
-
 // The start time of the sample that is dated `ts`, or 0.
 static inline double take_start(struct counter *counter, double ts) {
     const double start = counter->next_start;
@@ -87,28 +85,11 @@ static inline bool is_new_start(const struct counter *counter, const struct mark
     return start > counter->start + START_JITTER_S || (start >= newest->ts && counter->start < newest->ts);
 }
 
-// Whether a value below the newest may have been read before it. A scraper dates a sample when it asks, so with two
-// scrapers and a slow exporter, the later sample can be the lower. A scrape ends before that scraper's next begins,
-// so such a value is no lower than the counter was a few samples ago.
-//
-// A reset can look the same. It then loses under twice its own step if it is passed over, whereas a crossing that is
-// taken for a reset adds the whole total. A counter that was lately at zero may be restarting again and again, so it
-// is allowed a smaller fall, and hardly any if its samples keep one scraper's even beat.
-static inline bool may_have_crossed(struct row *row, const struct mark *newest, double ts, double value, double start) {
-    const struct counter *counter = counter_of(row);
-    const double gap_s = ts - newest->ts, least = newest[1 - SCRAPERS_MAX].value;
-    const bool has_one_sender = ORIGIN(row->variant) == PLAIN || REPLICA(row->variant);
-    if (has_one_sender || gap_s >= SLOWEST_SCRAPE_S || value < least) return false;
-    if (start && start == counter->start) return true;
-    const bool is_even = fabs(gap_s - counter->gap_s) <= TURN_JITTER_SHARE * gap_s;
-    return newest->value - value < newest->value / (least > 0 ? 2 : is_even ? 64 : 8);
-}
-
 enum step { RISEN, RESET, STALE, DOUBTFUL, UNTOLD };
 
 // What a counter did between its newest mark and a later sample. A STALE sample was read before that mark.
 // A DOUBTFUL step is a rise or a reset. The marks take it for a rise, which is the smaller.
-static inline enum step step_of(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double start) {
+static inline enum step step_of(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double start, double interval_s) {
     const struct counter *counter = counter_of(row);
     if (!newest->ts) return RISEN;
     if (is_new_start(counter, newest, start)) {
@@ -123,7 +104,8 @@ static inline enum step step_of(const struct table *t, struct row *row, const st
     }
     if (start < counter->start && ts - row->ended <= OVERLAP_S) return STALE;
     if (value >= newest->value) return RISEN;
-    return may_have_crossed(row, newest, ts, value, start) ? STALE : RESET;
+    // A scrape ends before its scraper's next begins. So only within one interval can the later sample be the older.
+    return (start && start == counter->start) || ts - newest->ts < least_gap(interval_s) ? STALE : RESET;
 }
 
 #define LAG_CREEP 0.05  // The least lag rises by this share of each gap, so that it follows a clock which falls behind.
@@ -148,14 +130,14 @@ static inline bool may_have_stepped(const struct table *t, struct row *row, cons
 // three marks span over a quarter, so the window holds at most eight. `row->ended` dates the last reset.
 // `dated` is the earlier of `ts` and the sample's arrival, as `row->heard` is for the newest mark.
 // The true rate may be higher by the row's `doubt`.
-static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double time, double *value) {
+static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double time, double interval_s, double *value) {
     struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
     const bool is_timed = follow_clock(t, row, ts, dated, *value);
     struct counter *counter = counter_of(row);
     struct past *past = past_of(row);
     const double start = take_start(counter, ts);
     if (ts > newest->ts) {
-        enum step step = step_of(t, row, newest, ts, *value, start);
+        enum step step = step_of(t, row, newest, ts, *value, start, interval_s);
         if (step == STALE) return false;
         if (step == RISEN && may_have_stepped(t, row, newest, ts, *value, time)) step = UNTOLD;
         const double least_s = past->least_lag_s + LAG_CREEP * (time - row->ahead_from);

@@ -109,7 +109,11 @@ def meter_of(policy: Policy, signal: str) -> Rule:
     declared = policy.signals[signal]
     if declared.rate_s:
         return Rule(
-            unknown_after_s=policy.unknown_after_s, window_s=declared.rate_s, meter=RATE, marks=RATE_MARKS
+            scrape_s=policy.scrape_interval_s or 0.0,
+            unknown_after_s=policy.unknown_after_s,
+            window_s=declared.rate_s,
+            meter=RATE,
+            marks=RATE_MARKS,
         )
     rules = [
         rule
