@@ -8,7 +8,7 @@ import numpy as np
 
 from galewatch.evidence.answers import FAILED, Answered
 from galewatch.evidence.changes import Changes
-from galewatch.evidence.deploys import backlog, copies
+from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.deploys.ledger import BLANK
@@ -120,10 +120,11 @@ class Statements:
         if declared.role == "deploy" and event.version in (None, UNKNOWN):
             if event.is_notice:
                 self._deploys.hole(series, Hole(event.ts, event.position, event.sent_ts), position)
+        elif declared.role == "deploy" and event.version and event.kinship & UNDATED:
+            # It may be a copy, or be late, so it says only that some version may have come.
+            self._deploys.hole(series, Hole(event.ts, event.position, event.sent_ts), position)
         elif declared.role == "deploy" and event.version:
             notice = Notice(event.version, event.ts, event.position, event.sent_ts)
-            if event.kinship & UNDATED:
-                notice = copies.untimed(notice, self._seen.histories.by_series.get(series, ()))
             review_at = self._seen.histories.ledgers.get(series, BLANK).review_at
             if not self._deploys.take_if_idle(series, notice, position):
                 self._deploys.notice(series, notice, position)

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from galewatch.evidence.deploys.copies import RESENT_WITHIN_S
+RESENT_WITHIN_S = 900.0
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.otlp import decode_logs

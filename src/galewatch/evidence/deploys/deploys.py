@@ -12,7 +12,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
-from galewatch.evidence.deploys import copies, repeats, timeline
+from galewatch.evidence.deploys import repeats, timeline
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing, presumed_census
 from galewatch.evidence.deploys.histories import longest_window_s, rollback_symptoms
 from galewatch.evidence.deploys.holes import Hole, with_hole
@@ -80,15 +80,8 @@ class Deploys:
     def notice(self, series: int, new: Notice, position: int) -> None:
         """Takes a notice when the log is at `position`."""
         old = self._histories.of(service := self._world.subject_name(series, "service"))
-        ledger, topology = self._histories.ledgers.get(series, BLANK), self._world.topology
-        slot = topology.targets["service"][service]
-        # The periods in `ledger.unready` are the whole service's, so they miss pods that were stuck beside
-        # an earlier version's.
-        if new.ts < old[-1].ts and old[-1].never_ready and ledger.unversioned_ready_until <= new.ts:
-            new = replace(new, never_ready=True)  # As it would have been found, had it come in order.
-        if copies.is_contradicted(new, old, topology.census(slot), topology.versions[slot]):
-            self._histories.put(series, replace(ledger, contradicted=new))
-        elif (history := timeline.with_notice(old, new)) is not old:
+        ledger = self._histories.ledgers.get(series, BLANK)
+        if (history := timeline.with_notice(old, new)) is not old:
             if echoes := self._echoes_in_place(service, new) if new.version != old[-1].version else []:
                 ledger = ledger.with_echoes([*ledger.echoes, *echoes], self._seen.time)
             self.derive(series, old, history, ledger, position)
@@ -165,7 +158,7 @@ class Deploys:
         """Stores the timeline that follows from the notices of `history`, and from a ledger."""
         service, topology = self._world.subject_name(series, "service"), self._world.topology
         census = topology.census(slot := topology.targets["service"][service])
-        history, ledger = timeline.arranged(*copies.with_confirmed(history, ledger, census, self._seen.time))
+        history, ledger = timeline.arranged(history, ledger)
         listed = presumed_census(topology, slot) if topology.lists_instances(slot) else None
         history = timeline.with_rollouts(history, ledger, listed, self.window_s)
         history, is_unjudged = _with_standing_verdicts(history)

@@ -49,6 +49,8 @@ class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     cut_short_since: float = math.inf
     """When those became too many for chance."""
     counts_from: Waits = ()
+    served: bool | None = None
+    """If it was listed beside instances with no version: whether most were ever ready on it meanwhile."""
 
 
 class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

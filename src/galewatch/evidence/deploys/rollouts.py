@@ -238,6 +238,9 @@ class Rollouts:
             ledger, census = self._with_cut_short(ledger, slot, history, move.left), topology.census(slot)
             if (old := self._touched.old_census.get(slot)) is not None:
                 ledger = self._with_unreadiness(self._with_readiness(ledger, slot, old), slot, current, old)
+            for its in map(bounded, filter(None, census)) if None in census else ():
+                served = ledger.rollouts.get(its, NO_ROLLOUT).served or is_mostly_ready(census, its)
+                ledger = _with_rollout(ledger, its, served=served)
             if None in census or ledger.unready or ledger.unversioned_ready_until > -math.inf:
                 ledger = self._with_unready_periods(ledger, slot)
             is_ready = is_mostly_ready(census, current.version)

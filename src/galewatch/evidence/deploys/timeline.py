@@ -191,7 +191,8 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         has_crashed = unready_since + UNREADY_S <= unready_until < math.inf and end <= unready_until + LATE_S
         counts_from = _counts_from(rollout, ledger, start) if rollout.counts_from or ledger.echoes else ()
         for one in stint:
-            may_be_unready = not is_past or one.never_ready or _was_unready(one, end, ledger)
+            is_unserved = one.never_ready or rollout.served is False
+            may_be_unready = not is_past or is_unserved or _was_unready(one, end, ledger)
             found.append(
                 replace(
                     one,

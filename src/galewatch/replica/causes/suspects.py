@@ -486,11 +486,10 @@ class Inquiry:
         return False
 
     def _is_tied_with(self, dependency: int, reading: Reading) -> bool:
-        """Whether nothing tells which of the two broke the other: the service's errors did not begin with
-        the deploy, do not keep to a part of its instances, and were not seen a sample sooner."""
+        """Whether nothing tells which of the two broke the other: the service's errors
+        do not keep to a part of its instances, and were not seen a sample sooner."""
         return (
-            self._has_served
-            and dependency in self._draws.dependencies(self._service)  # Farther ones act only through these.
+            dependency in self._draws.dependencies(self._service)  # Farther ones act only through these.
             and self._panorama.fails(self._service)
             and not self._came_later(dependency, reading)
         )
@@ -505,7 +504,7 @@ class Inquiry:
         # In a cycle every such witness is downstream of the deploy, if only by way of the dependency.
         other_ways = self._upstream(witness, lambda services: services - {dependency})
         return reading.ratio < FAILING and (
-            not self._has_served or self._came_later(witness, its) or self._service in other_ways
+            self._came_later(witness, its) or self._service in other_ways
         )
 
     def _came_later(self, other: int, reading: Reading) -> bool:
