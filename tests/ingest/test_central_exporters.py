@@ -3,8 +3,8 @@
 import random
 
 import pytest
-
 from galewatch.ingest.central_exporters import CentralExporters
+
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.scrape_targets import LAPSES_AFTER_S
 from galewatch.ingest.series import SeriesReader

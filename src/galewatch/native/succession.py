@@ -98,7 +98,9 @@ class Scrapes(NamedTuple):
         known, counts = self._with_own(up) if self.namesakes < 0 else self._with_namesake(up)
         if not counts:
             return known._with_anyones(up, silence_s) if known.namesakes <= _ANY_OF_ITS_SITE else known
-        return known._with_scrape(up.ts, up.value, heard, settles_s, silence_s)._with_witness(up, settles_s, silence_s)
+        return known._with_scrape(up.ts, up.value, heard, settles_s, silence_s)._with_witness(
+            up, settles_s, silence_s
+        )
 
     def _with_own(self, up: Up) -> tuple["Scrapes", bool]:
         """And whether that `up` counts. One site too may have many agents at the address."""
@@ -171,7 +173,9 @@ class Scrapes(NamedTuple):
         is_covered = self.witness_from < settled and 0 < self.failed_from < settled
         return self._replace(witness_to=up.ts, failed_from=settled if is_covered else self.failed_from)
 
-    def _with_scrape(self, ts: float, value: float, heard: float, settles_s: float, silence_s: float) -> "Scrapes":
+    def _with_scrape(
+        self, ts: float, value: float, heard: float, settles_s: float, silence_s: float
+    ) -> "Scrapes":
         """Failures within `settles_s` of each other are one outage."""
         if math.isnan(value):
             return self._replace(removed=max(self.removed, ts))

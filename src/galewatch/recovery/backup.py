@@ -96,7 +96,10 @@ def _require_the_end(copy: Remains, witnessed: int) -> None:
 def _require_no_gap(copy: Remains) -> None:
     """Each entry up to the snapshot is in a segment, is archived, or has expired."""
     reached = max(copy.expired(), copy.latest().retention.horizon).index
-    for first, last in [*sorted((one.first_index, one.last_index) for one in copy.sealed), (copy.ledger().last.index + 1, 0)]:
+    for first, last in [
+        *sorted((one.first_index, one.last_index) for one in copy.sealed),
+        (copy.ledger().last.index + 1, 0),
+    ]:
         if first > reached + 1:
             raise InvalidInput(f"this member lacks entries {reached + 1} to {first - 1}, so back up another")
         reached = max(reached, last)

@@ -137,7 +137,10 @@ def read_past_damage(folders: list[Remains]) -> None:
         for path in list(remains.damaged):
             copies = []
             for one in remains, *(other for other in folders if other is not remains):
-                names = path.name, *{path.name.removesuffix(DAMAGED) + its for its in ("", DAMAGED)} - {path.name}
+                names = (
+                    path.name,
+                    *{path.name.removesuffix(DAMAGED) + its for its in ("", DAMAGED)} - {path.name},
+                )
                 for name in names:
                     with contextlib.suppress(OSError):
                         copies.append((one.data / "log" / name).read_bytes())

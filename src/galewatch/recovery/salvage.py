@@ -120,7 +120,10 @@ class Salvage:
 
 def salvage(folders: list[Remains]) -> Salvage:
     cut = (one.data for one in folders if any(one.data.glob("log/*.open.damaged")))
-    folders = [*folders, *(Remains.read(data, before_cuts=True) for data in cut)]  # Each is as an older backup.
+    folders = [
+        *folders,
+        *(Remains.read(data, before_cuts=True) for data in cut),
+    ]  # Each is as an older backup.
     generations = [remains.generation() for remains in folders]
     generation = max(generations)
     outdated = [remains for remains, own in zip(folders, generations, strict=True) if own < generation]

@@ -1,8 +1,8 @@
 """A second exporter that starts as the first stops looks like a move. Only the rest of the fleet can tell."""
 
 import pytest
-
 from galewatch.evidence.facts.doubles import REMEMBERED_S
+
 from galewatch.evidence.frames.variants import ENDED
 from galewatch.gate.upgrade.from_0_7 import look_for_second_exporters
 from galewatch.native.layouts import YOUNG

@@ -1,8 +1,8 @@
 """Bugs 2733 and 2734, which had no test."""
 
 from galewatch.gate import records
-from tests.gate.actions.test_several_drains import WAITS, drain, ecc, undo
-from tests.gate.actions.test_undos_of_one_drain import drained, goes_ahead
+from tests.gate.actions.test_several_drains import WAITS, drain, undo
+from tests.gate.actions.test_undos_of_one_drain import drained
 
 
 def test_2734_a_live_undo_waits_for_one_in_shadow_and_pages():

@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-RESENT_WITHIN_S = 900.0
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.otlp import decode_logs
@@ -14,6 +13,7 @@ from galewatch.log.entries import Kind
 from tests.gate.pods import Web, pods
 from tests.ingest.decoding import attributes
 
+RESENT_WITHIN_S = 900.0
 HOSTS = 0, 1, 2
 
 

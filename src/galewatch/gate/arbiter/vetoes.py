@@ -86,7 +86,12 @@ class Vetoes:
                     self._place(replace(one.hold, until="person"), one.since)
                 elif self._has_recovered(need, one, level):
                     self._end_by_recovery(one)
-            elif one.hold.until == "deploy" and level.notices and within_s and self._has_next_deploy(need, one, level, within_s):
+            elif (
+                one.hold.until == "deploy"
+                and level.notices
+                and within_s
+                and self._has_next_deploy(need, one, level, within_s)
+            ):
                 self._end(one)
 
     def _has_next_deploy(self, need: Need, veto: Placed, level: Level, within_s: float) -> bool:

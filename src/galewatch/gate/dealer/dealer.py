@@ -237,7 +237,10 @@ class Dealer:
             return request
         host, name = str(params["host"]), str(params.get("instance", ""))
         topology = self.world.topology
-        if request.target not in topology.targets["service"] or topology.instance(request.target, host, name) is not None:
+        if (
+            request.target not in topology.targets["service"]
+            or topology.instance(request.target, host, name) is not None
+        ):
             return request
         cause = f"params: {request.target} has no instance {name!r} on {host!r}"
         return records.Refused(request, "invalid", cause, key=request.key, author=request.author)

@@ -81,9 +81,7 @@ def item_levels(
             level = replace(level, blind_since=min(was.blind_since, whole.time))
             if items.is_only_unsettled(item):
                 level = replace(level, unsettled_since=min(was.unsettled_since, whole.time))
-        elif level.has_gone and (
-            not was.has_gone or was.left_at < NEVER
-        ):
+        elif level.has_gone and (not was.has_gone or was.left_at < NEVER):
             level = replace(level, went_at=position)
         if level is not QUIET:
             levels[item] = level

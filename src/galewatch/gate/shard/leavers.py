@@ -12,7 +12,9 @@ from galewatch.policy.topology import Topology
 from galewatch.policy.world import Need
 
 
-def failing_instances(patch: Patch, among: Collection[Need], seen: Observations) -> Iterator[tuple[Need, int]]:
+def failing_instances(
+    patch: Patch, among: Collection[Need], seen: Observations
+) -> Iterator[tuple[Need, int]]:
     world = seen.world
     kinds = [
         kind for kind, one in world.policy.actions.items() if not (one.reverts_deploy_within_s or one.undoes)

@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from galewatch.cluster.config import ZONES
 from galewatch.evidence.causes import Culprit
@@ -155,9 +154,7 @@ class Shard:
     def state(self) -> ShardState:
         """All but the evidence."""
         due, lines = dict.fromkeys(self._needs.due), self._lines.places
-        own = ShardState(
-            Observed(), self.dismissals, self.watches, due, lines, self._away, self._common
-        )
+        own = ShardState(Observed(), self.dismissals, self.watches, due, lines, self._away, self._common)
         return ShardState.joined([own])
 
     # Questions

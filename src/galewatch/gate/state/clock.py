@@ -52,7 +52,10 @@ class Clock(msgspec.Struct):
             # Nobody knows how long the gap between two leaders was.
             self.recent.clear()
             self.resumed = entry.time if entry.time - self.time > DOWN_S else self.resumed
-        if self.index and (step_s := round((entry.time - self.time) - (entry.steady - self.steady))) >= STEP_S_MIN:
+        if (
+            self.index
+            and (step_s := round((entry.time - self.time) - (entry.steady - self.steady))) >= STEP_S_MIN
+        ):
             self.stepped_s += step_s
         self.index, self.term, self.position = entry.index, entry.term, entry.last
         self.time, self.steady = entry.time, entry.steady

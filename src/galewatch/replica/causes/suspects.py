@@ -503,9 +503,7 @@ class Inquiry:
             return True
         # In a cycle every such witness is downstream of the deploy, if only by way of the dependency.
         other_ways = self._upstream(witness, lambda services: services - {dependency})
-        return reading.ratio < FAILING and (
-            self._came_later(witness, its) or self._service in other_ways
-        )
+        return reading.ratio < FAILING and (self._came_later(witness, its) or self._service in other_ways)
 
     def _came_later(self, other: int, reading: Reading) -> bool:
         """Whether another service has begun to fail, but was seen well after this one had."""
