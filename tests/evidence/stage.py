@@ -32,11 +32,14 @@ def fleet(hosts=4, version="v1", services=("cart",), on=None):
     return parse_inventory(msgspec.json.encode(inventory))
 
 
-def edited(*replacements):
+def edited(*replacements, scrape_s=1):
+    """The default policy. It declares an interval, since most scenes scrape every second."""
     text = default_policy_text().decode()
     for old, new in replacements:
         assert old in text
         text = text.replace(old, new)
+    if scrape_s and "\nscrape_interval_s:" not in text:
+        text += f"\nscrape_interval_s: {scrape_s}\n"
     return parse_policy(text.encode())
 
 

@@ -158,23 +158,24 @@ def test_rows_that_their_times_cannot_order_make_no_run_when_they_are_sent_again
 
 
 def test_a_pair_half_an_interval_apart_needs_three_scrapes():
-    stage = Stage()
+    stage = Stage(edited(scrape_s=15))
     states = [scrape(stage, {OLD: value}, times=2, gap_s=7.5) for value in (0, 0, 50, 50, 50)]
     assert states == ["clear"] * 4 + ["firing"]
 
 
 @pytest.mark.parametrize(("copies", "gap_s"), [(2, 5), (5, 1), (15, 1)])
-def test_a_sender_whose_values_show_that_it_repeats_each_reading_needs_three_readings(copies, gap_s):
-    stage = Stage()
+def test_a_sender_that_repeats_each_reading_needs_three_readings(copies, gap_s):
+    stage = Stage(edited(scrape_s=copies * gap_s))
     values = 0.1, 0.3, 0.2, 0.4, 50, 0.1, 50, 60, 70
     states = [scrape(stage, {OLD: value}, times=copies, gap_s=gap_s) for value in values]
     assert states == ["clear"] * 8 + ["firing"]
 
 
 def test_a_series_that_gateways_take_for_a_scrape_and_for_a_rule_is_one_and_is_a_rule():
-    stage, rule = Stage(), disk(origin=Origin.RULE)
-    states = [scrape(stage, {one: 50}) for one in (OLD, rule, *[OLD] * 30)]
-    assert (states.index("firing"), stage.rows()) == (30, 1)
+    stage = Stage(edited(scrape_s=None))
+    scraped, rule = (variant(origin, {"disk": "sda"}, "replica") for origin in (Origin.SCRAPE, Origin.RULE))
+    states = [scrape(stage, {which: 50}, gap_s=10) for which in (scraped, rule, *[scraped] * 12)]
+    assert (states.index("firing"), stage.rows()) == (12, 1)
 
 
 def delta(stage, start, end, value):

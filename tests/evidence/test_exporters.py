@@ -19,6 +19,7 @@ from tests.runbooks.gateway import Gateway
 POLICY = """
 unknown_after_s: 120
 resolved_for_s: 60
+scrape_interval_s: 15
 signals: {heat: {of: host}, load: {of: host}, burn_in: {of: host, role: fact}}
 conditions: {bad: {signal: heat, fires: {above: 0.5}, clears: {below: 0.5}}}
 actions:

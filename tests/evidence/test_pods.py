@@ -7,7 +7,7 @@ import pytest
 from galewatch.evidence.deploys.traces import Standing, traces_of, word_of
 from galewatch.evidence.event import Event, pod_number
 from galewatch.evidence.frames.variants import ENDED, Origin, variant
-from tests.evidence.stage import Stage
+from tests.evidence.stage import Stage, edited
 
 
 def scrape(stage, times=1, gap_s=1, late_s=0, **values):
@@ -39,7 +39,7 @@ def test_each_pod_is_an_instance_in_the_place_of_its_hosts_entry():
 
 @pytest.mark.parametrize("gap_s", [0.5, 15, 30])
 def test_a_pod_counts_until_it_has_missed_three_scrapes_and_both_changes_are_told(gap_s):
-    stage = Stage()
+    stage = Stage(edited(scrape_s=gap_s))
     scrape(stage, 5, gap_s, a=0.5, b=0)
     stage.notes.moves.clear()
     assert (scrape(stage, 3, gap_s, b=0), stage.notes.moves) == ({"a": "firing", "b": "clear"}, [])

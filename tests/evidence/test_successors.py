@@ -17,8 +17,7 @@ BAD, GOOD = disk(address="bad"), disk(address="good")
 @pytest.mark.parametrize("jitter_s", [0, 0.08])
 @pytest.mark.parametrize("seed", range(10))
 def test_servers_whose_values_differ_make_no_run_of_two_scrapes(servers, jitter_s, seed):
-    """Three are known by the scrapes before. Two are known even in a new series."""
-    draw, stage = random.Random(seed), Stage()
+    draw, stage = random.Random(seed), Stage(edited(scrape_s=6))
     began, states = stage.time, []
     for number, value in enumerate([0] * 3 * (servers - 2) + [50, 50, 0, 0, 50, 50, 50]):
         for server in range(servers):
@@ -118,8 +117,8 @@ def test_after_a_reboot_a_younger_exporter_does_not_pay_for_another():
 
 
 def test_a_twin_that_was_clear_all_along_does_not_pay_with_copies_of_one_reading():
-    """Every reading is sent five times, a second apart, and the policy declares no interval."""
-    stage, old, twin = Stage(), disk(replica="a"), disk(replica="b")
+    """Every reading is sent five times, a second apart."""
+    stage, old, twin = Stage(edited(scrape_s=5)), disk(replica="a"), disk(replica="b")
     for number in range(4):
         scrape(stage, {old: 50 + number, twin: 5 + number / 10}, times=5)
     for number in range(26):
@@ -138,7 +137,7 @@ def test_an_exporter_that_read_bad_too_while_the_old_one_ran_is_its_successor():
 @pytest.mark.parametrize("servers", [2, 3])
 @pytest.mark.parametrize(("interval_s", "jitter_s"), [(6, 0.3), (6.3, 0), (15.4, 0.5)])
 def test_servers_off_the_whole_second_make_no_run_of_two_scrapes(interval_s, jitter_s, servers):
-    draw, stage = random.Random(0), Stage()
+    draw, stage = random.Random(0), Stage(edited(scrape_s=interval_s - jitter_s))
     began, states = stage.time, []
     for number, value in enumerate([0, 0, 0, 50, 50, 0, 0, 50, 50, 50]):
         for server in range(servers):

@@ -99,7 +99,7 @@ def test_labelled_twins_keep_their_own_runs_and_a_dead_one_is_forgotten():
 
 @pytest.mark.parametrize("offsets", [[0.01], [2], [3.5], [5], [7.4], [9], [13], [0.1, 0.1]])
 def test_servers_with_no_replica_label_need_three_scrapes_between_them(offsets):
-    stage, states = Stage(), []
+    stage, states = Stage(edited(scrape_s=15)), []
     for value in 0, 50, 50, 50:
         for gap_s in 15 - sum(offsets), *offsets:
             stage.hardware(value, variant=SDA, gap_s=gap_s)
@@ -108,7 +108,7 @@ def test_servers_with_no_replica_label_need_three_scrapes_between_them(offsets):
 
 
 def test_a_pair_with_no_replica_label_needs_three_scrapes_to_clear_too():
-    stage, states = Stage(), []
+    stage, states = Stage(edited(scrape_s=15)), []
     for value in *[50] * 8, 0, 0, 0:
         for gap_s in 9, 6:
             stage.hardware(value, variant=SDA, gap_s=gap_s)
@@ -137,21 +137,12 @@ def test_a_pause_before_a_run_does_not_delay_it(pause_s):
 
 
 def test_a_long_gap_that_recurs_is_the_interval_and_no_pause():
-    stage, states = Stage(), []
+    stage, states = Stage(edited(scrape_s=15)), []
     for value in *[0] * 5, *[50] * 5, 0, 0, 0:
         for gap_s in 13, 1, 1:
             stage.hardware(value, variant=SDA, gap_s=gap_s)
         states.append(stage.state())
     assert states == ["clear"] * 7 + ["firing"] * 5 + ["clear"]
-
-
-def test_a_pair_that_has_missed_a_scrape_still_needs_three():
-    stage, states = Stage(), []
-    for value, pause_s in (0, 0), (0, 0), (0, 0), (50, 15), (50, 0), (50, 0):
-        for gap_s in 9 + pause_s, 6:
-            stage.hardware(value, variant=SDA, gap_s=gap_s)
-        states.append(stage.state())
-    assert states[-3:] == ["clear", "clear", "firing"]
 
 
 def test_a_lone_server_with_jitter_needs_no_fourth_scrape():
@@ -161,10 +152,10 @@ def test_a_lone_server_with_jitter_needs_no_fourth_scrape():
     assert stage.state() == "firing"
 
 
-@pytest.mark.parametrize(("one", "declared", "scrape_s"), [(RULE, "", 15), (RULE, 5, 5), (SDA, 5, 5)])
+@pytest.mark.parametrize(("one", "declared", "scrape_s"), [(RULE, "", 60), (RULE, 5, 5), (SDA, 5, 5)])
 def test_a_rule_that_runs_each_second_needs_three_scrapes(one, declared, scrape_s):
     stage = Stage(edited(("format: 1", f"format: 1\nscrape_interval_s: {declared or 'null'}")))
-    stage.hardware(0, *[50] * 2 * scrape_s, variant=one)
+    stage.hardware(0, *[50] * (2 * scrape_s - scrape_s // 60), variant=one)
     assert (stage.state(), stage.reading().run) == ("clear", 2)
     stage.hardware(50, variant=one)
     assert stage.state() == "firing"

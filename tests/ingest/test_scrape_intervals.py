@@ -75,9 +75,13 @@ def test_a_healthy_copy_still_breaks_a_run():
     assert "firing" not in states("30s", [(value, 15) for value in [50, 0] * 5])
 
 
-def test_another_jobs_interval_or_one_that_the_policy_overrides_delays_nothing():
-    readings, policy = [(50, 1)] * 3, policy_with() + b"\nscrape_interval_s: 1\n"
-    assert states("30s", readings, job="other")[-1] == states("30s", readings, policy=policy)[-1] == "firing"
+@pytest.mark.parametrize(
+    ("job", "declared", "interval_s"),
+    [("node", 5, 30), ("node", 50, 30), ("other", 5, 5), ("other", "null", 60)],
+)
+def test_a_jobs_own_interval_comes_before_the_policys_and_that_before_a_minute(job, declared, interval_s):
+    policy = policy_with() + f"\nscrape_interval_s: {declared}\n".encode()
+    assert states("30s", [(50, 5)] * 30, job, policy).index("firing") == 2 * interval_s / 5
 
 
 def test_a_late_scrape_costs_a_busy_server_no_sample():

@@ -23,6 +23,7 @@ def policy(signal, fields=None, **labels):
     return yaml.safe_dump(
         {
             "format": 1,
+            "scrape_interval_s": 1,
             "signals": {signal: {"of": "host"} | (fields or {})},
             "conditions": {"bad": {"signal": signal, "fires": {"above": 10}, "clears": {"below": 1}}},
             "actions": {"drain_host": {"target": "host", "when": [{"condition": "bad", "is": "firing"}]}},
@@ -97,7 +98,7 @@ def changes(found):
         (written("new", {"node": "h5"}), "h5"),
         (written("new", {"host": "h0", "exported_host": "h5"}), "h5"),
         (written("new", {"host": "h5", "disk": "a"}, {"host": "h5", "disk": "b"}), "h5"),
-        (written("new", {"host": "h5"}, agent="Prometheus/3.5.0"), None),  # A rule's run must last 30 s.
+        (written("new", {"host": "h5"}, agent="Prometheus/3.5.0"), "h5"),
         (exported("gauge", {"node": "h5"}, host="h0"), "h5"),
         (exported("sum", {}, host="h5"), None),
         (logged(is_dated=True), "h5"),

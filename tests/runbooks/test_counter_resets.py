@@ -17,6 +17,7 @@ from tests.ingest.decoding import attributes, field, metrics, write_request_2
 from tests.runbooks.gateway import Gateway
 
 POLICY = """
+scrape_interval_s: 5
 labels: {replica: [replica]}
 signals: {errors: {of: host, metric: errors_count, rate_s: 60}}
 conditions: {bad: {signal: errors, fires: {above: 5}, clears: {below: 1}}}
@@ -74,7 +75,7 @@ def test_a_rate_stays_near_the_truth_however_its_samples_are_delayed_repeated_an
     route, has_starts, per_s = rng.choice(WITH_STARTS), seed % 2, rng.choice([0.5, 10])
     began = gateway.time
     for gateway.time, ts, value, start in seen_by_two_scrapers(rng, began, per_s):
-        send(gateway, route, ts, value, start * has_starts)
+        send(gateway, route, ts, value, start * has_starts, job="node")
         if gateway.time > began + 75:
             # What a counter gains between its last scrape and its end is never seen. With no start time,
             # a crossing in its first seconds looks just like a second reset.
@@ -170,6 +171,7 @@ def test_a_counters_start_is_no_reading_for_a_signal_that_takes_it_as_a_level(is
     ]
     limits = "fires: {above: 5}, clears: {below: 1}"
     gateway = Gateway(
+        "scrape_interval_s: 15\n"
         f"signals: {{{', '.join(signals[:: -1 if is_level_first else 1])}}}\n"
         f"conditions: {{bad: {{signal: errors, {limits}}}, high: {{signal: all, {limits}}}}}\n"
     )

@@ -8,6 +8,7 @@ from tests.runbooks.gateway import ROUTES, Gateway
 from tests.runbooks.site import policy_of
 
 RATE = """
+scrape_interval_s: 0.5
 signals: {errors: {of: host, metric: errors_total, rate_s: 60}}
 conditions: {bad: {signal: errors, fires: {above: 5}, clears: {below: 1}}}
 """

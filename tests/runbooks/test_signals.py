@@ -15,6 +15,7 @@ from tests.runbooks.gateway import ROUTES, Gateway
 from tests.runbooks.site import policy_of
 
 UNITS = """
+scrape_interval_s: 1
 signals:
   unit: {of: host, where: [state=odd]}
   failed: {of: host, metric: unit, where: [state=failed, name=~app-.*]}
@@ -125,6 +126,7 @@ def test_a_number_is_refused_or_counts_for_its_own_signal_and_none_that_could_be
 @pytest.mark.parametrize(("where", "labels"), [("[type=Ready]", {"type": "Ready"}), ("[]", {})])
 def test_a_renamed_metric_reaches_its_signal_by_every_route(route, where, labels):
     gateway = Gateway(f"""
+scrape_interval_s: 1
 labels: {{signals: {{kubernetes_node_condition: ready}}}}
 signals: {{ready: {{of: host, where: {where}}}}}
 conditions: {{down: {{signal: ready, fires: {{below: 0.5}}, clears: {{above: 0.5}}}}}}
@@ -193,6 +195,7 @@ def test_the_fold_has_the_labels_of_what_fires_and_keeps_no_others(route):
 @pytest.mark.parametrize("route", ROUTES)
 def test_the_fold_has_the_labels_of_a_rate_that_fires_after_a_silence(route):
     gateway = Gateway(
+        "scrape_interval_s: 1\n"
         "signals: {drops: {of: host, metric: drops_total, rate_s: 5}}\n"
         "conditions: {bad: {signal: drops, fires: {above: 5}, clears: {below: 1}}}"
     )

@@ -50,6 +50,10 @@ _POINT_CLASSES: dict[int, Any] = {
 }
 _WRONG_RECORD = InvalidInput, RecursionError
 """What reading a parsed value raises, if it has two types at once or is nested too deeply."""
+_OF_A_SCRAPE_TARGET = frozenset(
+    ("server.address", "server.port", "url.scheme", "net.host.name", "net.host.port", "http.scheme")
+)
+"""What a Collector's Prometheus receiver puts in a resource, under today's names and the earlier ones."""
 _SUFFIXES = "", "_count", "_sum"
 _JSON_FIELDS = (
     "key",
@@ -86,6 +90,7 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
             if shared is None or scope is None or own is None:
                 yield wrong(name, UNREADABLE)
             else:
+                known |= 0 if _is_scraped(shared, own) else provenance.ONE_WRITER
                 yield collector.read(
                     name, shared | own, scrape, None, not level, _news(shared, own), scope, known, ts=at
                 )
@@ -109,6 +114,11 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)
     starts = np.where(points["is_delta"] | ~is_level, points["start"], 0)
     return collector.collect_with_starts(series, traits, ts, value, variants, starts)
+
+
+def _is_scraped(shared: Attributes, own: Attributes) -> bool:
+    """Whether a point was scraped from a target. OTLP gives every other stream a single writer."""
+    return "job" in shared or "job" in own or not _OF_A_SCRAPE_TARGET.isdisjoint(shared)
 
 
 def _points_in_protobuf(body: bytes, collector: Collector) -> tuple[Points, Describe]:

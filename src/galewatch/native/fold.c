@@ -47,6 +47,8 @@ struct sample {
     bool by_host;
 };
 
+static inline float discovered_of(const struct sample *s) { return s->scrape_ms / 1000.0f; }
+
 // Finding a sample's row
 
 static inline bool is_alert(int64_t variant) { return ORIGIN(variant) == ALERT; }
@@ -243,17 +245,16 @@ HOT bool is_repeat(const struct row *row, const struct sample *s) {
     return false;
 }
 
-// Whether a sample would add to a run although it is less than one scrape from its neighbour in that run. It is
-// then a second server's view of the same scrape, or a recording rule's. The policy's own interval comes first.
+// The window of a rule with `out_of` holds only so many samples, so copies of one scrape must not fill it. True
+// if a sample would count in that window, and agrees with a neighbour that is less than one interval away.
 static inline bool is_same_scrape(const struct table *t, const struct row *row, const struct sample *s) {
     const int leads = leads_to(t, row, s->value);
-    if (t->rule.scrape_s || leads == NEITHER || leads == row->state) return false;
-    const double *ts = BUFFER_TS(t, row), scrape_s = least_gap(interval_of(&t->rule, s->variant, s->scrape_ms));
-    if (scrape_s <= 0) return false;
+    if (!t->rule.out_of || row->state == FIRING || (leads != FIRING && row->toward != FIRING)) return false;
+    const double *ts = BUFFER_TS(t, row), gap_s = least_gap(interval_of(&t->rule, s->variant, discovered_of(s)));
     int next = 0;
     while (next < DEPTH && ts[next] <= s->ts) next++;
     for (int place = next ? next - 1 : 0; place <= next && place < DEPTH; place++)
-        if (fabs(s->ts - ts[place]) < scrape_s && leads_to(t, row, row->value[place]) == leads) return true;
+        if (fabs(s->ts - ts[place]) < gap_s && leads_to(t, row, row->value[place]) == leads) return true;
     return false;
 }
 
@@ -516,6 +517,10 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const bool stays_a_rule = ORIGIN(row->variant) == RULE && FAMILY(row->variant);
     set_variant(t, row, stays_a_rule ? (s->variant & ~3) | RULE : s->variant);
     row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
+    // The buffer is replayed under the new interval, which must not take back a change of state that lies in it.
+    // A gateway that has just started may not know the interval yet.
+    const bool is_forgotten = !s->scrape_ms && row->base.discovered_s > ONE_WRITER_S;
+    if (row->state == row->base.state && !is_forgotten) row->base.discovered_s = discovered_of(s);
     if (brings_a_target(t, row, s)) set_target(t, row, s->target), news |= alert || row->flags & OWES ? CHANGED : END;
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
     if (has_one_sample(t, row) && leads_to(t, row, row->value[DEPTH - 1]) == FIRING && series_of(t, row->slot)->strangers) {
@@ -815,7 +820,7 @@ __attribute__((noinline)) static bool measure(struct table *const *tables, int64
     if (!row) return false;
     if (text) s->scrape_ms = 0;
     const bool counts = text ? count_text(t, row, s->ts, text == NO_MATCH ? 0 : s->stamp * 0x9E3779B1u + text, &s->value)
-                             : measure_rate(t, row, s->sent_ts, s->ts, s->time, interval_of(&t->rule, s->variant, s->scrape_ms), &s->value);
+                             : measure_rate(t, row, s->sent_ts, s->ts, s->time, discovered_of(s), &s->value);
     if (counts && text && is_too_low_to_tell(tables, slot, s)) {
         if (s->ts < row->heard) return false;
         s->value = NAN;
@@ -930,7 +935,7 @@ HOT int take_routed(const struct cursor *c, const struct route *route, int64_t m
     // A gateway may lag behind an edit of the signal, and a counter must never be read as a level.
     const bool is_metered = (*tables)->rule.meter;
     if (is_metered != (known >> METERED_SHIFT & 1)) return END;
-    if ((*tables)->wants_spans && !sample.scrape_ms) return END;
+    if ((*tables)->wants_spans && !(sample.scrape_ms && ORIGIN(variant) == PLAIN)) return END;
     const bool counts = !is_metered || measure(tables, route->slot, &sample, mark, &news);
     for (struct table *const *t = tables + is_metered; counts && *t; t++) {
         if (end - t > TABLES_AHEAD) prefetch_rows(t + TABLES_AHEAD, route->slot, 1);

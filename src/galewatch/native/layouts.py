@@ -31,10 +31,12 @@ def _record(**fields: Any) -> np.dtype[Any]:
 
 MACHINE = _record(
     dated="<f8", fired_ts="<f8", cleared_ts="<f8", proof_first="<i8", proof_last="<i8",
-    first_ts="<f8", first_position="<i8", last_position="<i8", longest_gap_s="<f4", pair_interval_s="<f4",
-    value_hash="<u4", copies="u1", copies_before="u1", steady="u1", copies_usual="u1",
+    first_ts="<f8", first_position="<i8", last_position="<i8", longest_gap_s="<f4", discovered_s="<f4",
+    lag="<u8",
     count="<u2", stands_in="<u2", state="u1", leads="u1", resets_owed="u1", has_copies="u1",
 )  # fmt: skip
+OF_THE_SENDER = {"discovered_s", "lag"}
+"""The fields of a machine that hold under any condition."""
 
 SERIES = _record(
     heard="<f8", sampled="<f8", recovered="<i8", replaced="<f8", overflowed="<f8",

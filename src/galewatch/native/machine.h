@@ -28,10 +28,8 @@ enum { PLAIN, SCRAPE, RULE, ALERT };
 #define FAMILY(variant) ((variant) >> 48 & 0x1FFF)
 
 #define USUAL_SCRAPE_S 15.0
-#define PHASE_JITTER_S 0.01
 #define BUSY_JITTER_S 0.1
-#define TURN_JITTER_SHARE 0.05
-#define SLOWEST_SCRAPE_S 60.0
+#define ONE_WRITER_S 0.001f  // The interval that marks a sender which is no scraper. See evidence/frames/provenance.py.
 #define ROUNDING_S 1e-6  // The difference of two Unix times, as doubles, is off by less than this.
 
 enum { DEPTH = 4 };  // How many samples a row's buffer holds.
@@ -43,6 +41,7 @@ enum { NO_METER, RATE, PATTERN };  // See meters.h.
 struct rule {
     double fires_sign, fires, clears_sign, clears;
     double scrape_s;  // As the policy declares it, or 0.
+    double assumed_scrape_s;  // For a variant that `lacks_interval`.
     double unknown_after_s;
     double for_s, clears_for_s;  // How long a run must last, to fire and to clear.
     double window_s;  // Of a meter.
@@ -67,17 +66,14 @@ struct machine {
     double first_ts;
     int64_t first_position, last_position;
     float longest_gap_s;
-    float pair_interval_s;  // If two servers have taken turns in it.
-
-    // How often a sender repeats a reading, as its values show. See `learn_copies`.
-    uint32_t value_hash;
-    uint8_t copies, copies_before, steady, copies_usual;
+    float discovered_s;  // The scrape interval that came with the samples, or 0.
+    uint64_t lag;
 
     uint16_t count;  // Of the run.
     uint16_t stands_in;  // While it fires in the place of an instance that left: the samples still to come.
     uint8_t state, leads;
     uint8_t resets_owed;  // How many of its series' newest deploys it has yet to take.
-    uint8_t has_copies : 1;  // Whether the run may hold one scrape twice. See `measure_gaps`.
+    uint8_t : 1;  // Stored rows have `window` above this bit.
     uint8_t window : 7;  // With `out_of`: how many of its newest samples count. None from before it cleared does.
 };
 
@@ -123,18 +119,25 @@ static inline void clear_without_proof(struct machine *m, double ts) {
     m->proof_first = m->proof_last = m->stands_in = 0, m->dated = -INFINITY;
 }
 
-// Senders that repeat a reading under new timestamps
+// What is one reading
 
 // The time since the sample before. Infinite if there was none.
 static inline double gap_before(const double *ts) { return ts[-1] == -INFINITY ? INFINITY : ts[0] - ts[-1]; }
 
-// How far apart two samples must be to be two readings. Nothing is inferred: an interval that neither the policy
-// nor discovery gives is taken to be Prometheus's default, unless a replica label shows that there is one sender.
-static inline double interval_of(const struct rule *rule, int64_t variant, int64_t scrape_ms) {
-    if (rule->scrape_s || scrape_ms) return rule->scrape_s ? rule->scrape_s : scrape_ms / 1000.0;
-    const int origin = ORIGIN(variant);
-    if (origin == PLAIN || origin == ALERT || (origin == SCRAPE && LABELS(variant) && REPLICA(variant))) return 0;
-    return smaller(SLOWEST_SCRAPE_S, rule->unknown_after_s / 2);
+static inline bool has_replica_label(int64_t variant) { return LABELS(variant) && REPLICA(variant); }
+
+// Whether a variant may repeat one scrape under new dates, and nothing says how often it is scraped.
+// `discovered_s` is the interval that came with its samples, or 0.
+static inline bool lacks_interval(const struct rule *rule, int64_t variant, double discovered_s) {
+    if (discovered_s || rule->scrape_s) return false;
+    return ORIGIN(variant) == RULE || (ORIGIN(variant) == SCRAPE && !has_replica_label(variant));
+}
+
+// How far apart two samples must be dated to be two readings. It is never inferred from the samples.
+static inline double interval_of(const struct rule *rule, int64_t variant, double discovered_s) {
+    if (ORIGIN(variant) == PLAIN) return rule->is_queried ? rule->scrape_s : 0;
+    if (lacks_interval(rule, variant, discovered_s)) return rule->assumed_scrape_s;
+    return discovered_s ? discovered_s : rule->scrape_s;
 }
 
 // A busy server dates a scrape late, and so the next one seems early. Two scrapes are still this far apart.
@@ -147,11 +150,15 @@ static inline bool is_long_enough(const struct machine *m, const struct rule *ru
     return m->count >= samples_toward(rule, m->leads) && ts - m->first_ts >= span_toward(rule, m->leads) - ROUNDING_S;
 }
 
-// Whether the run is enough to change the state. It must last as long as so many real scrapes would.
+// How long the run must last to hold as many scrapes as the rule asks for samples.
+static inline double span_of_scrapes(const struct machine *m, const struct rule *rule, int64_t variant) {
+    const double interval_s = interval_of(rule, variant, m->discovered_s);
+    return interval_s > ONE_WRITER_S ? least_gap((samples_toward(rule, m->leads) - 1) * interval_s) : 0;
+}
+
+// Whether the run is enough to change the state.
 static inline bool is_whole(const struct machine *m, const struct rule *rule, int64_t variant, double ts) {
-    const double gaps = samples_toward(rule, m->leads) - 1, lasted_s = ts - m->first_ts;
-    if (!is_long_enough(m, rule, ts)) return false;
-    return (ORIGIN(variant) == PLAIN && !rule->is_queried) || lasted_s >= 0.99 * gaps * rule->scrape_s;
+    return is_long_enough(m, rule, ts) && ts - m->first_ts >= span_of_scrapes(m, rule, variant);
 }
 
 // When the newest whole run began, for a rule with a span. The run in progress ends at `ts`, and is long enough.
@@ -180,19 +187,14 @@ struct tally {
     int64_t first_position, last_position;
 };
 
-// Two samples that are closer than this may be one reading. It goes by the same signs as `is_whole`.
-static inline double gap_of_readings(const struct rule *rule, int64_t variant) {
-    return ORIGIN(variant) == PLAIN && !rule->is_queried ? 0 : least_gap(rule->scrape_s);
-}
-
 // The machine's last sample is at `ts`.
 static inline struct tally tally_bad(const struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
     const int64_t *bad = bad_beside(rule, ts);
-    const double gap_s = gap_of_readings(rule, variant);
+    const double gap_s = least_gap(interval_of(rule, variant, m->discovered_s));
     struct tally found = {0, INFINITY, INT64_MAX, 0};
-    for (int back = 0, next = 0; back < m->window && found.count < rule->samples && bad[-back] != AFRESH; back++) {
-        if (!bad[-back] || back < next || found.first_ts - ts[-back] < gap_s) continue;
-        found.count++, found.first_ts = ts[-back], next = back;
+    for (int back = 0; back < m->window && found.count < rule->samples && bad[-back] != AFRESH; back++) {
+        if (!bad[-back] || found.first_ts - ts[-back] < gap_s) continue;
+        found.count++, found.first_ts = ts[-back];
         if (bad[-back] < found.first_position) found.first_position = bad[-back];
         if (bad[-back] > found.last_position) found.last_position = bad[-back];
     }
@@ -252,7 +254,7 @@ HOT void step(
     m->count += m->count < UINT16_MAX;
     // A short cut for nearly every sample. `step_in_run` would do the same.
     if (rule->is_usual && leads == m->state && !m->stands_in) {
-        m->longest_gap_s = m->pair_interval_s = 0, m->has_copies = m->window = 0;
+        m->longest_gap_s = 0, m->window = 0;
         if (m->count >= rule->samples) m->dated = ts[1 - rule->samples];
     } else {
         step_by_rule(m, rule, variant, ts, value);

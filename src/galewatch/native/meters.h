@@ -89,7 +89,7 @@ enum step { RISEN, RESET, STALE, DOUBTFUL, UNTOLD };
 
 // What a counter did between its newest mark and a later sample. A STALE sample was read before that mark.
 // A DOUBTFUL step is a rise or a reset. The marks take it for a rise, which is the smaller.
-static inline enum step step_of(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double start, double interval_s) {
+static inline enum step step_of(const struct table *t, struct row *row, const struct mark *newest, double ts, double value, double start, double discovered_s) {
     const struct counter *counter = counter_of(row);
     if (!newest->ts) return RISEN;
     if (is_new_start(counter, newest, start)) {
@@ -104,8 +104,13 @@ static inline enum step step_of(const struct table *t, struct row *row, const st
     }
     if (start < counter->start && ts - row->ended <= OVERLAP_S) return STALE;
     if (value >= newest->value) return RISEN;
-    // A scrape ends before its scraper's next begins. So only within one interval can the later sample be the older.
-    return (start && start == counter->start) || ts - newest->ts < least_gap(interval_s) ? STALE : RESET;
+    // A scraper dates a sample when it asks, so with two scrapers the later sample can be the older reading. But a
+    // scrape ends before that scraper's next begins, so they cross only within one interval.
+    const bool has_one_sender = ORIGIN(row->variant) == PLAIN || has_replica_label(row->variant);
+    const bool may_have_crossed = !has_one_sender && ts - newest->ts < least_gap(interval_of(&t->rule, row->variant, discovered_s));
+    if (start && start == counter->start) return may_have_crossed ? STALE : DOUBTFUL;
+    if (!may_have_crossed) return RESET;
+    return lacks_interval(&t->rule, row->variant, discovered_s) ? DOUBTFUL : STALE;
 }
 
 #define LAG_CREEP 0.05  // The least lag rises by this share of each gap, so that it follows a clock which falls behind.
@@ -130,14 +135,14 @@ static inline bool may_have_stepped(const struct table *t, struct row *row, cons
 // three marks span over a quarter, so the window holds at most eight. `row->ended` dates the last reset.
 // `dated` is the earlier of `ts` and the sample's arrival, as `row->heard` is for the newest mark.
 // The true rate may be higher by the row's `doubt`.
-static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double time, double interval_s, double *value) {
+static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double time, double discovered_s, double *value) {
     struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
     const bool is_timed = follow_clock(t, row, ts, dated, *value);
     struct counter *counter = counter_of(row);
     struct past *past = past_of(row);
     const double start = take_start(counter, ts);
     if (ts > newest->ts) {
-        enum step step = step_of(t, row, newest, ts, *value, start, interval_s);
+        enum step step = step_of(t, row, newest, ts, *value, start, discovered_s);
         if (step == STALE) return false;
         if (step == RISEN && may_have_stepped(t, row, newest, ts, *value, time)) step = UNTOLD;
         const double least_s = past->least_lag_s + LAG_CREEP * (time - row->ahead_from);
@@ -164,7 +169,7 @@ static inline bool measure_rate(const struct table *t, struct row *row, double t
     while (from > marks && ts - from->ts < t->rule.window_s - ROUNDING_S) from--;
     const bool is_known = is_timed && from->ts && ts - from->ts >= t->rule.window_s - ROUNDING_S;
     if (ts == newest->ts && from->ts >= past->doubted) past->doubted = past->doubt = NAN;
-    *value = is_known ? (*value - from->value) / (ts - from->ts) : NAN;
+    *value = is_known ? larger(*value - from->value, 0) / (ts - from->ts) : NAN;
     return is_known || ts == newest->ts;
 }
 

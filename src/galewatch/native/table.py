@@ -48,6 +48,7 @@ class Rule(NamedTuple):
     clears_sign: float = 1.0
     clears: float = math.inf
     scrape_s: float = 0.0
+    assumed_scrape_s: float = 0.0
     unknown_after_s: float = math.inf
     for_s: float = 0.0
     clears_for_s: float = 0.0

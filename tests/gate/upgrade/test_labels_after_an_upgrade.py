@@ -10,7 +10,13 @@ from galewatch.gate.upgrade import reopen
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.attestations import Attested
 from tests.evidence.facts.test_scopes import DISK, UNSCOPED
+from tests.gate.rig import Rig, policy_with
 from tests.gate.upgrade.test_reopening import mark_of
+
+
+@pytest.fixture
+def rig():
+    return Rig(policy_with() + b"\nscrape_interval_s: 1\n")
 
 
 def reopened(rig):

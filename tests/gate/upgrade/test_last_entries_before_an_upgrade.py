@@ -15,6 +15,7 @@ from galewatch.log.entries import Kind
 from galewatch.native.layouts import YOUNG
 from galewatch.policy.world import Need
 from tests.evidence.facts.test_scopes import DISK, MEMORY, UNSCOPED
+from tests.gate.rig import Rig, policy_with
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened, state_of
 
 
@@ -33,8 +34,9 @@ def send(rig, value, which, signal="hw_errors", *, is_old=False, times=4):
 
 
 @pytest.fixture
-def tail(rig, monkeypatch):
+def tail(monkeypatch):
     """A gate that is catching up with 0.6.0's log."""
+    rig = Rig(policy_with() + b"\nscrape_interval_s: 1\n")
     monkeypatch.setattr(reopen, "_FORMAT_OF_0_6_0", checkpoint.FORMAT)
     reopened(rig)
     rig.gate.decides_after = 10**9

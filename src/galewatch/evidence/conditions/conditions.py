@@ -9,6 +9,8 @@ from galewatch.native.layouts import ALWAYS, NEVER, PATTERN, RATE
 from galewatch.native.table import Rule
 from galewatch.policy.schema import Condition, Policy, Threshold
 
+DEFAULT_SCRAPE_S = 60.0
+"""Prometheus's default interval."""
 RATE_MARKS = 10
 """`native/meters.h` shows that nine are enough. The tenth serves a late sample."""
 MATCHES_KEPT_MIN = 32
@@ -84,12 +86,18 @@ def leads_to(condition: Condition, value: float) -> State | None:
     return CLEAR if condition.clears.met_by(value) else None
 
 
+def assumed_scrape_s(policy: Policy) -> float:
+    """The interval of a scraper that has none declared or discovered. It must fit the silence limit."""
+    return min(DEFAULT_SCRAPE_S, policy.unknown_after_s / 2)
+
+
 def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[Rule, ...]:
     """One for each of a condition's `alternatives`. With no condition, a table only keeps samples and says
     when each series was heard."""
     of, of_hosts = policy.signals[signal].of, ALWAYS if policy.follow_exporters else NEVER
     rule = Rule(
         scrape_s=policy.scrape_interval_s or 0.0,
+        assumed_scrape_s=assumed_scrape_s(policy),
         is_queried=bool(policy.signals[signal].query),
         unknown_after_s=policy.unknown_after_s,
         window_s=policy.signals[signal].window_s,
@@ -110,6 +118,7 @@ def meter_of(policy: Policy, signal: str) -> Rule:
     if declared.rate_s:
         return Rule(
             scrape_s=policy.scrape_interval_s or 0.0,
+            assumed_scrape_s=assumed_scrape_s(policy),
             unknown_after_s=policy.unknown_after_s,
             window_s=declared.rate_s,
             meter=RATE,

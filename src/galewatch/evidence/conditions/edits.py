@@ -186,7 +186,7 @@ def _work_out(
     # A recovery that may not meet the new terms is left to the buffer to prove.
     is_clear &= ~has_recovered | (is_no_stricter & (has_new_run | (limits[4:] <= old_limits[4:]).all(axis=0)))
     is_clear |= new.rule.fires == math.inf  # No condition reads the signal.
-    for name in layouts.MACHINE.names or ():
+    for name in set(layouts.MACHINE.names or ()) - layouts.OF_THE_SENDER:
         rows[f"base_{name}"] = layouts.BLANK_MACHINE.get(name, 0)
     state = np.where(is_clear, CLEAR, UNKNOWN)
     rows["since"][rows["state"] != state] = rows["began"][rows["state"] != state] = position

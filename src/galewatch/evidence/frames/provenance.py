@@ -33,6 +33,8 @@ _POINT_SHIFT, _POINT_LABELS_MAX = 43, (1 << 8) - 1
 _SCOPE_SHIFT, _SCOPE_MAX = 52, (1 << 8) - 1
 
 SCRAPE = _SCRAPE_MS_MAX << _SCRAPE_SHIFT
+ONE_WRITER = 1 << _SCRAPE_SHIFT
+"""An interval of a millisecond, for a sender that is no scraper: each of its samples is a reading."""
 TOTAL = 1 << 40
 """It is a running total or a change, and not a level."""
 UNDATED = 1 << 41

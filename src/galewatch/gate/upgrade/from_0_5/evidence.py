@@ -118,7 +118,7 @@ def _take_cell(row: np.void, series: np.void, cell: list[Any], positions: list[i
             base.first_ts,
         )
         row["base_first_position"], row["base_last_position"] = base.positions
-        row["base_longest_gap_s"], row["base_pair_interval_s"] = base.longest_gap_s, base.pair_interval_s
+        row["base_longest_gap_s"] = base.longest_gap_s
         row["ts"][:_EARLIER] = (base.last_ts - np.cumsum([0, *reversed(base.gaps_s)]))[::-1]
     if now.reset[1]:
         series["reset_ts"], series["reset_position"] = now.reset
