@@ -102,8 +102,13 @@ async def _open_attempts(cluster: Path, token: str | None) -> list[dict[str, Any
 
 
 def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
-    """Lift the stop."""
-    ask(cluster, token, "POST", "/v1/resume", {"reason": reason})
+    """Lift every stop that stands now, whoever gave it, and list them."""
+    answer = ask(cluster, token, "POST", "/v1/resume", {"reason": reason})
+    for lifted in answer.get("lifted", ()):  # A cluster of 0.9.0 lists none.
+        say(f"Lifted the stop by {lifted['author']}: {lifted.get('reason', 'no reason given')}")
+    if answer["stopped"]:
+        authors = ", ".join(newer["author"] for newer in answer["stops"])
+        raise InvalidInput(f"actions are still stopped, since {authors} stopped them meanwhile")
     say("Resumed. Whatever still needs an action is decided again.")
 
 

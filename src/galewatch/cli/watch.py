@@ -19,7 +19,12 @@ STATUS_PATIENCE_S = 4.0
 ASK_AGAIN_S = 0.25
 ROWS_SHOWN = 10
 ROWS_MAX = 100_000
-HOLD_ENDS = {"release": "released", "recovery": "its symptom has gone", "deploy": "the next deploy"}
+HOLD_ENDS = {
+    "release": "released",
+    "recovery": "its symptom has gone",
+    "deploy": "the next deploy",
+    "person": "released (an old veto)",
+}
 
 
 def status(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
@@ -156,7 +161,8 @@ def _say_overview(overview: Json) -> None:
     say()
     if cause := overview["cannot_decide"]:
         say(f"Nothing can be decided: {cause}.", style="bold red")
-    if stop := controls["stop"]:
+    # A cluster of 0.9.0 has one stop and no list.
+    for stop in controls.get("stops") or filter(None, [controls["stop"]]):
         say(f"Stopped by {stop['author']}: {stop.get('reason', 'no reason given')}", style="bold red")
     if controls["actuator"]:
         say("Modes: ", ", ".join(f"{kind} {set_to['mode']}" for kind, set_to in controls["modes"].items()))

@@ -32,7 +32,7 @@ DOCTOR_S = 6.0
 """A gateway takes up to this long over its checks if something hangs."""
 GENERATION_HEADER = "Galewatch-Generation"
 _IN_DOUBT = "The request may or may not have taken effect"
-_NAME_THE_HEAD = "/v1/resume", "/v1/release", "/v1/mode", "/v1/actions"
+_NAME_THE_HEAD = "/v1/resume", "/v1/release", "/v1/hold", "/v1/mode", "/v1/actions"
 _OF_ONE_GENERATION = re.compile(
     r"/v1/(resume|release|mode|settings|retractions|inventory/accept|actions(/[^/]+/(approve|resolve))?"
     r"|tokens|machines(/.+)?)"
@@ -320,7 +320,11 @@ class Client:
         neither lift a later order nor take effect after a recovery. With your own `prefix`, give its
         `generation` too.
         """
-        order = json or {} if method != "GET" and _OF_ONE_GENERATION.fullmatch(path) else None
+        # A timed hold may end its sender's longer one sooner.
+        is_timed_hold = path == "/v1/hold" and isinstance(json, dict) and json.get("expires_s")
+        order = (
+            json or {} if method != "GET" and (is_timed_hold or _OF_ONE_GENERATION.fullmatch(path)) else None
+        )
         if isinstance(order, dict) and order.get("prefix") is None and order.get("mode") != "shadow":
             head = await self.call("GET", "/v1/head")
             options.setdefault("generation", head.get("generation"))

@@ -2,7 +2,7 @@
 
 import enum
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
@@ -18,8 +18,7 @@ from galewatch.policy.items import (
     UNNAMED,
     Item,
 )
-from galewatch.policy.schema import Target
-from galewatch.policy.topology import TARGETS, Touched
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
 
 AWAY_S_MAX = 30 * 86_400.0
@@ -63,8 +62,6 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The position of the last event that showed it gone. It may have come back before the next step."""
     went_ts: float = 0
     """The time that this event speaks of, if it came late. Otherwise infinity."""
-    owed_since: float = -math.inf
-    """The log time at which a failing instance last left."""
     is_blind: bool = False
     """Some premise is unknown on every instance, because the target does not report it."""
     last_heard: float = -math.inf
@@ -167,10 +164,6 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 QUIET = Level()
-
-
-def joined_targets(world: World, touched: Touched) -> Iterator[tuple[Target, str]]:
-    return ((of, world.catalog.names(of)[slot]) for of in TARGETS for slot in touched.joined[of])
 
 
 def needs_touched(world: World, touched: Touched, among: Collection[Need]) -> list[Need]:

@@ -11,6 +11,7 @@ import numpy as np
 from galewatch.evidence.deploys.losses import Loss
 from galewatch.gate.levels import Level
 from galewatch.gate.support import Mood, Tally
+from galewatch.policy.items import Item
 from galewatch.policy.world import Need
 
 T = TypeVar("T")
@@ -53,6 +54,8 @@ class News(msgspec.Struct, array_like=True):
     """For each `brake` rule: how many subjects are healthy, and how many it selects. Every step has it."""
     tallies: dict[Need, Tally | None] = {}
     """In place of `levels`, for needs with symptoms of which only the votes have changed. In any order."""
+    departures: dict[Need, list[Item]] = {}
+    """The failing instances that have left the inventory, each as the item that names it."""
 
 
 class _SentNews(News):
@@ -78,6 +81,7 @@ def merged(news: Sequence[News]) -> News:
         news[0].silence and _merged_silence([one.silence for one in news if one.silence]),
         {name: _sums([one.health[name] for one in news]) for name in news[0].health},
         _joined(one.tallies for one in news),
+        _in_order(one.departures for one in news),
     )
 
 

@@ -302,7 +302,8 @@ class Hold(Switch, frozen=True):
     kind: str | None = None
     """The one kind of action that it keeps off the target, if not all."""
     until: Literal["release", "recovery", "deploy", "person"] = "release"
-    """A veto also ends by itself."""
+    """What ends it, apart from a release. All but `release` are vetoes. One becomes `person` once its target
+    or a failing instance has left the inventory, since no sample can then show that the symptom has gone."""
     deploy: int = 0
     """The position of the deploy whose rollback it vetoes."""
     is_guess: bool = False

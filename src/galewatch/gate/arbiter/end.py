@@ -156,9 +156,9 @@ class ArbiterEnd:
     def _do_chores(self, chores: cues.Chores) -> None:
         controls, before, now = self.memory.controls, chores.last_steady, self._clock.steady
         if chores.stop_seen_at:
-            if controls.stop:
-                controls.set_at["stop"] = max(controls.set_at["stop"], chores.stop_seen_at)
-            controls.unseen_stop = 0
+            controls.date_own_stop(chores.stop_seen_at)
+        if controls.inherited_vetoes:
+            self._page_inherited_vetoes()
         if not (controls.is_halted and controls.fails_while_halted) and self.arbiter.holds.expire():
             self._unsent.ordered = True
         if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
@@ -172,6 +172,8 @@ class ArbiterEnd:
         news = merged(self._news())
         self._dismissals |= news.dismissals
         self._unsent.polls |= news.polls
+        if news.departures:
+            self.arbiter.vetoes.hear_departures(news.departures)
         return news
 
     def _hear(self, waiting: list[records.Record]) -> None:
@@ -320,6 +322,14 @@ class ArbiterEnd:
                 f" If its symptom is a new one, run `galewatch release {target} --kind {kind}`"
             )
             self.arbiter.pages.notify(Cause(f"unwatched {kind} {target}", summary, {"target": target}))
+
+    def _page_inherited_vetoes(self) -> None:
+        count, self.memory.controls.inherited_vetoes = self.memory.controls.inherited_vetoes, 0
+        summary = (
+            f"Vetoes from before the upgrade no longer end when their symptoms go, and there are {count}."
+            " `galewatch status` lists them. Release those whose targets have been repaired"
+        )
+        self.arbiter.pages.notify(Cause("inherited_vetoes", summary, {}))
 
     # Mishaps
 

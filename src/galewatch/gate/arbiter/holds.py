@@ -5,6 +5,7 @@ costs in proportion to those, however many healthy targets a selector matches.
 """
 
 import heapq
+import math
 from collections.abc import Iterable
 from typing import get_args
 
@@ -17,7 +18,7 @@ from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.messages import OutlineChange
 from galewatch.gate.records import Hold
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.controls import Controls, Placed
+from galewatch.gate.state.controls import Controls, Placed, is_repeat
 from galewatch.gate.state.coverage import Coverage, Labels
 from galewatch.gate.state.memory import Answer
 from galewatch.policy.items import HOST
@@ -45,16 +46,26 @@ class Holds:
             self._check(order)
         elif not self._controls.released_by(order):
             raise InvalidInput(self._why_none_is_lifted(order))
-        self._controls.check_prefix(order, self._clock)
         if order.expires_s:
             order = replace(order, expires=self._clock.time + order.expires_s)
+        if not order.held or self._cuts_short(order):
+            self._controls.check_prefix(order, self._clock)
         if order.held:
-            self.place(Placed(order, self._clock.position, self._clock.time))
+            self.place(
+                Placed(replace(order, prefix=None, saw="generation"), self._clock.position, self._clock.time)
+            )
         else:
             self._controls.release(order, self._clock.position)
             self.coverage.follow(order)
         self._stir([order])
         return Answer(of=order.of, expires=order.expires)
+
+    def _cuts_short(self, order: Hold) -> bool:
+        """Tells whether a hold would replace its author's longer one, which is to lift the rest of that."""
+        return order.expires is not None and any(
+            is_repeat(placed.hold, order) and order.expires < (placed.hold.expires or math.inf)
+            for placed in self._controls.holds.get(order.name, ())
+        )
 
     def _why_none_is_lifted(self, order: Hold) -> str:
         what = order.subject if order.select else f"{order.of} {order.target!r}"

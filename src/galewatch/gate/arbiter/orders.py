@@ -54,9 +54,10 @@ class Orders:
         match order:
             case records.Refused():
                 return Answer(error=order.code, message=order.message)
-            case records.Stop():
-                controls.check_prefix(order, self._clock)
+            case records.Stop(stopped=True):
                 self._stop(order)
+            case records.Stop():
+                return self._resume(order)
             case records.Hold():
                 return self._holds.obey(order)
             case records.SetMode():
@@ -117,13 +118,19 @@ class Orders:
                 raise InvalidInput(f"{RECEIVERS_MAX} receivers are set, which is the limit: unset one first")
 
     def _stop(self, order: records.Stop) -> None:
-        self._controls.set_stop(order, self._clock.position)
+        self._controls.add_stop(order, self._clock.position)
         self._targets.changed.update(act.key for act in self._targets.live.values())
-        if order.stopped:
-            self._cases.due |= self._cases.open
-        else:
-            self._cases.wake([STOP_QUEUE])
+        self._cases.due |= self._cases.open
+
+    def _resume(self, order: records.Stop) -> Answer:
+        controls = self._controls
+        controls.check_prefix(order, self._clock)
+        lifted = controls.resume(order, self._clock.position)
+        self._targets.changed.update(act.key for act in self._targets.live.values())
+        self._cases.wake([STOP_QUEUE])
+        if all(stop.author != AGENT for stop in controls.stops):
             self._pages.give(STOP_SOURCE, [])
+        return Answer(lifted=lifted, stops=controls.stops)
 
     def stop_unasked(self, key: str, reason: str) -> None:
         """For when the agent cannot be sure of itself. The page stands until a person resumes."""
@@ -166,7 +173,7 @@ class Orders:
 
     def _approve(self, order: records.Approve) -> None:
         act = self._targets.live.get(order.action)
-        if order.only_if_awaited and (act is None or act.approve_by is None):
+        if order.only_if_awaited and act and act.approve_by is None:
             cause = f"action {order.action!r} does not await approval"
             raise Refusal(FORBIDDEN, f"{cause}, and the token {order.author!r} may rule on no other")
         if act is None or (order.approved and act.state != "pending"):

@@ -17,6 +17,7 @@ from galewatch.gate.records import Request
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.sequence import DecisionSequence
+from galewatch.gate.timers import NEVER
 from galewatch.policy.items import (
     HOST,
     INSTANCE,
@@ -127,7 +128,9 @@ class Requests:
     def _host_of(self, need: Need, instance: object) -> Params:
         """The arbiter knows only the instances that have a symptom, or an action in force."""
         forces = self._targets[self._outline.key_of(need)].in_force.values()
-        known = map(labels_in, [*self._cases[need].level.named, *(force.item for force in forces)])
+        level, is_undo = self._cases[need].level, self._outline.policy.actions[need.kind].undoes
+        items = [*level.named, *(force.item for force in forces)]
+        known = (labels_in(item) for item in items if is_undo or level.of(item).left_at == NEVER)
         hosts = {labels[HOST] for labels in known if instance and labels.get(INSTANCE) == instance}
         return {"host": hosts.pop()} if len(hosts) == 1 else {}
 

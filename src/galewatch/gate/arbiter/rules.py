@@ -146,7 +146,7 @@ class Rules:
     def is_held_back(self, need: Need, item: Item) -> bool:
         """Whether a person has vetoed this very kind on the target, or put it on hold."""
         block = self._hold(need, self._outline.policy.actions[need.kind].target, False, item)
-        return block is not None and block.rule == "operator" and not block.page_key
+        return block is not None and block.rule == "operator" and not block.page_key.startswith("unapproved")
 
     def _hold(self, need: Need, of: Target, by_person: bool, item: Item) -> Block | None:
         if hold := self._coverage.hold_on_item(of, need.target, item):
@@ -164,8 +164,13 @@ class Rules:
             reason = f"it would also do the work of another undo, and {reason}"
         if is_unapproved(hold):  # Nobody has decided to leave the target alone.
             return Block("operator", reason, page_key=f"unapproved {hold.kind}", page_after_s=0)
-        if hold.until == "person":  # Its series left, so nobody can tell whether this is the same symptom.
-            return Block("operator", reason, page_key=f"old_veto {hold.kind}", page_after_s=60)
+        if hold.until == "person":
+            reason += (
+                ". Its target or a failing instance has left the inventory since, or it is from before an"
+                " upgrade, so this may be a new symptom. If it is, run"
+                f" `galewatch release {hold.target} --kind {hold.kind}`"
+            )
+            return Block("operator", reason, page_key=f"old_veto {hold.kind}", page_after_s=PAGE_AFTER_S)
         return Block("operator", reason)
 
     def _hold_down(self, name: str, rule: HoldDown, taken: list[Past]) -> Block | None:

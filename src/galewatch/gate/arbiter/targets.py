@@ -227,6 +227,8 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Oldest first."""
     turns: dict[str, Item] = {}
     """By kind. See `turns.py`."""
+    deserted: tuple[str, ...] = ()
+    """The actions since whose commit a failing instance has left the inventory, named as in `in_force`."""
 
     def forces(self) -> list[tuple[str, Force]]:
         """Each after its kind."""
@@ -521,9 +523,25 @@ class Targets(Standings):
         self.acts.append(act)
 
     def begin(self, key: str, act: Act, past: tuple[Past, ...]) -> None:
-        self.put(key, msgspec.structs.replace(self[key], unfinished=act, past=past))
+        state = self[key]
+        deserted = tuple(name for name in state.deserted if name != act.kind + act.item)
+        self.put(key, msgspec.structs.replace(state, unfinished=act, past=past, deserted=deserted))
         self.live[act.id] = act
         self.acts.append(act)
+
+    def desert(self, need: Need, instance: Item) -> None:
+        """Notes on the need's actions that a failing instance has left, in case a person vetoes one later."""
+        state = self[key := self._kinds.key_of(need)]
+        actions = [(kind, force.item) for kind, force in state.forces()]
+        if act := state.unfinished:
+            actions.append((act.kind, act.item))
+        deserted = {
+            kind + item
+            for kind, item in actions
+            if kind + item in state.deserted or (kind == need.kind and overlap(item, instance))
+        }
+        if not deserted.issubset(state.deserted):
+            self.states[key] = msgspec.structs.replace(state, deserted=tuple(sorted(deserted)))
 
     def leave(self, key: str, now: Moment, spent: tuple[Spent, ...]) -> None:
         """Its subject has left the inventory. One that returns under its name will be a new one."""

@@ -6,17 +6,18 @@ person's veto, but it is forgotten once its target has been away for a month.
 
 If its kind has items, a veto covers one, until that one recovers.
 
+The evidence forgets whatever leaves the inventory. So once the target or a failing instance has left, healthy
+samples may be a recovery, or may come from series that never failed. Then only a person ends the veto.
+
 Invariant: a veto stays ended only while the log shows the recovery that ended it. So an ended one is
-remembered, and stands again if those samples are retracted, or if a failing instance that was away returns.
+remembered, and stands again if those samples are retracted.
 """
 
-import math
 from itertools import pairwise
 
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import changes, current_release
-from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.outline import Outline
@@ -33,7 +34,6 @@ from galewatch.policy.items import (
     labels_in,
     overlap,
 )
-from galewatch.policy.schema import Target
 from galewatch.policy.world import Need, target_key
 
 ENDED_MAX = 4096
@@ -62,7 +62,7 @@ class Vetoes:
         veto = Hold(of, need.target, True, need.kind, "recovery", labels=labels, author=by, reason=reason)
         if deploy is not None:
             self._place(replace(veto, until="deploy", deploy=deploy, version=version), self._clock.time)
-        elif self._cases[need].level.owed_since > -math.inf and not is_unapproved(veto):
+        elif self._has_had_a_departure(need, item) and not is_unapproved(veto):
             self._place(replace(veto, until="person"), self._clock.time)
         elif self._cases[need].level.of(item).has_gone:
             # The recovery came first, at some time after the action.
@@ -72,19 +72,37 @@ class Vetoes:
         else:
             self._place(veto, self._clock.time)
 
-    def hold(self, of: Target, target: str, reason: str) -> None:
-        """The agent's own hold on all of a target's actions, which only a person lifts."""
-        self._place(Hold(of, target, True, author=AGENT, reason=reason), self._clock.time)
+    def _has_had_a_departure(self, need: Need, item: Item) -> bool:
+        """Tells whether the target or a failing instance has left since the vetoed action was decided."""
+        policy, state = self._outline.policy, self._targets[self._outline.key_of(need)]
+        return state.has_left or (
+            need.kind + item in state.deserted
+            # An upgrade marks every action, since it reads no policy.
+            and any(
+                policy.signals[policy.conditions[premise.condition].signal].of == "instance"
+                for premise in policy.actions[need.kind].when
+            )
+        )
+
+    def hear_departures(self, departures: dict[Need, list[Item]]) -> None:
+        """Takes the news of failing instances that have left the inventory."""
+        for need in filter(self._outline.knows, departures):
+            for instance in departures[need]:
+                self._targets.desert(need, instance)
+                self._leave_to_a_person(need, instance)
+
+    def _leave_to_a_person(self, need: Need, item: Item) -> None:
+        for veto in self._of(need):
+            if overlap(veto.hold.item, item) and (kept := for_a_person(veto.hold)) != veto.hold:
+                self._controls.amend(veto, replace(veto, hold=kept))
+                self._stir(kept)
 
     def hear(self, need: Need, level: Level) -> None:
         """Ends each of the need's vetoes for which this level shows what it was waiting for."""
         for one in self._of(need):
             within_s = self._outline.policy.actions[need.kind].reverts_deploy_within_s
             if one.hold.until == "recovery":
-                if level.owed_since >= one.since and not is_unapproved(one.hold):
-                    self._end(one)
-                    self._place(replace(one.hold, until="person"), one.since)
-                elif self._has_recovered(need, one, level):
+                if self._has_recovered(need, one, level):
                     self._end_by_recovery(one)
             elif (
                 one.hold.until == "deploy"
@@ -177,7 +195,7 @@ class Vetoes:
             if part not in (seen := controls.merged.get(name, (part,))):
                 controls.merged[name], self.changed = (*seen, part), True
                 for one in controls.holds[name]:
-                    own = replace(one.hold, target=part, prefix=None)
+                    own = replace(for_a_person(one.hold), target=part, prefix=None)
                     self._holds.place(replace(one, hold=own, position=change.position, since=change.now.time))
 
     def forget_departed(self) -> None:
@@ -222,9 +240,14 @@ class Vetoes:
         self.changed = True
 
 
+def for_a_person(hold: Hold) -> Hold:
+    """Returns a veto that no recovery ends. An expired approval's is nobody's wish, and stays as it is."""
+    return replace(hold, until="person") if hold.until == "recovery" and not is_unapproved(hold) else hold
+
+
 def _departed(one: Placed, last_version: str) -> Hold:
     if (hold := one.hold).until != "deploy":
-        return replace(hold, until="person") if hold.is_veto else hold
+        return for_a_person(hold)
     return replace(hold, version=hold.version or last_version, cast_at=hold.cast_at or one.since)
 
 

@@ -1,32 +1,68 @@
-"""The failing instances that a patch may take away. Once one has gone, no sample ends a veto on its need."""
+"""Finds the failing instances that a patch may take away. Once one has left, only a person ends a veto."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import FIRING
-from galewatch.evidence.conditions.labels import Variant
 from galewatch.evidence.observations import Observations
 from galewatch.policy.inventory import Patch
-from galewatch.policy.schema import Subject
+from galewatch.policy.items import HOST, INSTANCE, Item, item_of
 from galewatch.policy.topology import Topology
-from galewatch.policy.world import Need
+from galewatch.policy.world import Need, World
+
+
+class FailingInstance(NamedTuple):
+    need: Need
+    slot: int
+    item: Item
+    """It overlaps the items of this instance, and all items that name no instance."""
 
 
 def failing_instances(
-    patch: Patch, among: Collection[Need], seen: Observations
-) -> Iterator[tuple[Need, int]]:
-    world = seen.world
-    kinds = [
-        kind for kind, one in world.policy.actions.items() if not (one.reverts_deploy_within_s or one.undoes)
-    ]
-    signals = {name for kind in kinds for name in world.signals_of(kind)}
-    signals = {name for name in signals if world.policy.signals[name].of == "instance"}
+    patch: Patch, is_wanted: Callable[[Need], bool], evidence: Observations
+) -> Iterator[FailingInstance]:
+    """Yields each instance that the patch names, once for each wanted need whose symptom it shows."""
+    world = evidence.world
+    conditions = {
+        kind: found for kind in world.policy.actions if (found := _instance_conditions(kind, world))
+    }
+    signals = {world.policy.conditions[name].signal for names in conditions.values() for name in names}
     for slot in _instances_named(patch, world.topology) if signals else ():
         needs = {need for name in signals for need in world.needs_reading(world.series[name].item(slot))}
-        for need in sorted(one for one in needs if one in among and one.kind in kinds):
-            variants = _variants(need.kind, "instance", slot, seen).values()
-            if any(one.reading.state is FIRING or one.reading.lost for its in variants for one in its):
-                yield need, slot
+        for need in sorted(needs):
+            if need.kind in conditions and is_wanted(need) and _fails(slot, conditions[need.kind], evidence):
+                yield FailingInstance(need, slot, _item_of(slot, world))
+
+
+def _instance_conditions(kind: str, world: World) -> list[str]:
+    """Lists the conditions on instances that make up a kind's symptom, if a recovery can end its veto."""
+    policy, action = world.policy, world.policy.actions[kind]
+    if action.reverts_deploy_within_s or action.undoes:
+        return []
+    return [
+        name
+        for premise in symptom.premises_of(action, policy)
+        if premise.state == "firing"
+        for name in policy.members(premise.condition)
+        if policy.signals[policy.conditions[name].signal].of == "instance"
+    ]
+
+
+def _fails(slot: int, conditions: list[str], evidence: Observations) -> bool:
+    world = evidence.world
+    return any(
+        variant.reading.state is FIRING or variant.reading.lost
+        for name in conditions
+        for variant in evidence.variants(world.series[world.policy.conditions[name].signal].item(slot), name)
+    )
+
+
+def _item_of(slot: int, world: World) -> Item:
+    """An instance with no id stands for all of its service's pods on that host."""
+    catalog = world.catalog
+    labels = {HOST: catalog.hosts[catalog.instance_hosts[slot]], INSTANCE: catalog.instance_ids[slot]}
+    return item_of({label: value for label, value in labels.items() if value})
 
 
 def _instances_named(patch: Patch, topology: Topology) -> Iterator[int]:
@@ -38,13 +74,3 @@ def _instances_named(patch: Patch, topology: Topology) -> Iterator[int]:
         slots = topology.slots_by_id(services[update.service]) if update.service in services else {}
         ids = *update.remove, *(one.id for one in update.instances)
         yield from (slots[one] for one in ids if one in slots)
-
-
-def _variants(kind: str, of: Subject, slot: int, seen: Observations) -> dict[str, list[Variant]]:
-    """By signal, of one subject's series that the kind's symptom reads."""
-    policy, found = seen.world.policy, dict[str, list[Variant]]()
-    for premise in symptom.premises_of(policy.actions[kind], policy):
-        for name in policy.members(premise.condition) if premise.state == "firing" else ():
-            if policy.signals[signal := policy.conditions[name].signal].of == of:
-                found.setdefault(signal, []).extend(seen.variants(seen.world.series[signal].item(slot), name))
-    return found

@@ -165,12 +165,6 @@ class Needs:
             return False
         return need.kind not in self._shard.seen.world.undos
 
-    def is_unrecovered(self, need: Need) -> bool:
-        """Of a need with a watch: whether a veto may be waiting for its symptom to go."""
-        watch = self.watches[need]
-        is_settled = watch.told.has_gone and watch.absent_since == NEVER
-        return not is_settled and self._usual_level(need) is QUIET
-
     def await_recovery(self, need: Need, since: float) -> None:
         """For a symptom that was present at this time, of which the evidence may have no memory."""
         self.due.add(need)

@@ -27,12 +27,12 @@ from galewatch.evidence.premises import Premises
 from galewatch.evidence.stored.numbers import SAME
 from galewatch.evidence.stored.observed import Observed
 from galewatch.gate.lasting import Table
-from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level, joined_targets, needs_touched
+from galewatch.gate.levels import QUIET, Level, needs_touched
 from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.shard import ailments
 from galewatch.gate.shard.health import health_by_rule
-from galewatch.gate.shard.leavers import failing_instances
+from galewatch.gate.shard.leavers import FailingInstance, failing_instances
 from galewatch.gate.shard.line import Lines, Place
 from galewatch.gate.shard.needs import Needs
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
@@ -44,6 +44,7 @@ from galewatch.gate.support import Vote
 from galewatch.gate.timers import NEVER
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
+from galewatch.policy.items import Item
 from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.schema import Action
 from galewatch.policy.slices.audience import reads_across
@@ -55,7 +56,6 @@ HOSTS_EVERY_S = 1.0
 SILENCE_EVERY_S, SILENCE_OFFSET_S = 10.0, 2.0
 """The offset keeps this look out of the rounds of the fleet's surveys, which also read every series."""
 SUMMARY_CHARACTERS_MAX = 500
-AWAY_EVERY_S = 3600.0
 EVERY_PARTITION = range(PARTITIONS)
 
 
@@ -78,7 +78,7 @@ class LastLook(msgspec.Struct):
 
     recovered: list[Need] = []
     """Those whose healthy run has come since they were last read."""
-    failing: list[tuple[Need, int]] = []
+    failing: list[FailingInstance] = []
     last_heard: dict[Need, float] = {}
 
 
@@ -108,7 +108,9 @@ class Shard:
         self._common = state.common or Common()
         self.dismissals: dict[Need, Dismissal]
         self.dismissals = self._dismissals = Table(state.dismissals, 0, set())
-        self._lines, self._away = Lines(state.lines.values()), state.away
+        self._lines = Lines(state.lines.values())
+        self._departures: dict[Need, list[Item]] = {}
+        """As in `News`, until the end of the round."""
         self.asked = set(state.watches)
         """Needs whose round or mood the replicas have yet to hear of."""
         self._voters: dict[str, int] = {}
@@ -154,7 +156,7 @@ class Shard:
     def state(self) -> ShardState:
         """All but the evidence."""
         due, lines = dict.fromkeys(self._needs.due), self._lines.places
-        own = ShardState(Observed(), self.dismissals, self.watches, due, lines, self._away, self._common)
+        own = ShardState(Observed(), self.dismissals, self.watches, due, lines, self._common)
         return ShardState.joined([own])
 
     # Questions
@@ -302,30 +304,14 @@ class Shard:
 
         It takes every veto, after the levels were lost.
         """
-        world = self.seen.world
-        needs = sorted(need for need in vetoed if need.kind in world.policy.actions)
-        for need in filter(self.owns, needs):
-            if world.knows(need):
-                self._needs.await_recovery(need, vetoed[need])
-            else:
-                self._away[need] = vetoed[need]
-        self._common.unsplit = [
-            need
-            for need in needs
-            if world.policy.actions[need.kind].target == "service" and "/" not in need.target
-        ]
+        for need in filter(self.owns, sorted(filter(self.seen.world.knows, vetoed))):
+            self._needs.await_recovery(need, vetoed[need])
 
     def forget_levels(self) -> None:
         """With the votes. `examine_all` and `retell` work them out again, but could not find the items."""
         self.asked.update(self.watches)
         kept = {
-            need: Watch(
-                QUIET,
-                Poll(),
-                recalled=one.recalled,
-                owed_since=one.owed_since,
-                leavers_heard=one.leavers_heard,
-            )
+            need: Watch(QUIET, Poll(), recalled=one.recalled, leavers_heard=one.leavers_heard)
             for need, one in self.watches.items()
             if one.recalled.traces or one.leavers_heard > QUIET.leavers_heard
         }
@@ -429,12 +415,15 @@ class Shard:
         for need in [need for need in {*self.watches, *self.dismissals} if need.kind in gone]:
             self._needs.drop(need)
         self._needs.due = {need for need in self._needs.due if need.kind in old and need.kind not in gone}
-        self._away = {need: since for need, since in self._away.items() if need.kind not in gone}
         self._lines = Lines(one for one in self._lines.places.values() if one.need.kind not in gone)
 
     def before_patch(self, patch: Patch) -> LastLook:
         """For `follow`. It changes nothing, since the patch may yet be refused."""
         world, look = self.seen.world, LastLook()
+        if self.vetoed is not None:  # A halted shard keeps no watches that would show which needs fail.
+            look.failing.extend(failing_instances(patch, self.owns, self.seen))
+        elif self.watches:
+            look.failing.extend(failing_instances(patch, self.watches.__contains__, self.seen))
         if not self.watches:
             return look
         services = *(one.id for one in patch.services), *(one.service for one in patch.updates)
@@ -449,7 +438,6 @@ class Shard:
         for need in filter(self.watches.__contains__, needs.union(leaving)):
             if need.kind in world.taking_out:
                 look.last_heard[need] = ailments.last_heard(Premises(need, self.seen, self.time))
-        look.failing.extend(failing_instances(patch, self.watches, self.seen))
         return look
 
     def _needs_reading_instances(self, service: str) -> set[Need]:
@@ -472,16 +460,12 @@ class Shard:
             health.follow(touched)
         self._is_patching = False
         for need in needs_touched(world, touched, self.watches):
-            of = world.policy.actions[need.kind].target
-            if not (is_known := world.knows(need)) and self._needs.is_unrecovered(need):
-                self._away[need] = float(self._clock.time)
+            of, is_known = world.policy.actions[need.kind].target, world.knows(need)
             # Instances that come and go bear on their host only if its actions read them.
             if of == "service" or (of, need.target) in touched.given or self._reads_across or not is_known:
                 self._needs.patched(need, position)
         if world.sources:
             self._note_who_joined(touched)
-        if self._away or self._common.unsplit:
-            self._await_the_returned(touched)
         if touched.rollouts:
             self._examine_rollouts(touched.rollouts)
         if world.topology.version_by_label or world.topology.unconfirmed:
@@ -495,8 +479,9 @@ class Shard:
 
     def _note_leavers(self, touched: Touched, look: LastLook) -> None:
         left = set(touched.left["instance"])
-        for need in (need for need, slot in look.failing if slot in left):
-            self.watches[need].owed_since = float(self._clock.time)
+        for instance in look.failing:
+            if instance.slot in left:
+                self._departures.setdefault(instance.need, []).append(instance.item)
         for need, heard in look.last_heard.items():
             if heard < NEVER:
                 self.watches[need].leavers_heard = max(heard, self.watches[need].leavers_heard)
@@ -510,16 +495,6 @@ class Shard:
                     watch.recalled = watch.recalled.with_move(
                         in_fleet(move.left), in_fleet(move.joined), time
                     )
-
-    def _await_the_returned(self, touched: Touched) -> None:
-        """A veto outlasts its target's absence, and the evidence does not. Only the arbiter knows of vetoes,
-        so it is told of the recovery of every target that left with a symptom."""
-        world, unsplit = self.seen.world, self._common.unsplit
-        for need in world.needs_on_all(list(joined_targets(world, touched))):
-            if (since := self._away.pop(need, None)) is not None:
-                self._needs.await_recovery(need, since)
-            elif unsplit and Need(need.kind, need.target.partition("/")[2]) in unsplit and self.owns(need):
-                self._needs.await_recovery(need, self._clock.time)
 
     def recheck_votes(self, series: Iterable[int]) -> None:
         """Some of their evidence has been retracted. No vote on it counts until its worker has heard so."""
@@ -569,21 +544,12 @@ class Shard:
             news.hosts = self._hosts_heard()
             if (before - SILENCE_OFFSET_S) // SILENCE_EVERY_S != (time - SILENCE_OFFSET_S) // SILENCE_EVERY_S:
                 news.silence = self._silence()
-            if (
-                before // AWAY_EVERY_S != time // AWAY_EVERY_S
-            ):  # A little after the arbiter ends their vetoes.
-                oldest = time - AWAY_S_MAX - 2 * AWAY_EVERY_S
-                self._away = {need: since for need, since in self._away.items() if since > oldest}
         return news
 
     def _recoveries(self) -> News:
         """All that it tells while it is halted."""
         watches = sorted(self.watches.items())
-        levels = {
-            need: Level(went_at=one.went_at, went_ts=one.went_ts, owed_since=one.owed_since)
-            for need, one in watches
-        }
-        return self.news(levels)
+        return self.news({need: Level(went_at=one.went_at, went_ts=one.went_ts) for need, one in watches})
 
     def news(self, levels: dict[Need, Level]) -> News:
         """These levels, with the dismissals and polls that have changed since the last news."""
@@ -592,6 +558,8 @@ class Shard:
             news.dismissals = {need: table.get(need) for need in sorted(table.before)}
             table.before.clear()
             table.appended.clear()
+        if self._departures:
+            news.departures, self._departures = dict(sorted(self._departures.items())), {}
         if self.asked:
             polls = ((need, self.poll(need)) for need in sorted(self.asked))
             news.polls = {need: (poll.round, poll.mood) for need, poll in polls}

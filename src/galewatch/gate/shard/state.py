@@ -24,8 +24,6 @@ class Common(msgspec.Struct, omit_defaults=True):
     """Of the workers that are voting."""
     edited_at: dict[str, int] = {}
     """Where each kind of action last changed its meaning."""
-    unsplit: list[Need] = []
-    """Vetoed needs of services whose names have no namespace. If one is split, each part gets its veto."""
 
 
 class ShardState(msgspec.Struct):
@@ -36,8 +34,6 @@ class ShardState(msgspec.Struct):
     watches: dict[Need, Watch] = {}
     due: dict[Need, None] = {}
     lines: dict[Need, Place] = {}
-    away: dict[Need, float] = {}
-    """The needs whose targets left the inventory with no recovery, and when."""
     common: Common | None = None
 
     def by_partition(self, policy: Policy) -> defaultdict[int, "ShardState"]:
@@ -62,7 +58,7 @@ class ShardState(msgspec.Struct):
         return whole
 
 
-_BY_NEED = "dismissals", "watches", "due", "lines", "away"
+_BY_NEED = "dismissals", "watches", "due", "lines"
 
 
 def partition_of_need(need: Need, policy: Policy) -> int:

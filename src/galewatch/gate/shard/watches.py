@@ -129,8 +129,6 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """For a rollback: when it is next read for the sake of repeated notices."""
     may_be_reverted: bool = False
     """For a rollback: a replica or a person has been for it, so a repeated notice may be a redeploy."""
-    owed_since: float = -math.inf
-    """As in `Level`."""
     leavers_heard: float = -math.inf
     """As in `Level`."""
 
@@ -200,7 +198,6 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             has_gone=has_gone,
             went_at=self.went_at,
             went_ts=self.went_ts,
-            owed_since=self.owed_since,
             is_blind=is_unknown and not is_unsettled,
             last_heard=ailments.last_heard(found) if is_unknown and not is_unsettled else QUIET.last_heard,
             leavers_heard=self.leavers_heard if is_unproven else QUIET.leavers_heard,

@@ -1,18 +1,19 @@
-"""What operators have set: the stop switch, holds, each kind's mode, and the cluster's settings.
+"""What operators have set: stops, holds, each kind's mode, and the cluster's settings.
 
-The stop, each hold and each mode is a *switch*. An order that lifts one may arrive late, so it names what its
-sender saw, as a prefix of the log, and is refused if the switch was set after that. One that names
-nothing may be older than anything, so it lifts nothing.
+Each stop, each hold and each mode is a *switch*. An order that lifts one may arrive late, so it names what
+its sender saw, as a prefix of the log, and lifts no switch that was set after that. One that names nothing
+may be older than anything, so it lifts nothing.
 
-Invariant: each author's hold, and each veto of each item, is a record of its own. Only the same author's same
-order replaces one.
+Invariant: each author's stop and hold, and each veto of each item, is a record of its own. Only the same
+author's same order replaces one.
 """
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import get_args
 from urllib.parse import parse_qs
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.actuators import kubernetes
 from galewatch.actuators.credentials import place_of
@@ -86,7 +87,7 @@ class Controls(msgspec.Struct):
     taken_over: tuple[str, ...] = ()
     """Those of them through which a person has since approved or requested an action."""
     resumed_at: int = 0
-    """The position at which a stop was last lifted."""
+    """The position at which actions were last resumed."""
     untagged_generation: int = 0
     """The one whose series numbers carry no tag: the first, or that in which 0.5.0 gave them out."""
     inherited_series: tuple[int, ...] | None = None
@@ -101,7 +102,8 @@ class Controls(msgspec.Struct):
     """The follower's own, from its last `SourceRead`."""
     scrape_intervals_s: dict[str, float] = {}
     """From the same. Gateways store a sample with its job's."""
-    stop: Stop | None = None
+    stops: tuple[Stop, ...] = ()
+    """One for each author, the oldest first. Each has its own position as its `prefix`."""
     holds: dict[str, tuple[Placed, ...]] = {}
     """By `Hold.name`, the oldest first. None is empty."""
     merged: dict[str, tuple[str, ...]] = {}
@@ -109,7 +111,7 @@ class Controls(msgspec.Struct):
     the form NAMESPACE/NAME that it is not to be copied to: they were listed then, or have had their copy."""
     modes: dict[str, SetMode] = {}
     set_at: dict[str, int] = {}
-    """The position of the stop, and of each hold and mode."""
+    """The position of each hold and mode."""
     policies_at: tuple[int, ...] = ()
     """Where the latest policies were accepted, so that a decision can be read under its own."""
     founded_with: dict[SettingName, str] = {}
@@ -118,6 +120,8 @@ class Controls(msgspec.Struct):
     these may have been meant for that earlier hold."""
     ended_vetoes: dict[str, tuple[EndedVeto, ...]] = {}
     """By `Hold.name`, the oldest first."""
+    inherited_vetoes: int = 0
+    """How many vetoes an upgrade has left for people to end, until a page has said so."""
     set_aside_at: tuple[float, ...] = ()
     """The steady times of the last few entries that were set aside."""
     unseen_stop: int = 0
@@ -127,6 +131,11 @@ class Controls(msgspec.Struct):
     """Deciding has failed again and again, so none is tried until the stop is lifted."""
     fails_while_halted: bool = False
     """Even so an entry was set aside. Vetoes are then not looked at by the clock, which may be the cause."""
+
+    @property
+    def stop(self) -> Stop | None:
+        """The newest stop. No action is taken while there is one."""
+        return self.stops[-1] if self.stops else None
 
     def setting(self, name: SettingName) -> str | None:
         return self.settings[name].value if name in self.settings else None
@@ -180,19 +189,37 @@ class Controls(msgspec.Struct):
         """Which of a host, a tenant and a service with this id are on hold, wholly or for these kinds."""
         return [of for of in get_args(Target) if any(self.placed_on(of, target, k) for k in (None, *kinds))]
 
-    def set_stop(self, order: Stop, position: int) -> None:
-        if order.stopped:
-            self.stop, self.set_at["stop"] = order, position
-        else:
-            self.stop, self.resumed_at = None, position
-            self.set_at.pop("stop", None)
+    def add_stop(self, order: Stop, position: int) -> None:
+        others = (stop for stop in self.stops if stop.author != order.author)
+        self.stops = *others, replace(order, prefix=position)
+
+    def date_own_stop(self, position: int) -> None:
+        """Dates the gates' own stop to the position from which people could see it."""
+        self.unseen_stop = 0
+        for stop in self.stops:
+            if stop.author == AGENT:
+                self.add_stop(stop, max(position, self.stops[-1].prefix or 0))
+
+    def resume(self, order: Stop, position: int) -> tuple[Stop, ...]:
+        """Lifts and returns the stops that the order's sender had seen."""
+        prefix = position if order.prefix is None else order.prefix
+        lifted = tuple(stop for stop in self.stops if (stop.prefix or 0) <= prefix)
+        self.stops = self.stops[len(lifted) :]
+        if not self.stops:
+            self.resumed_at = position
+        return lifted
 
     def place(self, new: Placed) -> None:
         before = self.holds.get(name := new.hold.name, ())
         for old in (one for one in before if is_repeat(one.hold, new.hold)):
-            new = msgspec.structs.replace(new, outlasted=old.outlasted)
+            new = replace(new, outlasted=old.outlasted)
         self.holds[name] = (*(one for one in before if not is_repeat(one.hold, new.hold)), new)
         self.set_at[name] = new.position
+
+    def amend(self, old: Placed, new: Placed) -> None:
+        """Changes one in place, so that a release by the prefix that showed it still lifts it."""
+        name = old.hold.name
+        self.holds[name] = tuple(new if placed is old else placed for placed in self.holds[name])
 
     def lift(self, name: str, lifted: Collection[Placed], position: int) -> None:
         """If others stay, the switch counts as set anew: a late release was not meant for those."""
@@ -201,7 +228,7 @@ class Controls(msgspec.Struct):
         authors = {one.hold.author for one in lifted}
         ended = [(one.position, one.hold) for one in lifted]  # They may have outlasted others since.
         staying = tuple(
-            msgspec.structs.replace(one, outlasted=tuple(sorted(authors.union(one.outlasted))))
+            replace(one, outlasted=tuple(sorted(authors.union(one.outlasted))))
             for one in self.holds[name]
             if (one.position, one.hold) not in ended
         )
@@ -247,9 +274,13 @@ class Controls(msgspec.Struct):
         """The earliest prefix that shows a switch as it now stands."""
         return max(self.set_at.get(name, 0), self.generation_at)
 
+    def shown_stops(self) -> list[Stop]:
+        """Returns each stop with the `prefix` by which a resume lifts it, and no newer one."""
+        return [replace(stop, prefix=max(stop.prefix or 0, self.generation_at)) for stop in self.stops]
+
     def with_prefix(self, hold: Hold) -> Hold:
         """As it is shown to people: with the `prefix` by which an order lifts it and no newer one."""
-        return msgspec.structs.replace(hold, prefix=self.prefix_of(hold.name))
+        return replace(hold, prefix=self.prefix_of(hold.name))
 
     def check_prefix(self, order: Stop | Hold | SetMode, clock: Clock) -> None:
         """Refuses an order that would lift something which its sender may not have seen."""
@@ -258,47 +289,49 @@ class Controls(msgspec.Struct):
         if isinstance(order, Stop) and self.unseen_stop:
             raise Refusal("stale", "the gates stopped all actions meanwhile: look, and order again")
         if cause := self._doubt_about(order, order.prefix, clock):
-            needed, old = self.prefix_of(_name_of(order)), self._restraint(order)
-            whose = f" {old.author}'s order ({old.reason or 'no reason given'}) is in force." if old else ""
+            needed, restraints = self._prefixes(order)[-1], self._restraints(order)
+            whose = "".join(
+                f" {old.author}'s order ({old.reason or 'no reason given'}) is in force."
+                for old in restraints
+            )
             raise Refusal(
                 "stale", f"{cause}.{whose} If you mean it, order again with `prefix` {needed}", needed
             )
 
     def _doubt_about(self, order: Stop | Hold | SetMode, prefix: int, clock: Clock) -> str | None:
-        name = _name_of(order)
+        prefixes = self._prefixes(order)
         if prefix < self.generation_at:
             return f"the cluster was recovered or restored after position {prefix}"
-        if prefix < self.prefix_of(name):
+        if prefix < prefixes[0]:
             return f"someone set this after position {prefix}"
-        if order.saw == "nothing" and self._needs_prefix(order):
+        if order.saw == "nothing" and self._lifts_any(order):
             return "with no prefix, this may have been sent before what it would lift"
         # A recovered log grows past the positions that it lost, so a number alone may be of either history.
-        is_old = prefix != self.prefix_of(name) and clock.age_s(prefix) > LAG_S_MAX
+        is_old = prefix not in prefixes and clock.age_s(prefix) > LAG_S_MAX
         if order.saw == "prefix" and self.generation_at and is_old:
             return f"the cluster was recovered or restored, and prefix {prefix} may be from before that"
         return None
 
-    def _needs_prefix(self, order: Stop | Hold | SetMode) -> bool:
-        if not self._restraint(order):
-            return False
-        if isinstance(order, SetMode):
-            return _FREEDOM[order.mode] > _FREEDOM[self.modes[order.kind].mode]
-        return True
+    def _prefixes(self, order: Stop | Hold | SetMode) -> list[int]:
+        """Lists the prefixes that are shown with what an order would lift, the earliest first."""
+        if isinstance(order, Stop):
+            return [stop.prefix or 0 for stop in self.shown_stops()] or [self.generation_at]
+        return [self.prefix_of(mode_name(order.kind) if isinstance(order, SetMode) else order.name)]
 
-    def _restraint(self, order: Stop | Hold | SetMode) -> Switch | None:
-        """The order in force on the same switch, if it holds the agent back."""
+    def _lifts_any(self, order: Stop | Hold | SetMode) -> bool:
         if isinstance(order, SetMode):
             old = self.modes.get(order.kind)
-            return old if old and old.mode != "live" else None
+            return old is not None and _FREEDOM[order.mode] > _FREEDOM[old.mode]
+        return bool(self._restraints(order))
+
+    def _restraints(self, order: Stop | Hold | SetMode) -> Sequence[Switch]:
+        """Lists the orders in force on the same switch that hold the agent back."""
+        if isinstance(order, SetMode):
+            old = self.modes.get(order.kind)
+            return [old] if old and old.mode != "live" else []
         if isinstance(order, Stop):
-            return self.stop
-        return self.holds[order.name][-1].hold if order.name in self.holds else None
-
-
-def _name_of(order: Stop | Hold | SetMode) -> str:
-    if isinstance(order, SetMode):
-        return mode_name(order.kind)
-    return "stop" if isinstance(order, Stop) else order.name
+            return self.stops
+        return [placed.hold for placed in self.holds.get(order.name, ())[-1:]]
 
 
 def mode_name(kind: str) -> str:

@@ -6,6 +6,7 @@ import msgspec
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.retraction import Retraction
+from galewatch.gate.records import Stop
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.pages import PageState
@@ -35,6 +36,9 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """As in `Refusal`."""
     expires: float | None = None
     """When a hold does."""
+    lifted: tuple[Stop, ...] = ()
+    stops: tuple[Stop, ...] = ()
+    """The stops that a resume lifted, and those that it left."""
 
     def raise_if_refused(self) -> None:
         if self.error == "invalid":

@@ -131,8 +131,9 @@ def _awaited(view: View, need: Need, portrait: Portrait, coverage: Coverage) -> 
         return Prospect("not_needed", "no whole run of samples calls for it since the last action or deploy")
     if because := evidence.look_alike or planned.look_alike:
         return Prospect("look_alike", because)
-    if stop := controls.stop:
-        return Prospect("held", f"{stop.as_reason}: {stop.reason or 'no reason given'}")
+    if controls.stops:
+        reasons = (f"{stop.as_reason}: {stop.reason or 'no reason given'}" for stop in controls.stops)
+        return Prospect("held", ". ".join(reasons))
     item = standing.turns[kind].item if kind in standing.turns else WHOLE
     of, target = action.target, need.target
     if hold := coverage.hold_on_item(of, target, item) or coverage.hold_on(of, target, kind, item):

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
 from galewatch.client.client import GENERATION_HEADER
 from galewatch.cluster.config import ZONES, Machine, Port, token_digest
-from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
+from galewatch.errors import FORBIDDEN, NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.view.listings import COUNT_MATCHES, Selector
@@ -77,7 +77,7 @@ class Reasoned(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
 
 class SwitchOrder(Reasoned, kw_only=True):
     prefix: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
-    """The head when the order was given."""
+    """The head when the order was given. Without it, the order lifts no stop, hold or mode."""
 
 
 class Covering(SwitchOrder):
@@ -97,6 +97,7 @@ class ReleaseOrder(Covering):
 
 class HoldOrder(Covering):
     expires_s: Lifetime | None = None
+    """To end the sender's own standing hold sooner is a lift, and needs a `prefix`."""
 
 
 class HoldView(records.Hold, frozen=True, kw_only=True, tag="hold"):
@@ -110,6 +111,14 @@ class HoldView(records.Hold, frozen=True, kw_only=True, tag="hold"):
     def show(cls, hold: records.Hold) -> "HoldView":
         fields: dict[str, Any] = {"target": hold.target or None}
         return cls(**msgspec.structs.asdict(hold) | fields)
+
+
+class Resumed(msgspec.Struct):
+    stopped: bool
+    """Whether a stop that is newer than the order's `prefix` still stands."""
+    lifted: tuple[records.Stop, ...]
+    stops: tuple[records.Stop, ...]
+    """Those that still stand."""
 
 
 class ModeOrder(SwitchOrder):
@@ -170,8 +179,11 @@ class ControlsView(msgspec.Struct):
     actuator: bool
     """Whether any is set. Without one, every kind is in shadow mode."""
     stop: records.Stop | None
+    """The newest of the `stops`, whose `prefix` lifts them all."""
+    stops: list[records.Stop]
+    """One for each person who has stopped all actions, the oldest first."""
     holds: list[HoldView]
-    """Each, like the stop, has the `prefix` with which an order lifts it and no newer one."""
+    """Each, like each stop, has the `prefix` with which an order lifts it and no newer one."""
     modes: dict[str, KindMode]
     follower: str | None
     """The machine that follows the inventory's source."""
@@ -183,10 +195,10 @@ class ControlsView(msgspec.Struct):
             mode, order = controls.mode(kind), controls.modes.get(kind)
             expires_s = order.expires_s if order and mode == "approve" else None
             modes[kind] = KindMode(mode, expires_s, order.author if order else None, _lacking(controls, kind))
-        stop = controls.stop and replace(controls.stop, prefix=controls.prefix_of("stop"))
+        stops = controls.shown_stops()
         holds = [HoldView.show(controls.with_prefix(hold)) for hold in controls.all_holds]
         follower = controls.follower.machine if controls.follower else None
-        return cls(bool(controls.actuators), stop, holds, modes, follower)
+        return cls(bool(controls.actuators), stops[-1] if stops else None, stops, holds, modes, follower)
 
 
 async def settings_at_head(backend: Backend) -> api.Settings:
@@ -245,8 +257,8 @@ async def post_stop(request: web.Request) -> web.Response:
 @routes.post("/v1/resume")
 async def post_resume(request: web.Request) -> web.Response:
     given = await _read(request, SwitchOrder, SwitchOrder())
-    await obey(request, records.Stop(False, **_seen(request, given), **_signed(request, given)))
-    return json_response({"stopped": False})
+    answer = await obey(request, records.Stop(False, **_seen(request, given), **_signed(request, given)))
+    return json_response(Resumed(bool(answer.stops), answer.lifted, answer.stops))
 
 
 @routes.post("/v1/hold")
@@ -266,8 +278,10 @@ async def post_hold(request: web.Request) -> web.Response:
         select=canonical(read(given.select, "select")) if given.select else None,
         expires_s=given.expires_s if isinstance(given, HoldOrder) else None,
         placed_by=given.placed_by if isinstance(given, ReleaseOrder) else None,
-        **_signed(request, given) | ({} if held else _seen(request, given)),
+        **_signed(request, given) | _seen(request, given),
     )
+    if held and order.saw == "generation":  # No hold is refused for its generation, so that proves nothing.
+        order = replace(order, saw="prefix")
     answer = await obey(request, order)
     shown = {"of": answer.of or order.of, "target": given.target, "held": held}
     if_any = {"select": order.select, "expires": answer.expires}
@@ -343,7 +357,7 @@ async def _obey_on_action(request: web.Request, order: records.Approve | records
     try:
         await obey(request, order)
     except Refusal as error:
-        if error.code != "conflict":
+        if error.code not in ("conflict", FORBIDDEN):
             raise
         action = await read_action(backend, order.action)
         fate = action.state + _WHETHER_IT_RAN.get(action.state, "")

@@ -174,11 +174,11 @@ OPERATIONS = {
     ),
     "GET /v1/signals": _read("When each sample signal was last heard, or null", Signals),
     "GET /v1/doctor": _read("Whether the cluster can see, act and page", Examination),
-    "GET /v1/controls": _read("The stop switch, holds and modes", controls.ControlsView),
+    "GET /v1/controls": _read("Stops, holds and modes", controls.ControlsView),
     "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
-    "POST /v1/resume": _order("Lift the stop", controls.SwitchOrder),
+    "POST /v1/resume": _order("Lift every stop up to `prefix`", controls.SwitchOrder, controls.Resumed),
     "POST /v1/hold": _order("Keep actions off a target, or all that match", controls.HoldOrder),
-    "POST /v1/release": _order("Lift a hold or a veto", controls.ReleaseOrder),
+    "POST /v1/release": _order("Lift a hold or a veto that was placed by `prefix`", controls.ReleaseOrder),
     "POST /v1/mode": _order(
         "Set one kind of action to live, approve or shadow", controls.ModeOrder, controls.KindMode
     ),

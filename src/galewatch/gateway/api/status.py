@@ -16,7 +16,7 @@ from galewatch.actuators import api as executor_api
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate import records
-from galewatch.gateway.api.controls import ControlsView, settings_at_head
+from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.backend.backend import UNLISTED, Backend
 from galewatch.gateway.backend.settings import differences
 from galewatch.gateway.backend.unmatched import UnmatchedView
@@ -60,7 +60,9 @@ class Status(msgspec.Struct):
     unmatched: UnmatchedView
     """Telemetry of a declared signal whose subject is not in the inventory."""
     stop: records.Stop | None
-    """The stop in force, as far as this machine last heard. Only for a token that may read."""
+    """The newest of the `stops`."""
+    stops: list[records.Stop]
+    """Those in force, as far as this machine last heard. Only for a token that may read."""
     gate: gate_api.GateStatus | None
     replicas: replica_api.WorkerStatus | None
 
@@ -98,6 +100,7 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
     parts = machine, log, gate, replicas
     troubles |= {trouble.key: trouble for part in parts if part for trouble in part.troubles}
     controls = backend.settings.controls if backend.configured else None
+    stops = _last_known_stops(backend, log) if may_read else []
     return Status(
         node=backend.site.machine.name,
         ready=waiting_for is None,
@@ -116,7 +119,8 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         troubles=list(troubles.values()),
         warnings=differences(backend.site.cluster, controls) if controls else [],
         unmatched=await backend.siblings.unmatched(may_read),
-        stop=_last_known_stop(backend, log) if may_read else None,
+        stop=stops[-1] if stops else None,
+        stops=stops,
         gate=gate,
         replicas=replicas,
     )
@@ -146,14 +150,14 @@ async def _may_archive_be_moving(backend: Backend) -> bool:
     return True
 
 
-def _last_known_stop(backend: Backend, log: LogStatus | None) -> records.Stop | None:
+def _last_known_stops(backend: Backend, log: LogStatus | None) -> list[records.Stop]:
     """The log knows of a stop that no gate has folded, though not who gave it."""
     known = backend.names.settings
-    if known and (stop := ControlsView.of(known).stop):
-        return stop
+    if known and (stops := known.controls.shown_stops()):
+        return stops
     if known and log and log.committed.stop_index > backend.names.cursor.settings:
-        return records.Stop(True, reason="it is in the log, and no gate has confirmed it yet")
-    return None
+        return [records.Stop(True, reason="it is in the log, and no gate has confirmed it yet")]
+    return []
 
 
 @routes.get("/v1/status")

@@ -51,7 +51,7 @@ function SignIn({ cause, onSignIn }) {
     <button class="primary" disabled=${isChecking}>${isChecking ? "Checking…" : "Sign in"}</button>
     <p id="sign-in-error" class="bad" role="alert">${message}</p>
     ${unchecked && isCurrent && html`<div class="warnings"><div id="banners" role="alert">
-      <${Outage} stop=${status.stop} isCutOff=${!status.ready} />
+      <${Outage} stops=${status.stops} isCutOff=${!status.ready} />
     </div></div>`}
   </form>`;
 }

@@ -9,10 +9,16 @@ import { joined, signed, span } from "./words.js";
 
 const MODES = { live: "It runs by itself", approve: "It waits for a person's approval", shadow: "It is decided, and never run" };
 
-// Resume needs the stop's position. A stop that is only remembered may have been lifted, so Stop is offered then.
+// Resume needs the newest stop's position. A stop that is only remembered may have been lifted, so Stop is offered then.
 export function Switch() {
-  const { may, order, stop, error } = useShared();
-  const resume = () => order({ title: `Lift this stop? ${signed(stop)}`, path: "/v1/resume", body: { prefix: stop.prefix } });
+  const { may, order, stops, error } = useShared();
+  const stop = stops.at(-1);
+  const resume = () => order({
+    title: `Lift ${stops.length > 1 ? `all ${stops.length} stops` : "this stop"}? ${joined(...stops.map(signed))}`,
+    path: "/v1/resume",
+    body: { prefix: stop.prefix },
+    shortfall: (answer) => answer.stopped && `Actions are still stopped, by a newer order. ${joined(...answer.stops.map(signed))}`,
+  });
   const halt = () => order({ title: "Stop all actions, fleet-wide?", path: "/v1/stop" });
   return may("operate") && html`<span id="switch">${!error && stop?.prefix !== undefined
     ? html`<button class="primary" onClick=${resume}>Resume</button>`
@@ -48,9 +54,11 @@ function ModeRow({ kind, mode, expires_s, author, lacks }) {
 }
 
 export function Controls({ query }) {
-  const { modes, stop } = useShared().overview.controls;
+  const { modes, stops } = useShared().overview.controls;
   return html`<${Heading} title="Controls"><${HoldButton} /><//>
-    ${stop && html`<${Card} title="All actions are stopped"><p class="body">${signed(stop)}</p><//>`}
+    ${stops.length > 0 && html`<${Card} id="stops" title="All actions are stopped">
+      ${stops.map((stop) => html`<p class="body">${signed(stop)}</p>`)}
+    <//>`}
     <div id="controls" class="columns even">
       <${Card} id="holds" title="Holds"><${OverviewRows} name="holds" query=${query} /><//>
       <${Card} id="modes" title="Modes">

@@ -25,20 +25,20 @@ export function Machines() {
 
 const banner = (state, ...text) => html`<p data-state=${state}>${text}</p>`;
 
-export const Outage = ({ stop, isCutOff }) => html`
-  ${stop && banner("down", html`<span class="clamped">${stop.author ?? "Someone"} stopped all actions${stop.reason ? `: ${stop.reason}` : "."}</span>`)}
+export const Outage = ({ stops, isCutOff }) => html`
+  ${stops.map((stop) => banner("down", html`<span class="clamped">${stop.author ?? "Someone"} stopped all actions${stop.reason ? `: ${stop.reason}` : "."}</span>`))}
   ${isCutOff && banner("down", "This machine is not ready. If the others say the same, nothing can be decided.",
-    !stop && " It cannot tell whether actions have been stopped.")}`;
+    !stops.length && " It cannot tell whether actions have been stopped.")}`;
 
 // The gravest come first, since a phone shows only a few lines.
 export function Banners() {
-  const { status, isAnswering, overview, stop, error } = useShared();
+  const { status, isAnswering, overview, stops, error } = useShared();
   const current = error ? null : overview;
   const unwell = current?.machines.filter((machine) => machine.problem).sort((a, b) => b.down - a.down) ?? [];
   // The gateway answers and has no overview: it reaches no majority of the members, or too few gates.
   const isCutOff = error && (isAnswering || error.status) && status?.ready === false;
   return html`<div id="banners" role="alert">
-    <${Outage} stop=${stop} isCutOff=${isCutOff} />
+    <${Outage} stops=${stops} isCutOff=${isCutOff} />
     ${error && banner("down", `This page is out of date: ${error.message}. Trying again; any other machine serves it too.`)}
     ${current?.cannot_decide && banner("down", `Nothing can be decided: ${current.cannot_decide}.`)}
     ${unwell.slice(0, UNWELL_NAMED).map((machine) => banner(machineState(machine), `${machine.name}: ${machine.problem}`))}

@@ -2,11 +2,13 @@
 
 import { Row } from "./parts.js";
 import { targetHref } from "./route.js";
-import { html, useShared, useState } from "./ui.js";
+import { html, useLayoutEffect, useRef, useShared, useState } from "./ui.js";
 import { expiry, joined, signed } from "./words.js";
 
 const LENGTHS = { "30 minutes": 1800, "2 hours": 7200, "8 hours": 28800, "1 day": 86400, "1 week": 604800, "Until released": "" };
-const VETO_ENDS = { recovery: "A veto, until its symptom has gone", deploy: "A veto, until the next deploy" };
+const VETO_ENDS = {
+  recovery: "A veto, until its symptom has gone", deploy: "A veto, until the next deploy", person: "A veto, until released",
+};
 
 export const inRack = (rack) => ({ select: [`rack="${rack}"`], of: "host" });
 const covered = ({ of, target, select }) => target ?? `${of}s with ${select.join(", ")}`;
@@ -29,9 +31,32 @@ const scopeFrom = ({ by, which }) => by === "target" ? { target: which.trim() }
   : by === "rack" ? inRack(which.trim())
   : { of: by, select: which.split("\n").filter((line) => line.trim()) };
 
+// Matchers are the same whatever their order, spaces and quotes.
+const selectorText = (select) => [...new Set((select ?? []).map((matcher) => matcher.replace(/[\s"'`]/g, "")))].sort().join();
+
+// A person's second hold on the same targets and kind takes the place of their first.
+const replacedBy = (order, holds, author) => holds.find((hold) =>
+  hold.author === author && !VETO_ENDS[hold.until] && (hold.kind ?? null) === order.kind && (order.of ?? hold.of) === hold.of
+  && hold.target === (order.target ?? null) && selectorText(hold.select) === selectorText(order.select));
+
+function Replacement({ find }) {
+  const [hold, setHold] = useState(), warning = useRef();
+  useLayoutEffect(() => {
+    const form = warning.current.closest("form");
+    const look = () => setHold(find(Object.fromEntries(new FormData(form))));
+    form.addEventListener("input", look);
+    look();
+  }, []);
+  return html`<p id="replaces" class="bad" role="alert" ref=${warning} hidden=${!hold}>${hold && joined(
+    "This replaces your hold, and its reason", signed(hold), hold.expires ? expiry(hold.expires) : "Until released")}</p>`;
+}
+
 // With no `scope`, the dialog asks for one. `kinds` are those that it offers, and by default all.
 export function HoldButton({ scope, name, kinds }) {
-  const { may, order, overview } = useShared();
+  const { may, me, order, overview } = useShared();
+  const orderFrom = (values) =>
+    ({ ...(scope ?? scopeFrom(values)), kind: values.kind || null, expires_s: Number(values.seconds) || null });
+  const replaced = (values) => replacedBy(orderFrom(values), overview.controls.holds, me.name);
   const open = () => order({
     title: scope ? `Keep actions off ${name}?` : "Place a hold?",
     path: "/v1/hold",
@@ -41,8 +66,10 @@ export function HoldButton({ scope, name, kinds }) {
       <label>Against <select name="kind">
         <option value="">Every kind of action</option>
         ${(kinds ?? Object.keys(overview.controls.modes)).map((kind) => html`<option>${kind}</option>`)}
-      </select></label>`,
-    read: (values) => ({ ...(scope ?? scopeFrom(values)), kind: values.kind || null, expires_s: Number(values.seconds) || null }),
+      </select></label>
+      <${Replacement} find=${replaced} />`,
+    // Without the prefix of a hold that the dialog showed, the cluster cuts none short.
+    read: (values) => ({ ...orderFrom(values), prefix: replaced(values)?.prefix }),
   });
   return may("operate") && html`<button id="hold" onClick=${open}>${scope ? "Hold…" : "Place a hold…"}</button>`;
 }

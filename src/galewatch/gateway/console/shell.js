@@ -28,13 +28,13 @@ const VIEWS = new Map(Object.entries({
 // `known` outlasts a failed poll. Without a quorum there is a status but no overview, and a stop must stay in view
 // until an overview shows that it was lifted.
 function useCluster(limit) {
-  const known = useRef({ generation: null }).current;
+  const known = useRef({ generation: null, stops: [] }).current;
   const poll = usePoll(async (read) => {
     known.isAnswering = false;
     const status = await read("/v1/status");
-    Object.assign(known, { status, isAnswering: true, stop: status.stop ?? known.stop });
+    Object.assign(known, { status, isAnswering: true, stops: status.stops.length ? status.stops : known.stops });
     const overview = await read("/v1/overview", { limit });
-    known.stop = overview.controls.stop;
+    known.stops = overview.controls.stops;
     // After a restore, the numbers and positions that this page remembers may stand for other things.
     if (status.ready && (known.generation ??= status.generation) !== status.generation) location.reload();
     return { ...overview, head: status.head };

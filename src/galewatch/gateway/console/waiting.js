@@ -15,6 +15,11 @@ export const waitingIn = (overview) => [
   ...overview.departed.map((one) => ({ ...one, id: one.action, doubt: "Its target left the inventory" })),
 ];
 
+const MEANINGS = {
+  done: "That is “done”: it ran to its end, or you have finished it.",
+  failed: "That is “failed”: it never ran, or you have undone all that it did. Its budget is freed, and nothing will undo it.",
+};
+
 const tooLateToCancel = ({ state }) => state === "cancelled" ? ""
   : state === "done" ? "Too late: it ran."
   : "Too late: it had started. It is being aborted, but the target may run it to its end.";
@@ -24,9 +29,10 @@ export function Answers({ action }) {
   const what = [action.kind, "of", action.target, pairs(action.params)].join(" ").trim();
   const button = (label, title, verb, more, style) => html`<button class=${style} aria-label="${label}: ${what}"
     onClick=${() => order({ title, path: `${actionPath(action.id)}/${verb}`, ...more })}>${label}</button>`;
+  const resolve = (label, title, state) => button(label, title, "resolve", { body: { state }, fields: html`<p>${MEANINGS[state]}</p>` });
   const buttons = action.doubt || action.state === "unknown" ? may("operate") && [
-    button("It ran", `Record that ${what} ran?`, "resolve", { body: { state: "done" } }),
-    button("It did not", `Record that ${what} did not run?`, "resolve", { body: { state: "failed" } }),
+    resolve("It is done", `Record that ${what} has its whole effect?`, "done"),
+    resolve("No effect is left", `Record that no effect of ${what} is left?`, "failed"),
   ] : action.state === "pending" ? may(isWaiting(action) ? "approve" : "operate") && [
     isWaiting(action) && button("Approve", `Approve ${what}?`, "approve", {}, "primary"),
     button("Cancel", `Cancel ${what}?`, "cancel", { shortfall: tooLateToCancel }),
