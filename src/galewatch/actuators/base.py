@@ -78,6 +78,8 @@ class Attempt:
     """The part of the target that it is for, if its kind has items. An undo has its action's."""
     ailed_ts: float = math.inf
     """Of the item's last bad sample before the decision. Nothing is known against a pod made later."""
+    cluster: str = ""
+    """The Kubernetes cluster in which the target was discovered, if it was."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,13 +2,17 @@
 
 from collections.abc import Callable
 from pathlib import Path
+from typing import TYPE_CHECKING
 from urllib.parse import unquote
 
 from yarl import URL
 
-from galewatch.actuators.base import Actuator, Recognise, Started
+from galewatch.actuators.base import Actuator, Recognise, Started, any_action
 from galewatch.actuators.kubernetes import PREFIX
 from galewatch.actuators.webhook import Webhook
+
+if TYPE_CHECKING:
+    from galewatch.actuators.kubernetes.actuator import Kubernetes
 
 
 def kubeconfig_in(setting: str) -> Path | None:
@@ -20,11 +24,15 @@ def open_actuator(
 ) -> Actuator:
     """It connects to nothing until it is used."""
     if path := kubeconfig_in(setting):
-        # Its client library takes a second to import and 60 MB to hold, which a webhook's users are spared.
-        from galewatch.actuators.kubernetes.actuator import Kubernetes
-
-        return Kubernetes(path, recognise)
+        return open_kubernetes(path, recognise)
     return Webhook(webhook_url, started=started)
+
+
+def open_kubernetes(kubeconfig: Path, recognise: Recognise = any_action) -> "Kubernetes":
+    # Its client library takes a second to import and 60 MB to hold, which a webhook's users are spared.
+    from galewatch.actuators.kubernetes.actuator import Kubernetes
+
+    return Kubernetes(kubeconfig, recognise)
 
 
 def check_kubeconfig(path: Path) -> None:

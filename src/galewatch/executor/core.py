@@ -384,6 +384,7 @@ class Executor:
             act.undone_params,
             act.item,
             act.ailed_ts or math.inf,
+            act.cluster,
         )
         return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 

@@ -11,9 +11,8 @@ from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.api import PROBE_PATIENCE_S
-from galewatch.actuators.base import any_action
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.open import kubeconfig_in, open_actuator
+from galewatch.actuators.open import kubeconfig_in, open_kubernetes
 from galewatch.actuators.prometheus import send_query
 from galewatch.errors import InvalidInput
 from galewatch.ingest.queries import elements_of
@@ -28,20 +27,19 @@ _WEBHOOK_PROBLEMS = {
 
 
 async def probe_all(folder: Path, settings: dict[str, str]) -> dict[str, str | None]:
-    problems = await asyncio.gather(*(_probe(folder, *one) for one in settings.items()))
-    return dict(zip(settings, problems, strict=True))
+    """The inventory's source is not probed itself. Each Kubernetes actuator is compared with it."""
+    source = kubeconfig_in(settings.get("inventory", "").partition("?")[0])
+    names = [name for name in settings if name != "inventory"]
+    problems = await asyncio.gather(*(_probe(folder, name, settings[name], source) for name in names))
+    return dict(zip(names, problems, strict=True))
 
 
-async def _probe(folder: Path, name: str, setting: str) -> str | None:
+async def _probe(folder: Path, name: str, setting: str, source: Path | None) -> str | None:
     url = partial(credentials.resolve, folder, setting)
     try:
         async with asyncio.timeout(PROBE_PATIENCE_S):
-            if kubeconfig_in(setting):
-                kubernetes = await asyncio.to_thread(open_actuator, setting, url, any_action, lambda _: None)
-                try:
-                    return await kubernetes.probe()
-                finally:
-                    await kubernetes.close()
+            if kubeconfig := kubeconfig_in(setting):
+                return await _kubernetes(kubeconfig, source)
             caller = Caller(status_suffices=name != "prometheus")
             try:
                 return await (_prometheus if name == "prometheus" else _webhook)(caller, url())
@@ -53,6 +51,16 @@ async def _probe(folder: Path, name: str, setting: str) -> str | None:
         return str(error)
     except Exception as error:  # A probe must not end the executor. The error's text could hold a password.
         return f"calling it raised {type(error).__name__}"
+
+
+async def _kubernetes(kubeconfig: Path, source: Path | None) -> str | None:
+    actuator = await asyncio.to_thread(open_kubernetes, kubeconfig)
+    discovery = open_kubernetes(source or kubeconfig)
+    try:
+        return await actuator.probe() or (await actuator.compare_with(discovery) if source else None)
+    finally:
+        await actuator.close()
+        await discovery.close()
 
 
 async def _webhook(caller: Caller, url: URL) -> str | None:

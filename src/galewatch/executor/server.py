@@ -22,6 +22,7 @@ from galewatch.executor.health import Health
 from galewatch.executor.paging import Paging
 from galewatch.executor.probes import probe_all
 from galewatch.executor.settings import Settings
+from galewatch.executor.stranded import Stranded
 from galewatch.executor.targets import Targets
 from galewatch.executor.tending import Tending
 from galewatch.executor.view import View
@@ -71,6 +72,7 @@ class ExecutorServer:
             self._core.lacks_a_zone,
         )
         self._view = View(site.machine.name, self._log, self._gates)
+        self._stranded = Stranded()
         self._tending = Tending(self._log, self._gates, self._view, self._settings, self._targets)
         self._bell, self._news = Bell(), False
         self._posted = Bell()
@@ -93,6 +95,9 @@ class ExecutorServer:
                 self._report_losses(),
                 self._paging.follow_gate(self._core.turn),
                 self._paging.follow_machine(self._troubles),
+                self._stranded.watch(
+                    lambda: self._settings.actuators.values() if self._site.machine.holds_log else ()
+                ),
                 self._paging.keep_sending(self._tasks),
             ):
                 pulse.vital(self._tasks.create_task(vital_job))
@@ -184,7 +189,7 @@ class ExecutorServer:
 
     async def _troubles(self) -> list[Trouble]:
         of_others = await self._health.troubles(self._settings.discovers)
-        return [*of_others, *self._targets.troubles(), *self._paging.troubles]
+        return [*of_others, *self._targets.troubles(), *self._stranded.troubles, *self._paging.troubles]
 
     async def _tell_troubles(self, _: None) -> executor_api.Troubles:
         return self._paging.trouble_pages.told

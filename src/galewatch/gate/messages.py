@@ -275,8 +275,8 @@ class Answered(Cue, frozen=True):
     answer: Answer
 
 
-Trait = Literal["protected", "unlisted", "unready", "unconfirmed", "redundant", "by_label"]
-"""What few targets have. `inventory.py` says what each means."""
+Trait = Literal["protected", "unlisted", "unready", "unconfirmed", "unsure", "redundant", "by_label"]
+"""What few targets have. `inventory.py` says what each means, and `source_labels.py` what `unsure` does."""
 
 
 class Outlined(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -10,8 +10,10 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
 5. Every write but an abort's waits for the caller's permit.
 6. An edit over another action's mark waits for the caller to recognise that action.
 7. Once a write has been sent, only a read that finds no mark of the attempt shows that it did not run.
+8. Nothing is read or written for an attempt whose target was discovered in another cluster.
 """
 
+import asyncio
 import contextlib
 import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
@@ -35,6 +37,7 @@ from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object,
 from galewatch.actuators.kubernetes.change import Change, Declined, Deleted, annotations, labels
 from galewatch.actuators.kubernetes.delete_pod import DeletePod
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
+from galewatch.actuators.kubernetes.identity import cluster_uid, mismatch
 from galewatch.actuators.kubernetes.mark import (
     ACTION_ANNOTATION,
     CLUSTER_LABEL,
@@ -47,6 +50,7 @@ from galewatch.actuators.kubernetes.mark import (
 from galewatch.actuators.kubernetes.restart import Restart
 from galewatch.actuators.kubernetes.rollback import Rollback
 from galewatch.actuators.kubernetes.scale import Scale
+from galewatch.actuators.kubernetes.stranded import stranded_pods
 from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
 
 T = TypeVar("T")
@@ -75,13 +79,13 @@ class Kubernetes:
         self._connector = Connector(kubeconfig_path)
 
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
-        return await self._call(partial(_execute, attempt, self._recognise), permit)
+        return await self._call(attempt, partial(_execute, attempt, self._recognise), permit)
 
     async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
-        return await self._call(partial(_settle, attempt, None), permit)
+        return await self._call(attempt, partial(_settle, attempt, None), permit)
 
     async def abort(self, attempt: Attempt, reason: str) -> Reply:
-        return await self._call(partial(_settle, attempt, reason), unconditionally)
+        return await self._call(attempt, partial(_settle, attempt, reason), unconditionally)
 
     async def tend(
         self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
@@ -104,15 +108,32 @@ class Kubernetes:
             return str(error)
         return None
 
+    async def compare_with(self, source: "Kubernetes") -> str | None:
+        """Says why this actuator cannot act on what is discovered through `source`, if that can be told."""
+        discovered_in, served = await asyncio.gather(source._read(cluster_uid), self._read(cluster_uid))
+        return (
+            mismatch(discovered_in, served) if discovered_in and served and discovered_in != served else None
+        )
+
+    async def stranded_pods(self) -> list[str] | None:
+        """Returns None if the server cannot be asked."""
+        return await self._read(stranded_pods)
+
+    async def _read(self, question: Callable[[Api], Awaitable[T]]) -> T | None:
+        with contextlib.suppress(Unreachable, ApiError):
+            async with self._connector.session() as api:
+                return await question(api)
+        return None
+
     async def close(self) -> None:
         self._connector.log_out()
 
-    async def _call(self, work: Callable[[Api], Awaitable[Reply]], permit: Permit) -> Reply:
+    async def _call(self, attempt: Attempt, work: Callable[[Api], Awaitable[Reply]], permit: Permit) -> Reply:
         api = None
         try:
             async with self._connector.session() as api:
                 api.permit = permit
-                reply = await work(api)
+                reply = await _elsewhere(attempt, api) or await work(api)
         except Withheld:
             if not (api and api.may_have_written):
                 raise
@@ -120,6 +141,19 @@ class Kubernetes:
         except Unreachable as error:
             reply = Reply(Outcome.LOST if api and api.may_have_written else Outcome.UNSENT, str(error))
         return dataclasses.replace(reply, note=reply.note[:NOTE_CHARS_MAX])
+
+
+async def _elsewhere(attempt: Attempt, api: Api) -> Reply | None:
+    """Turns away an attempt that may be for another cluster. It is unsent, so it waits and does not fail."""
+    if not attempt.cluster:
+        return None
+    try:
+        served = await cluster_uid(api)
+    except ApiError as error:
+        return Reply(
+            Outcome.UNSENT, f"the actuator cannot tell which cluster it serves: {error}", error.wait_s
+        )
+    return None if served == attempt.cluster else Reply(Outcome.UNSENT, mismatch(attempt.cluster, served))
 
 
 async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Reply:

@@ -51,9 +51,11 @@ def end_announcement(node: Object) -> None:
 
 def is_closed(node: Object) -> bool:
     """For a node that was drained: whether what the drain closed it with is still there."""
-    if any(map(_is_ours, node["spec"].get("taints", ()))):
-        return True
-    return TAINT_ANNOTATION not in annotations(node) and is_cordoned(node)
+    return is_drained(node) or (TAINT_ANNOTATION not in annotations(node) and is_cordoned(node))
+
+
+def is_drained(node: Object) -> bool:
+    return any(map(_is_ours, node["spec"].get("taints", ())))
 
 
 def is_cordoned(node: Object) -> bool:

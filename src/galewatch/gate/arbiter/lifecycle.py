@@ -41,6 +41,7 @@ from galewatch.policy.items import (
     Item,
 )
 from galewatch.policy.schema import COUNT_MAX
+from galewatch.policy.source_labels import CLUSTER
 from galewatch.policy.world import Need
 
 UNCLAIMED_PAGE_S = 60.0
@@ -102,6 +103,7 @@ class Lifecycle:
             ailed_ts=self._ailed_ts(need, planned.item) if planned.item and by == AGENT else 0.0,
             decided_at=clock.time,
             templates=self._templates(need) if declared.reverts_deploy_within_s else {},
+            cluster=self._outline.fleet.details(declared.target, need.target).labels.get(CLUSTER, ""),
             waiting_since=clock.time,
         )
         state = self._targets[key := act.key]

@@ -72,6 +72,8 @@ class Fleet:
         self.targets = {of: sort.slots for of, sort in sorts.items()}
         self.protected = {of: sort.having["protected"] for of, sort in sorts.items()}
         self.unlisted = {of: sort.having["unlisted"] for of, sort in sorts.items()}
+        """These widen no budget. The hosts that are unsure are among them."""
+        self.unsure = {of: sort.having["unsure"] for of, sort in sorts.items()}
         self.unready_hosts = sorts["host"].having["unready"]
         self.tenants_by_label = sorts["tenant"].having["by_label"]
         services = sorts["service"]

@@ -10,6 +10,7 @@ from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
 from galewatch.gate.arbiter.commons.brakes import Brakes
 from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.arbiter.doubts import doubt_about
 from galewatch.gate.arbiter.effects import Effects, hold_on_other_undo
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Past, Targets
@@ -114,7 +115,11 @@ class Rules:
         return None
 
     def _for_the_agent(self, need: Need, item: Item, is_shadow: bool) -> Block | None:
-        return self._effects.other_cause(need, item, is_shadow) or self._brakes.check(need)
+        return (
+            self._effects.other_cause(need, item, is_shadow)
+            or self._brakes.check(need)
+            or doubt_about(need, item, self._outline, self._controls)
+        )
 
     def _on_target(
         self, need: Need, params: Params, taken: list[Past], override_hold_down: bool

@@ -12,6 +12,7 @@ from galewatch.gate.messages import OutlineChange, Outlined, Trait
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Target
+from galewatch.policy.source_labels import is_unsure
 from galewatch.policy.topology import TARGETS, Topology, Touched
 from galewatch.policy.world import World
 
@@ -46,7 +47,7 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Outlin
     if patch.tenants:  # A tenant's `by_label` bears on no action, so a change of it alone touches nothing.
         targets = targets | {("tenant", tenant.id): None for tenant in patch.tenants}
     resized = [of for of in TARGETS if touched.joined[of] or of in touched.relisted]
-    racks, when = list(touched.racks), (clock.position, clock.now)
+    racks, when = list(touched.racks | _racks_with_new_doubts(topology, touched)), (clock.position, clock.now)
     if len(targets) <= TARGETS_PER_PIECE:
         return OutlineChange([_outlined(topology, *one) for one in targets], details, racks, resized, *when)
     outlined, left, packed = (_outlined(topology, *one) for one in targets), iter(details), []
@@ -57,11 +58,22 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Outlin
     return OutlineChange([], [], racks, resized, *when, packed)
 
 
+def _racks_with_new_doubts(topology: Topology, touched: Touched) -> dict[str, None]:
+    """Returns the racks whose budgets change because a host has become unsure, or has ceased to be."""
+    return {
+        topology.rack_of(name): None
+        for (of, name), old_labels in touched.relabelled.items()
+        if of == "host" and is_unsure(old_labels) != is_unsure(topology.labels[of].get(name, {}))
+    }
+
+
 def _outlined(topology: Topology, of: Target, name: str) -> Outlined:
     if (slot := topology.targets[of].get(name)) is None:
         return Outlined(of, name, None)
     traits: tuple[Trait, ...] = ("protected",) if name in topology.protected[of] else ()
-    if name in topology.unlisted[of]:
+    if (labels := topology.labels[of].get(name)) and is_unsure(labels):
+        traits += ("unsure",)
+    if name in topology.unlisted[of] or (of == "host" and "unsure" in traits):
         traits += ("unlisted",)
     if of == "service":
         if slot in topology.unconfirmed:

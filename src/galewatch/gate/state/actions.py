@@ -42,6 +42,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The versions that it goes back past, all of which were seen to fail."""
     templates: dict[str, str] = {}
     """For a rollback, the service's `templates`, by which an actuator tells its versions apart."""
+    cluster: str = ""
+    """The Kubernetes cluster in which its target was discovered, if it was."""
     verb: str = ""
     """As the policy had it at the commit, so that an edit changes no attempt."""
     undoes: str = ""

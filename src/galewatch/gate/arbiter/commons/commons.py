@@ -207,6 +207,11 @@ class Commons:
             reason = f"{service} would be left with too few hosts in service"
         elif not by_person and (service := self.holdings.unconfirmed_service(need.target)):
             reason = f"no instance of {service} is seen to serve, so this may be its last host in service"
+        elif not by_person and (service := self.holdings.unsure_service(need.target, rule.hosts, is_shadow)):
+            reason = (
+                f"{service} has too few other hosts in service, and may be serving here: the inventory's"
+                " source has yet to list or scrape all its instances"
+            )
         else:
             return None
         return Block(name, reason, keep_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S)

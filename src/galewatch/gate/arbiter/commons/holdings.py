@@ -256,7 +256,9 @@ class Holdings:
         for window in state.windows:
             if window.rack is None:
                 pools += self._places(window.rule, of, window.shadow, rack, window.repeat)
-        if is_unready or (of == "host" and target in self._silent_hosts):
+        if is_unready or (
+            of == "host" and (target in self._silent_hosts or target in self._fleet.unsure[of])
+        ):
             pools += _OUT
         return pools
 
@@ -376,6 +378,19 @@ class Holdings:
             return None
         services = services_in(fleet.reach("host", host))
         return self._first_kept([one for one in services if fleet.service_names[one] in fleet.unconfirmed])
+
+    def unsure_service(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
+        """Returns a service that would be left short if its unready instance on this host is serving."""
+        fleet, out = self._fleet, self._out[with_shadows]
+        if not fleet.unsure["service"] or host in fleet.unready_hosts:
+            return None
+        reach = fleet.reach("host", host)
+        return self._first_kept(
+            service
+            for service in sorted(set(services_in(reach)).difference(services_in(reach, True)))
+            if fleet.service_names[service] in fleet.unsure["service"]
+            and fleet.serving_hosts[service] - out[service] < hosts_min
+        )
 
     def _first_kept(self, services: Iterable[int]) -> str | None:
         """The first that a `keep` rule guards."""

@@ -102,8 +102,8 @@ async def _status(request: web.Request, machine: Machine) -> dict[str, Any]:
 
 
 async def _probe(backend: Backend, machine: Machine, values: checks.Values) -> dict[str, str | None] | None:
-    """Any machine may call an actuator, but only a log member may come to query Prometheus."""
-    roles = ("actuator", "prometheus") if machine.holds_log else ("actuator",)
+    """Any machine may call an actuator, but only a log member may come to query Prometheus or discover."""
+    roles = ("actuator", "prometheus", "inventory") if machine.holds_log else ("actuator",)
     called = {name: value for name, value in values.items() if role_of(name) in roles}
     link = Link(backend.site, roster.locate(backend.site, machine), Port.EXECUTOR)
     with contextlib.closing(link), contextlib.suppress(Unavailable, InvalidInput):

@@ -1,0 +1,69 @@
+"""Holds the agent back where a label that is in doubt would decide whether it may act.
+
+A list of scrape targets does not say whether a missing target is late or gone. Discovery reads a subject both
+ways, and gives the inventory both values of each label that differs. No action is taken that either forbids.
+"""
+
+from collections.abc import Iterator
+
+from galewatch.gate.arbiter.commons.asks import Block
+from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.state.controls import Controls
+from galewatch.matchers import compiled
+from galewatch.policy.items import HOST, Item, labels_in
+from galewatch.policy.schema import Policy, Target, Window
+from galewatch.policy.source_labels import other_values
+from galewatch.policy.world import Need
+
+LOOK_AGAIN_S = 15.0
+"""The hold that made a doubt matter may be released, which wakes only the targets that it covered."""
+
+Selector = tuple[str, ...]
+
+
+def doubt_about(need: Need, item: Item, outline: Outline, controls: Controls) -> Block | None:
+    policy = outline.policy
+    subjects = [(policy.actions[need.kind].target, need.target)]
+    if item and (host := labels_in(item).get(HOST)):
+        subjects.append(("host", host))
+    for of, name in subjects:
+        if not (others := other_values(outline.fleet.details(of, name).labels)):
+            continue
+        labels = outline.fleet.labels_of(of, name)
+        selectors = _selectors(policy, controls, need.kind, of)
+        deciding = {label for selector in selectors for label in _deciding(selector, labels, others)}
+        if "rack" in others and any(getattr(rule, "per", None) == "rack" for rule in outline.rules.values()):
+            deciding.add("rack")
+        if deciding:
+            label = min(deciding)
+            reason = (
+                f"the label {label} of {name} is {labels.get(label, '')!r} or {others[label]!r}, depending on"
+                " targets that Prometheus may have yet to list. It is settled when they are listed, or after"
+                " ten minutes"
+            )
+            return Block("in_doubt", reason, "", LOOK_AGAIN_S, f"in_doubt {need.kind}", 0)
+    return None
+
+
+def _selectors(policy: Policy, controls: Controls, kind: str, of: Target) -> Iterator[Selector]:
+    """Yields each selector that bears on an action of this kind, and reads the labels of such a subject."""
+    yield from (hold.select for hold in controls.all_holds if hold.of == of and hold.kind in (None, kind))
+    action = policy.actions[kind]
+    if action.target != of:
+        return
+    yield action.select
+    for rule in policy.rules.values():
+        if isinstance(rule, Window) and kind in rule.actions:
+            yield rule.select
+    for premise in action.when:
+        for name in policy.members(premise.condition):
+            yield from (override.select for override in policy.conditions[name].overrides)
+
+
+def _deciding(selector: Selector, labels: dict[str, str], others: dict[str, str]) -> set[str]:
+    """Returns the labels in doubt on which it depends whether the selector matches."""
+    matchers = compiled(selector).each
+    answers = [(matcher.match(labels), matcher.match(labels | others)) for matcher in matchers]
+    if not all(map(any, answers)):
+        return set()
+    return {matcher.label for matcher, both in zip(matchers, answers, strict=True) if not all(both)}
