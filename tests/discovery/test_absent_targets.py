@@ -8,6 +8,7 @@ import pytest
 from galewatch.discovery.kubernetes.fleet import Fleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.source import UNLISTED_S
+from galewatch.policy.source_labels import is_unsure, own_labels
 from tests.discovery.test_fleet import Scene
 from tests.discovery.test_partial_targets import Following, apps, pod, target
 from tests.discovery.test_successors_and_namesakes import ids, pods
@@ -47,7 +48,7 @@ def described(table):
     """All that a selector, a protection or a deploy goes by."""
     subjects = {"host": table.hosts, "tenant": table.tenants, "service": table.services}
     return {
-        (of, name): (table.labels_of(of, name), one.protected, getattr(one, "version", None))
+        (of, name): (own_labels(table.labels_of(of, name)), one.protected, getattr(one, "version", None))
         for of, its in subjects.items()
         for name, one in its.items()
     }
@@ -134,14 +135,23 @@ def test_a_canary_is_no_deploy_while_the_others_are_late(following):
         assert following.read(apps() + listed).services["web"].version == "v1"
 
 
-def test_a_late_job_changes_no_hosts_readiness(following):
+def test_a_host_whose_readiness_rests_on_a_late_job_is_in_doubt_until_that_returns(following):
     rest = [
         target("node", "box0:9100"),
         target("node", "box1:9100", "down"),
         target("probe", "x", host="box2"),
     ]
-    for listed in [*rest, DB, target("db", "box2:9187", "down")], rest:
-        assert [host.ready for host in following.read(listed).hosts.values()] == [True, True, False]
+
+    def states(listed):
+        hosts = following.read(listed).hosts.values()
+        return ["doubt" if is_unsure(host.labels) and host.ready else host.ready for host in hosts]
+
+    whole = [*rest, DB, target("db", "box2:9187", "down")]
+    assert states(whole) == [True, True, False]
+    assert states(rest) == [True, "doubt", "doubt"]
+    following.fail_over(has_notes=True)
+    assert states(rest) == [True, "doubt", "doubt"]
+    assert states(whole) == [True, True, False]
 
 
 def test_replaced_instances_give_way_to_successors_that_an_earlier_follower_listed(following):

@@ -1,17 +1,8 @@
-"""Prometheus's list of targets does not say whether a job that it lacks is late, gone or yet to be seen."""
+"""Prometheus's list of targets does not say whether a job that it lacks is late or gone."""
 
-from tests.discovery.test_absent_targets import DB, WEB, role_after
 from tests.discovery.test_partial_targets import Following, apps
 from tests.discovery.test_successors_and_namesakes import ids, pods
 from tests.known_bugs.staging import given, with_control
-
-
-@with_control("is_whole", True, False, "2210: a source's first follower takes its first list as whole")
-def test_2210_a_first_list_adds_no_label_that_a_hosts_targets_dispute(monkeypatch, is_whole):
-    following = Following(monkeypatch)
-    at_first = role_after(following, *([WEB, DB] if is_whole else [WEB]))
-    given(role_after(following, WEB, DB) is None)
-    assert at_first is None
 
 
 @with_control("job", "pods", "green", "368: dead successors in another job leave the old instances listed")

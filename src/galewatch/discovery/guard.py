@@ -23,6 +23,7 @@ from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Inventory, Service, hosts_of
 from galewatch.policy.schema import Target
+from galewatch.policy.source_labels import with_ready_in_doubt
 
 LOSS_SHARE_MAX = 0.25
 SMALL_LOSS = 2
@@ -289,7 +290,10 @@ def _with_instances_kept(found: Table, logged: Table, vouched_for: set[str]) -> 
 
 
 def _widened(new: Service, old: Service, lost: int) -> Service:
-    """The loss may be real, so the rule on the last instance must guard those that the source does list."""
+    """The loss may be real, so the rule on the last instance must guard those that the source does list.
+
+    It may not be, so the service is in doubt, and that rule guards the kept ones too.
+    """
     if not new.hosts:
         return replace(
             new,
@@ -299,6 +303,7 @@ def _widened(new: Service, old: Service, lost: int) -> Service:
             instances=old.instances,
             unconfirmed=True,
         )
+    new = replace(new, labels=with_ready_in_doubt(new.labels))
     if new.instances is None:
         gone = sorted(set(old.hosts).difference(new.hosts))[:lost]
         return replace(new, hosts=(*new.hosts, *gone), gone=(*new.gone, *gone))

@@ -9,6 +9,9 @@
 If that leaves none ready, the list may be at fault. Those that were ready stay so, but no other becomes so,
 and the service is *unconfirmed*: the gate then keeps all its hosts, and pages for its deploy. So no guess
 made here can cost a service its last host, or hide a bad deploy.
+
+An instance that is not ready only because it is lacking or unscraped may be serving. Its service is then *in
+doubt*: the gate counts on that instance for no other host's drain, and guards its own host as if it served.
 """
 
 import math
@@ -34,6 +37,14 @@ class Seen(NamedTuple):
     jobs: set[str]
     came_at: float = -math.inf
     """When it joined others, if it has been in sight ever since. So Prometheus has not restarted."""
+
+
+class RollCall(NamedTuple):
+    instances: tuple[Instance, ...]
+    is_unconfirmed: bool
+    """None of them is seen to serve, but some may."""
+    is_in_doubt: bool
+    """Some that are not ready may be serving."""
 
 
 class Listing:
@@ -86,10 +97,9 @@ class Roll:
             if self._were_ready.get(name, True) or not is_awaited(("own target", name), UNLISTED_S)
         }
         self.seen = {name: self._seen(name, its) for name, its in self._targets.items()}
-        """For the next list's `before`, once `instances` has been called."""
+        """For the next list's `before`, once `call` has been called."""
 
-    def instances(self, keeps_lacking: bool, was_confirmed: bool) -> tuple[tuple[Instance, ...], bool]:
-        """And whether it is unconfirmed: none is seen to serve, but some may."""
+    def call(self, keeps_lacking: bool, was_confirmed: bool, was_in_doubt: bool) -> RollCall:
         targets, hosts, lacking = self._targets, dict(self._hosts), self._lacking() if keeps_lacking else []
         ready = ready_among(targets, self._were_ready) or {one.id for one in lacking if one.ready}
         ready = ready or set(targets or hosts)
@@ -106,7 +116,15 @@ class Roll:
         }
         served = {name for name in ready if confirmed or self._were_ready.get(name)}
         instances = tuple(Instance(name, hosts[name], ready=name in served) for name in sorted(hosts))
-        return instances, bool(ready) and not confirmed
+        is_in_doubt = any(
+            (was_in_doubt or self._were_ready.get(name)) and self._may_serve(name)
+            for name in hosts.keys() - served
+        )
+        return RollCall(instances, bool(ready) and not confirmed, is_in_doubt)
+
+    def _may_serve(self, name: str) -> bool:
+        """Says whether the list leaves that open: it lacks the instance, or has yet to scrape it."""
+        return name not in self._targets or any(target.serves is None for target in self._targets[name])
 
     def _is_confirmed(self, name: str, was_confirmed: bool) -> bool:
         """A guess does not become a certainty because Prometheus has forgotten a target's health."""

@@ -72,6 +72,7 @@ class UrlSource(_Polled):
         super().__init__()
         self._url, self._caller = url, Caller(bytes_max=INVENTORY_BYTES_MAX)
         self._memory = prometheus.Memory(Absences(handover))
+        self._has_asked_start = False
         self._busy: tuple[float, str] | None = None
         """Until when the server last asked to be left alone, and its words."""
 
@@ -93,7 +94,18 @@ class UrlSource(_Polled):
             raise SourceFailed(f"{url.origin()} answered {answer.quoted}{hint}")
         if answer.body.lstrip().startswith(b"<"):
             raise SourceFailed(f"{url.origin()} answered with a web page, and not JSON{hint}")
+        if self._is_prometheus and self._memory.absences.is_uninformed and not self._has_asked_start:
+            await self._note_start()
         return answer.body
+
+    async def _note_start(self) -> None:
+        """Only a first list needs the server's age. Later ones are compared with the targets seen so far."""
+        base = self._url()
+        url = base.with_path(base.path.rstrip("/").removesuffix("targets") + targets.RUNTIME_PATH)
+        answer = await self._caller.call("GET", url.with_query(base.query))
+        if (started := targets.parse_start(answer.body)) is not None:
+            self._memory.absences.server_started_at = time.monotonic() - (time.time() - started)
+        self._has_asked_start = True
 
     def _parse(self, text: bytes, logged: Table, policy: Policy) -> Table:
         if not self._is_prometheus:

@@ -3,9 +3,9 @@
 A target's labels are on every series scraped from it. They are read as telemetry is, so the names agree.
 
 A list is often partial: each job's service discovery answers by itself, a restart forgets every target's
-health, and a drain moves targets away. So the list changes only what it *says*. What it merely lacks (a
-label, a name, a target's health) is unknown, and stays as the inventory has it: see `absences.py`. A new
-follower cannot tell how long something has been lacking, and waits anew.
+health, and a drain moves targets away. So the list changes only what it *says*. What it merely lacks is
+unknown: the inventory keeps it, and marks it as in doubt (see `absences.py`). A new follower cannot tell how
+long something has been lacking, and waits anew.
 """
 
 import math
@@ -18,14 +18,15 @@ from functools import partial
 from msgspec.structs import replace
 
 from galewatch.actuators.kubernetes import is_protected
-from galewatch.discovery.absences import Absences, Sighting, Witnesses
-from galewatch.discovery.instances import Listing, Placed, Roll, Seen, instance_of, ready_among
+from galewatch.discovery.absences import Absences, Sighting, Stories, Witnesses
+from galewatch.discovery.instances import Listing, Placed, Roll, RollCall, Seen, instance_of, ready_among
 from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S, Subject
 from galewatch.discovery.table import Table
 from galewatch.discovery.targets import Target, intervals_of, parse_targets
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
 from galewatch.policy.schema import Labels
+from galewatch.policy.source_labels import READY_IN_DOUBT, with_ready_in_doubt
 
 
 class Memory:
@@ -166,26 +167,23 @@ class _Reading:
         return [self._host(name, on_host[name], logged.get(name), name in ready) for name in sorted(on_host)]
 
     def _host(self, name: str, targets: list[Target], was: Host | None, is_ready: bool) -> Host:
-        def protection(its: list[Target]) -> bool | None:
-            return _protection([one for one in its if one.is_hosts_own(self._names)])
+        def protection(speakers: list[Target]) -> bool | None:
+            return _protection([target for target in speakers if target.is_hosts_own(self._names)])
 
-        witnesses, protected = self._absences.of(("host", name), was.id if was else None), protection(targets)
+        witnesses, protected, is_in_doubt = self._absences.of(("host", name)), protection(targets), False
         if was and was.protected and not protected:
-            is_spoken_for = any(one.is_hosts_own(self._names) for one in targets)
-            protected = witnesses.settle(protection, True) or not is_spoken_for
-        if was and is_ready != was.ready:
-            has_only_probes = all(one.is_probe for one in targets)
-            if (has_only_probes or is_ready or not witnesses.have_outlived_absent()) and (
-                witnesses.settle(partial(_serve, was.ready), was.ready, has_only_probes) == was.ready
-            ):
-                is_ready = was.ready
+            is_spoken_for = any(target.is_hosts_own(self._names) for target in targets)
+            protected = witnesses.stories(protection, True).late or not is_spoken_for
+        if was and not any(target.serves and not target.is_probe for target in targets):
+            is_in_doubt = _is_readiness_in_doubt(witnesses, was)
+        rack = _placing(witnesses, ["rack"], was.rack if was else None, DEFAULT)
         return Host(
             name,
-            _settled_label(witnesses, ["rack"], was.rack if was else None, DEFAULT),
+            rack.late,
             tuple(self._directory.hosts[name]),
-            is_ready,
+            is_ready or is_in_doubt,
             bool(protected),
-            labels=witnesses.labels(was.labels if was else None),
+            labels=with_ready_in_doubt(witnesses.labels(was.labels if was else None, rack=rack), is_in_doubt),
         )
 
     def _unlisted_host(self, name: str) -> Host:
@@ -243,38 +241,38 @@ class _Reading:
 
     def _service(self, name: str, listing: Listing, namespace: str | None) -> Service:
         names, was = self._names, self._logged.services.get(name)
-        instances, unconfirmed = self._instances(name, listing, not (was and was.unconfirmed))
-        self._absences.forget_replaced(name, {one.id for one in instances})
+        instances, unconfirmed, is_in_doubt = self._instances(name, listing, was)
+        self._absences.forget_replaced(name, {instance.id for instance in instances})
         witnesses = self._absences.of(("service", name))
-        tenant = _settled_label(
-            witnesses, names.tenant + names.namespace, was.tenant if was else None, DEFAULT
-        )
-        group = was and (tenant if was.group == was.tenant else was.group)
+        tenant = _placing(witnesses, names.tenant + names.namespace, was.tenant if was else None, DEFAULT)
+        old_group = was and (tenant.late if was.group == was.tenant else was.group)
+        group = _placing(witnesses, ["group"], old_group or None, tenant.late)
         version, protected = _version(witnesses.targets), _protection(witnesses.targets)
         if was and was.version and version:
             # New instances explain a new version, even to a follower that began in mid-rollout.
-            may_lack_unseen = not witnesses.arrivals() and witnesses.may_be_disputed(["version"])
-            version = witnesses.settle(_version, was.version, may_lack_unseen)
-        if was and was.protected:
-            protected = witnesses.settle(_protection, True)
+            is_rolling = bool(witnesses.arrivals())
+            version = (
+                witnesses.seen_stories(_version) if is_rolling else witnesses.stories(_version, was.version)
+            ).late
+        if was and was.protected and not protected:
+            protected = witnesses.stories(_protection, True).late or protected
+        labels = witnesses.labels(was.labels if was else None, tenant=tenant, group=group)
         return Service(
             name,
-            _settled_label(witnesses, ["group"], group or None, tenant),
-            tenant,
+            group.late,
+            tenant.late,
             hosts_of(instances),
             version or (was.version if was else ""),
             instances=instances if listing.has_pods else None,
             gone=() if listing.has_pods else hosts_of(one for one in instances if not one.ready),
-            protected=tenant.startswith(SYSTEM_NAMESPACES_PREFIX) if protected is None else protected,
+            protected=tenant.late.startswith(SYSTEM_NAMESPACES_PREFIX) if protected is None else protected,
             version_by_label=True,
             namespace=namespace or (was.namespace if was else None),
             unconfirmed=unconfirmed,
-            labels=witnesses.labels(was.labels if was else None),
+            labels=with_ready_in_doubt(labels, is_in_doubt),
         )
 
-    def _instances(
-        self, name: str, listing: Listing, was_confirmed: bool
-    ) -> tuple[tuple[Instance, ...], bool]:
+    def _instances(self, name: str, listing: Listing, was: Service | None) -> RollCall:
         roll = Roll(
             listing,
             {one.id: one for one in self._logged_instances(name)},
@@ -284,7 +282,9 @@ class _Reading:
             self._now,
         )
         self.after.instances[name] = roll.seen
-        return roll.instances(listing.has_pods == (name in self._logged.instances), was_confirmed)
+        was_confirmed = not (was and was.unconfirmed)
+        was_in_doubt = was is not None and (was.unconfirmed or READY_IN_DOUBT in was.labels)
+        return roll.call(listing.has_pods == (name in self._logged.instances), was_confirmed, was_in_doubt)
 
     def _logged_instances(self, service: str) -> Iterable[Instance]:
         """On their hosts as those are called now."""
@@ -306,18 +306,24 @@ class _Reading:
         return self._now - since < for_s
 
 
-def _settled_label(witnesses: Witnesses, keys: list[str], was: str | None, default: str) -> str:
-    """A rack, group or tenant. `was` is None for a subject that is new."""
-    listed = _commonest(keys, witnesses.targets) or default
-    if was in (None, listed):
-        return listed
-    may_lack_unseen = listed == default or witnesses.may_be_disputed(keys)
-    return witnesses.settle(partial(_commonest, keys), was, may_lack_unseen) or default
+def _placing(witnesses: Witnesses, keys: list[str], was: str | None, default: str) -> Stories[str]:
+    """Reads a rack, group or tenant both ways. `was` is None for a subject that is new."""
+    read = partial(_commonest, keys)
+    late, gone = witnesses.seen_stories(read) if was is None else witnesses.stories(read, was)
+    return Stories(late or default, gone or default)
 
 
 def _protection(targets: list[Target]) -> bool | None:
     said = {one.labels["protected"] for one in targets if one.labels.get("protected")}
     return any(map(is_protected, said)) if said else None
+
+
+def _is_readiness_in_doubt(witnesses: Witnesses, was: Host) -> bool:
+    """Says whether missing targets decide if a host is ready. None of its listed ones is seen to serve."""
+    was_in_doubt = READY_IN_DOUBT in was.labels
+    read = partial(_serve, was.ready and not was_in_doubt)
+    late, gone = witnesses.stories(read, not read(witnesses.targets) if was_in_doubt else was.ready)
+    return late != gone
 
 
 def _serve(did: bool, targets: list[Target]) -> bool:

@@ -7,6 +7,7 @@ object of a probe each have an address too, and there are many more of them than
 import math
 import re
 from collections.abc import Iterable
+from datetime import datetime
 
 import msgspec
 from msgspec import field
@@ -17,6 +18,8 @@ from galewatch.ingest.subjects import NOTHING_KNOWN, first
 from galewatch.policy.schema import Labels
 
 PATH = "/api/v1/targets"
+RUNTIME_PATH = "status/runtimeinfo"
+"""It lies beside `PATH`, and says when the server started."""
 
 _PROBE_JOB = re.compile("blackbox|probe")
 _PROBE_URL = re.compile("[?&]target=")
@@ -42,6 +45,7 @@ class Target(msgspec.Struct, rename="camel", gc=False):
     discovered_labels: _Discovered = field(default_factory=_Discovered)
     scrape_url: str = ""
     health: str = ""
+    last_scrape: str = ""
     scrape_interval: str = ""
     """Such as `1m30s`. Prometheus before 2.30 gives none."""
 
@@ -60,7 +64,9 @@ class Target(msgspec.Struct, rename="camel", gc=False):
 
     @property
     def is_scraped(self) -> bool:
-        return self.health != "unknown"
+        """VictoriaMetrics calls a target down before its first scrape, and dates that to the Unix epoch."""
+        is_at_epoch = self.last_scrape.startswith(("1970-01-01", "1969-12-31"))
+        return self.health != "unknown" and not (self.health == "down" and is_at_epoch)
 
     @property
     def is_probe(self) -> bool:
@@ -107,7 +113,7 @@ class Target(msgspec.Struct, rename="camel", gc=False):
     @property
     def serves(self) -> bool | None:
         """None until its first scrape, which Prometheus also forgets at a restart."""
-        if self.health == "down" or self.discovered_labels.pod_ready == "false":
+        if (self.health == "down" and self.is_scraped) or self.discovered_labels.pod_ready == "false":
             return False
         return True if self.is_scraped else None
 
@@ -126,6 +132,22 @@ class _Data(msgspec.Struct, rename="camel"):
 
 class _Answer(msgspec.Struct):
     data: _Data
+
+
+class _Runtime(msgspec.Struct, rename="camel"):
+    start_time: datetime
+
+
+class _RuntimeAnswer(msgspec.Struct):
+    data: _Runtime
+
+
+def parse_start(text: bytes) -> float | None:
+    """Returns the Unix time at which the server started, or None if this answer does not say."""
+    try:
+        return msgspec.json.decode(text, type=_RuntimeAnswer).data.start_time.timestamp()
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
 
 
 def parse_targets(text: bytes) -> list[Target]:

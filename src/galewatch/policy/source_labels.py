@@ -24,3 +24,16 @@ def other_values(labels: Mapping[str, str]) -> dict[str, str]:
         for name, value in labels.items()
         if name.startswith(OTHER_VALUE_PREFIX)
     }
+
+
+def own_labels(labels: Mapping[str, str]) -> dict[str, str]:
+    """Returns the labels without those that tell of a doubt."""
+    return {
+        name: value
+        for name, value in labels.items()
+        if name != READY_IN_DOUBT and not name.startswith(OTHER_VALUE_PREFIX)
+    }
+
+
+def with_ready_in_doubt(labels: dict[str, str], is_in_doubt: bool = True) -> dict[str, str]:
+    return labels | {READY_IN_DOUBT: "true"} if is_in_doubt else labels

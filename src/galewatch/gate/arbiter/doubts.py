@@ -47,7 +47,9 @@ def doubt_about(need: Need, item: Item, outline: Outline, controls: Controls) ->
 
 def _selectors(policy: Policy, controls: Controls, kind: str, of: Target) -> Iterator[Selector]:
     """Yields each selector that bears on an action of this kind, and reads the labels of such a subject."""
-    yield from (hold.select for hold in controls.all_holds if hold.of == of and hold.kind in (None, kind))
+    yield from (
+        hold.select or () for hold in controls.all_holds if hold.of == of and hold.kind in (None, kind)
+    )
     action = policy.actions[kind]
     if action.target != of:
         return
