@@ -8,7 +8,7 @@ until a listing shows nothing new.
 import contextlib
 import os
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
@@ -24,16 +24,21 @@ from galewatch.log.storage.disk import PARTIAL, identity_of, is_same_file
 from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.survey import IDENTITY, PROMISES, SNAPSHOT
 from galewatch.log.storage.witness import testimony_in
-from galewatch.recovery.remains import Remains
-from galewatch.recovery.salvage import has_survived
+from galewatch.recovery.remains import Remains, holds_copies
+from galewatch.recovery.salvage import has_survived, lost_chunks
 
 
-def back_up(data: Path, backup: Path, folders: Sequence[Path] = ()) -> None:
-    """`backup` appears only once it is whole and on disk. The machine's folder may be among `folders`."""
+def back_up(data: Path, backup: Path, folders: Sequence[Path] = (), accepts_gaps: bool = False) -> None:
+    """`backup` appears only once it is whole and on disk. The machine's folder may be among `folders`.
+
+    `accepts_gaps` is for a cluster that has lost part of its history on every member.
+    """
     folders = [*folders, data.absolute().parent.parent, data.resolve().parent.parent]
     log, draft = data / "log", backup.with_name(backup.name + PARTIAL)
     if not (log / PROMISES).exists():
         raise InvalidInput(f"{data} is no log member's data folder: it has no log/{PROMISES}")
+    if holds_copies(data):
+        raise InvalidInput("this member has not yet replaced a damaged part of its log, so back up another")
     for path in backup, draft:
         if path.exists():
             raise InvalidInput(f"{path} exists: remove it, or name another folder")
@@ -62,7 +67,10 @@ def back_up(data: Path, backup: Path, folders: Sequence[Path] = ()) -> None:
         _require_no_damage(draft, is_witnessed=reached is not None)
         _require_the_end(remains := Remains.read(draft), reached or 0)
         _require_a_seal(remains)
-        _require_no_gap(remains)
+        if not accepts_gaps and (gap := next(_gaps(remains), None)):
+            raise InvalidInput(
+                f"this member lacks {gap}, so back up another. If every member does, add --accept-gaps"
+            )
         for path in log_copy, seals_copy, draft:
             sync(path)
         draft.rename(backup)
@@ -93,16 +101,17 @@ def _require_the_end(copy: Remains, witnessed: int) -> None:
         )
 
 
-def _require_no_gap(copy: Remains) -> None:
-    """Each entry up to the snapshot is in a segment, is archived, or has expired."""
-    reached = max(copy.expired(), copy.latest().retention.horizon).index
-    for first, last in [
-        *sorted((one.first_index, one.last_index) for one in copy.sealed),
-        (copy.ledger().last.index + 1, 0),
-    ]:
+def _gaps(copy: Remains) -> Iterator[str]:
+    """Each position up to the snapshot should be in a segment, be archived, or have expired."""
+    latest = copy.latest()
+    reached = max(copy.expired(), latest.retention.horizon).position
+    spans = sorted((sealed.first_position, sealed.last_position) for sealed in copy.sealed)
+    for first, last in *spans, (copy.ledger().last.last + 1, 0):
         if first > reached + 1:
-            raise InvalidInput(f"this member lacks entries {reached + 1} to {first - 1}, so back up another")
+            yield f"positions {reached + 1} to {first - 1}"
         reached = max(reached, last)
+    for _, chunk in lost_chunks(latest.attested.seals, [copy]):
+        yield f"{files.FOLDER}/{chunk.name}"
 
 
 def _require_no_damage(copy: Path, is_witnessed: bool) -> None:

@@ -1,7 +1,7 @@
 """What is left of the log in one data folder, or in a backup of one. Nothing here writes."""
 
 import contextlib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import msgspec
@@ -14,7 +14,7 @@ from galewatch.log.ledger.ledger import Ledger, members_in
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.storage.expired import EXPIRED, horizon_in
-from galewatch.log.storage.survey import DAMAGED, PROMISES, SNAPSHOT, Promises
+from galewatch.log.storage.survey import OPEN_OR_COPY, PROMISES, SNAPSHOT, Promises
 
 PARTS = ("roster.json", "replicas", "gate", "seals", "log")
 
@@ -38,6 +38,20 @@ def holds_entries(data: Path) -> bool:
     )
 
 
+def holds_copies(data: Path) -> bool:
+    """Whether a start has set open segments aside, and the member has not caught up since."""
+    return any(_open_files(data))
+
+
+def _open_files(data: Path) -> dict[str, dict[int, Path]]:
+    """By the ending of each set of copies, and then by first index. Those in use have no ending."""
+    files: dict[str, dict[int, Path]] = {}
+    for path in sorted((data / "log").glob("*")):
+        if match := OPEN_OR_COPY.fullmatch(path.name):
+            files.setdefault(match[2], {})[int(match[1])] = path
+    return files
+
+
 @dataclass
 class Remains:
     data: Path
@@ -49,13 +63,12 @@ class Remains:
     """By index: what can be read of the open segments."""
     damaged: dict[Path, int] = field(default_factory=dict)
     """The open segments that go on beyond what can be read, each with the last index before that."""
+    open_segments: dict[int, bytes] = field(default_factory=dict, repr=False)
+    """The content of each, by its first index."""
 
     @classmethod
-    def read(cls, data: Path, before_cuts: bool = False) -> "Remains":
-        """A wiped folder has empty remains. One that holds other things is more likely a wrong path.
-
-        With `before_cuts`, its open segments are as they were before a start cut them at their damage.
-        """
+    def read(cls, data: Path) -> "Remains":
+        """A wiped folder has empty remains. One that holds other things is more likely a wrong path."""
         folder = data / "log"
         if not folder.is_dir() and any(
             path.name not in (*PARTS, "lock", "lost+found", "secrets") for path in data.iterdir()
@@ -66,19 +79,37 @@ class Remains:
         with contextlib.suppress(OSError, Malformed):
             Ledger.restore(snapshot := (folder / SNAPSHOT).read_bytes(), Settings().producers_max)
             remains.snapshot = snapshot
-        for path in sorted(folder.glob("*")):
-            if sealed := Segment.named(path.name):
-                remains.sealed[sealed] = path
-            elif path.name.endswith(".open" + DAMAGED) if before_cuts else False:
-                with contextlib.suppress(OSError):
-                    remains.read_open_segment(path, [path.read_bytes()])
-            elif path.suffix == ".open" and not (before_cuts and Path(f"{path}{DAMAGED}").exists()):
-                with contextlib.suppress(OSError):
-                    contents = path.read_bytes()
-                    with contextlib.suppress(Malformed):  # It may have been about to be renamed.
-                        remains.sealed[segment.verify(contents)] = path
-                    remains.read_open_segment(path, [contents])
+        paths = sorted(folder.glob("*"))
+        remains.sealed = {sealed: path for path in paths if (sealed := Segment.named(path.name))}
+        remains._read_open_segments(_open_files(data).get("", {}))
         return remains
+
+    def at_each_start(self) -> "list[Remains]":
+        """The folder as it was before each start that cut its open segments, and then as it is.
+
+        Each is like a backup from that moment. The present one is left out if the cut is all that sets it
+        apart, since its last sector would vote against the whole ones in `by_majority`.
+        """
+        files, earlier = _open_files(self.data), []
+        for copies in (copies for ending, copies in files.items() if ending):
+            remains = replace(self, sealed=dict(self.sealed), unsealed={}, damaged={}, open_segments={})
+            # Up to 0.9.0, a start copied only the segments that it could not use.
+            before = {first: path for first, path in files.get("", {}).items() if first < min(copies)}
+            remains._read_open_segments(before | copies)
+            earlier.append(remains)
+        return earlier if any(remains._holds_all_of(self) for remains in earlier) else [*earlier, self]
+
+    def _holds_all_of(self, other: "Remains") -> bool:
+        own = self.open_segments
+        return all(own.get(first, b"").startswith(data) for first, data in other.open_segments.items())
+
+    def _read_open_segments(self, paths: dict[int, Path]) -> None:
+        for first_index, path in paths.items():
+            with contextlib.suppress(OSError):
+                contents = self.open_segments[first_index] = path.read_bytes()
+                with contextlib.suppress(Malformed):  # It may have been about to be renamed.
+                    self.sealed[segment.verify(contents)] = path
+                self.read_open_segment(path, [contents])
 
     def read_open_segment(self, path: Path, copies: list[bytes]) -> None:
         """The first copy is its own. Where that is damaged, another may have the record."""
@@ -135,15 +166,9 @@ def read_past_damage(folders: list[Remains]) -> None:
     """Of one history. An open segment's records have the same offsets on each member that has them."""
     for remains in folders:
         for path in list(remains.damaged):
-            copies = []
-            for one in remains, *(other for other in folders if other is not remains):
-                names = (
-                    path.name,
-                    *{path.name.removesuffix(DAMAGED) + its for its in ("", DAMAGED)} - {path.name},
-                )
-                for name in names:
-                    with contextlib.suppress(OSError):
-                        copies.append((one.data / "log" / name).read_bytes())
+            first_index = _first_index(path)
+            holders = remains, *(other for other in folders if other is not remains)
+            copies = [held[first_index] for other in holders if first_index in (held := other.open_segments)]
             if len(copies) > 1:
                 remains.read_open_segment(path, copies)
 
@@ -168,8 +193,7 @@ def _next_entry(
 
 
 def _first_index(path: Path) -> int:
-    number = path.name.partition(".")[0]
-    return int(number) if number.isdecimal() else 0
+    return int(path.name.partition(".")[0])
 
 
 def _ends_at(contents: bytes, offset: int) -> bool:

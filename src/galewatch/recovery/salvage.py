@@ -16,11 +16,14 @@ gets none of its seals. If no folder has one, and there is no archive to have it
 
 import contextlib
 import copy
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files, snapshot
+from galewatch.gate.history.rows import Chunk
 from galewatch.gate.upgrade import old_folder
 from galewatch.log import segment
 from galewatch.log.entries import Entry, Horizon
@@ -109,6 +112,14 @@ class Salvage:
         return ledger
 
     @property
+    def lost_history(self) -> list[str]:
+        """What a person is told of each chunk of history of which no sound copy was found."""
+        return [
+            f"{kind} {chunk.lowest} to {chunk.highest} ({files.FOLDER}/{chunk.name})"
+            for kind, chunk in lost_chunks(self.seals, self.sources)
+        ]
+
+    @property
     def holes(self) -> list[tuple[int, int]]:
         """The first and last positions of each stretch of which no sound copy was found."""
         starts = [1, *(one.last_position + 1 for one in self.sealed)]
@@ -119,24 +130,23 @@ class Salvage:
 
 
 def salvage(folders: list[Remains]) -> Salvage:
-    cut = (one.data for one in folders if any(one.data.glob("log/*.open.damaged")))
-    folders = [
-        *folders,
-        *(Remains.read(data, before_cuts=True) for data in cut),
-    ]  # Each is as an older backup.
-    generations = [remains.generation() for remains in folders]
-    generation = max(generations)
-    outdated = [remains for remains, own in zip(folders, generations, strict=True) if own < generation]
-    read_past_damage([remains for remains in folders if remains not in outdated])
-    views = [(remains.latest(), remains) for remains in folders if remains not in outdated]
+    moments = [moment for remains in folders for moment in remains.at_each_start()]
+    generation = max(remains.generation() for remains in moments)
+    moments = [remains for remains in moments if remains.generation() == generation]
+    read_past_damage(moments)
+    views = [(remains.latest(), remains) for remains in moments]
     views.sort(key=lambda view: (view[0].last.term, view[0].last.index), reverse=True)
-    latest, sources = views[0][0], [remains for _, remains in views]
-    segments = _sound_segments(sources)
+    latest, moments = views[0][0], [remains for _, remains in views]
+    furthest: dict[Path, Remains] = {}
+    for remains in moments:
+        furthest.setdefault(remains.data, remains)
+    sources, outdated = list(furthest.values()), [other for other in folders if other.data not in furthest]
+    segments = _sound_segments(moments)
 
     def starting_at(index: int, old_gate: Path | None = None) -> Salvage:
         sealed = _usable(segments, index)
         ledger = _ledger_after(sealed, sources, latest, index)
-        tails = [remains.entries_after(ledger.last) for remains in sources]
+        tails = [remains.entries_after(ledger.last) for remains in moments]
         tail = max(tails, key=lambda entries: (entries[-1].term, entries[-1].index) if entries else (0, 0))
         expired = max((one for one in map(Remains.expired, sources) if one.index <= index), default=Horizon())
         return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation, expired, old_gate)
@@ -196,6 +206,18 @@ def has_survived(seal: Seal, sources: list[Remains]) -> bool:
     return all(content_of(sources, name) for name in snapshot.parts_named_by(manifest))
 
 
+def lost_chunks(seals: list[Seal], sources: list[Remains]) -> Iterator[tuple[str, Chunk]]:
+    """The chunks of history that the newest whole seal names and no folder has, each after its kind of rows.
+
+    A gate starts from that seal, so it never makes them again.
+    """
+    if seal := next((seal for seal in reversed(seals) if has_survived(seal, sources)), None):
+        for rows in snapshot.Sealed(seal.snapshot, partial(content_of, sources)).history().sequences:
+            yield from (
+                (rows.kind, chunk) for chunk in rows.chunks if content_of(sources, chunk.name) is None
+            )
+
+
 def _old_checkpoints(sources: list[Remains]) -> list[tuple[int, Path]]:
     """The index and data folder of each sound one, newest first."""
     found = [(old_folder.checkpoint_index(remains.data), remains.data) for remains in sources]
@@ -207,7 +229,7 @@ def _sound_segments(sources: list[Remains]) -> Copies:
 
     Where there is neither, the damaged copies may make a sound one between them.
     """
-    copies = [one for remains in sources for one in remains.sealed.items()]
+    copies = list(dict.fromkeys(copy for remains in sources for copy in remains.sealed.items()))
     chosen: dict[int, tuple[Segment, Path | Mended]] = {}
     for sealed, path in sorted(copies, key=lambda one: (one[0].first_index, one[0].archived)):
         if sealed.first_index not in chosen:

@@ -6,7 +6,10 @@ import math
 import pytest
 
 from galewatch.errors import InvalidInput
+from galewatch.gate.gate import Gate
 from galewatch.gate.history.files import Files
+from galewatch.gate.history.rows import History
+from galewatch.gate.history.snapshot import write
 from galewatch.log import messages
 from galewatch.log.ledger.retention import seconds_in
 from galewatch.log.segment import Segment
@@ -118,7 +121,7 @@ def test_a_wiped_member_misses_nothing_before_it_has_read_of_the_deletion(stage)
 def test_a_backup_has_no_hole_and_is_refused_without_a_seal(stage, tmp_path):
     (data := tmp_path / "data").mkdir()
     (data / "seals").mkdir()
-    snapshot = Files(data).create("snapshot", 1, [b"state"], 1)
+    snapshot = write(Files(data), 1, 0, History(), Gate().capture().sections)
     say(stage, due := make_due(stage, snapshot))
     assert first_indexes(stage) == {None}
     Mirror(stage.disks["a"], data)

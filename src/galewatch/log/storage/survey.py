@@ -11,8 +11,13 @@
     *.damaged       what could not be used, kept until it has been replaced from peers
 
 Nothing is changed here. The repairs that are needed are returned, and become the store's first job.
+
+Invariant: a start destroys nothing that `recover` could use. Before a disk in doubt loses any byte of its
+open segments, all of them are copied, as one set. The first set ends in `.open.damaged`, and those of later
+starts in `.open.2.damaged` and so on.
 """
 
+import itertools
 import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -36,6 +41,8 @@ PROMISES = "promises"
 SNAPSHOT = "snapshot"
 DAMAGED = ".damaged"
 _OPEN = re.compile(r"([0-9]{16})\.open")
+OPEN_OR_COPY = re.compile(r"([0-9]{16})\.open(|.*\.damaged|\.unreadable)")
+"""It gives an open segment's first index, and the ending that its set of copies shares."""
 
 Step = Callable[[], None]
 
@@ -66,6 +73,8 @@ class Findings:
     """For each open segment, where its records start, and then where the last one ends."""
     sealed: list[Segment] = field(default_factory=list)
     damaged: list[str] = field(default_factory=list)
+    unusable: list[str] = field(default_factory=list)
+    """The open segments of which the log keeps nothing."""
     repairs: list[Step] = field(default_factory=list)
 
     def suspect(self, doubt: str) -> None:
@@ -95,8 +104,16 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
         _read_snapshot(disk, found, settings)
     contents = {int(match[1]): read_file(disk, name) for name in names if (match := _OPEN.fullmatch(name))}
     for first_index, data in contents.items():
-        _read_open_segment(disk, first_index, data, found, testimony)
+        _read_open_segment(disk, first_index, data, found)
     _cross_examine(disk, names, found, testimony)
+    is_cut = any(offsets[-1] < len(contents[first_index]) for first_index, offsets in found.offsets.items())
+    if found.promises.doubt is not None and (is_cut or found.unusable):
+        _keep_copies(disk, {open_name(first_index): data for first_index, data in contents.items()}, found)
+    else:
+        found.repairs += [partial(disk.remove, name) for name in found.unusable]
+    if found.promises.doubt is None:  # A crash came between the end of a doubt and the removal of these.
+        found.repairs += [partial(disk.remove, name) for name in found.damaged]
+        found.damaged = []
     # After a failed sync, the kernel serves bytes that it will never write. Only writing them anew helps.
     # The witness of a disk in doubt speaks of the time before, so it vouches for none of these bytes.
     synced_index = testimony.end.last_index if testimony and found.promises.doubt is None else 0
@@ -108,6 +125,24 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
                 partial(_write_anew, disk, open_name(first_index), data[: offsets[-1]], vouched)
             )
     return found
+
+
+def _keep_copies(disk: Disk, segments: dict[str, bytes], found: Findings) -> None:
+    """It takes the first set that holds nothing else, so that starts which crash do not fill the disk."""
+    kept = [match for name in disk.names() if (match := OPEN_OR_COPY.fullmatch(name))]
+
+    def is_free(ending: str) -> bool:
+        names = (match[0] for match in kept if match[2] == ending)
+        return all(read_file(disk, name) == segments.get(name.removesuffix(ending)) for name in names)
+
+    endings = itertools.chain([DAMAGED], (f".{number}{DAMAGED}" for number in itertools.count(2)))
+    ending = next(filter(is_free, endings))
+    for name, data in segments.items():
+        found.damaged.append(name + ending)
+        if name in found.unusable:  # This takes no room.
+            found.repairs.append(partial(disk.rename, name, name + ending))
+        else:
+            found.repairs.append(partial(replace_file, disk, name + ending, data))
 
 
 def _write_anew(disk: Disk, name: str, data: bytes, vouched_bytes: int) -> None:
@@ -145,16 +180,14 @@ def _read_snapshot(disk: Disk, found: Findings, settings: Settings) -> None:
         found.tail = Tail(found.ledger.last, settings)
 
 
-def _read_open_segment(
-    disk: Disk, first_index: int, data: bytes, found: Findings, testimony: Testimony | None
-) -> None:
+def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: Findings) -> None:
     name, tail = open_name(first_index), found.tail
     if first_index <= tail.base_index:
         _finish_sealing(disk, name, data, found)
         return
     if first_index != tail.segment_starts[-1]:
         found.suspect(f"the entries before {name} are missing")
-        _set_aside(disk, name, found)
+        found.unusable.append(name)
         return
     offsets = found.offsets[first_index] = [0]
     try:
@@ -162,15 +195,10 @@ def _read_open_segment(
             entry, end = records.decode(segment.ENTRY, data, offsets[-1])
             tail.append(entry)
             offsets.append(end)
-    except records.CutShort:
+    except records.Torn:
         pass  # If this was ever acknowledged, the witness will say so.
     except Malformed as error:
-        if not isinstance(error, records.Torn):
-            found.suspect(f"{name} is damaged: {error}")
-        elif not (testimony and testimony.end.last_index > tail.last.index):
-            return  # What follows was never acknowledged.
-        found.damaged.append(name + DAMAGED)
-        found.repairs.append(partial(replace_file, disk, name + DAMAGED, data))
+        found.suspect(f"{name} is damaged: {error}")
 
 
 def _finish_sealing(disk: Disk, name: str, data: bytes, found: Findings) -> None:
@@ -178,7 +206,7 @@ def _finish_sealing(disk: Disk, name: str, data: bytes, found: Findings) -> None
     try:
         sealed = segment.verify(data)
     except Malformed:
-        found.repairs.append(partial(disk.remove, name))
+        found.unusable.append(name)
     else:
         found.sealed.append(sealed)
         found.repairs.append(partial(disk.rename, name, sealed.name))
