@@ -1,8 +1,15 @@
-"""Upgrades beside a real earlier release: one machine at a time, and back from one that cannot finish."""
+"""Upgrades beside a real earlier release: one machine at a time from the one before, all at once from
+older ones, and back from one that cannot finish."""
 
 import asyncio
+import itertools
+import json
 import os
 import signal
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -15,17 +22,14 @@ from tests.formats.full_disk import start_with_no_room_for_seals
 from tests.programs import eventually, released
 from tests.system.repairs import drain, galewatch, is_stopped, kill_all
 
-COMMITS = {"0.5.0": COMMIT, "0.6.0": "dab8d6b", "0.7.0": "e8d01a3"}
-
-
-@pytest.fixture(params=COMMITS)
-def release(request):
-    return request.param
+COMMITS = {"0.5.0": COMMIT, "0.6.0": "dab8d6b", "0.7.0": "e8d01a3", "0.8.0": "39ed4a0", "0.9.0": "7a7ddac6"}
+PREVIOUS = "0.9.0"
 
 
 @pytest.fixture
-def folder(release, tmp_path):
+def folder(release, tmp_path, monkeypatch):
     with at_its_ports(f"{release}-killed", tmp_path) as unpacked:
+        monkeypatch.chdir(unpacked)  # The archive's address leads there.
         yield unpacked
 
 
@@ -57,23 +61,79 @@ def check_that_no_action_ran_twice(folder, target):
     assert len(ids) == len(set(ids))
 
 
-def test_a_running_cluster_is_upgraded_one_machine_at_a_time_and_the_old_release_then_refuses(
-    release, folder, target
-):
+def terminate(cluster, name):
+    os.kill(cluster.pid(name), signal.SIGTERM)
+    os.waitid(os.P_PID, cluster.pid(name), os.WEXITED | os.WNOWAIT)
+    cluster.kill(name)
+
+
+@contextmanager
+def under_load(cluster):
+    """Sends numbered batches to one machine after another. It gives the values that were acknowledged."""
+    acknowledged, is_over = [], threading.Event()
+
+    def keep_sending():
+        for number, name in enumerate(itertools.cycle(cluster.names), 1):
+            if is_over.wait(0.02):
+                return
+            body = json.dumps({"ts": time.time(), "signal": "load", "host": "h0", "value": number}).encode()
+            if cluster.http("POST", "/v1/events", body, on=name)[0] == 200:
+                acknowledged.append(number)
+
+    with ThreadPoolExecutor() as pool:
+        sending = pool.submit(keep_sending)
+        try:
+            yield acknowledged
+        finally:
+            is_over.set()
+        sending.result()
+
+
+@pytest.mark.parametrize("release", [PREVIOUS])
+def test_the_release_before_is_upgraded_one_machine_at_a_time_under_load(release, folder, target):
     told, drains = expected(folder), []
     with on(release, folder) as cluster:
-        for name, host in zip(cluster.names, ("h25", "h35", "h48", "h58", "h65"), strict=True):
-            os.kill(cluster.pid(name), signal.SIGTERM)
-            os.waitid(os.P_PID, cluster.pid(name), os.WEXITED | os.WNOWAIT)
-            cluster.kill(name)
-            cluster.start(name)
-            # The side that has three members serves.
-            cluster.usual = "n5" if name < "n3" else "n1"
-            drains.append(drain(cluster, host))
-        cluster.wait_ready()
+        head = cluster.status()["head"]
+        with under_load(cluster) as acknowledged:
+            for name, host in zip(cluster.names, ("h25", "h35", "h48", "h58", "h65"), strict=True):
+                terminate(cluster, name)
+                cluster.start(name)
+                cluster.usual = "n5" if name < "n3" else "n1"  # The release that decides serves.
+                drains.append(drain(cluster, host))
+            cluster.wait_ready()
+        events = [line.get("event", {}) for line in cluster.lines(f"/v1/log?from={head}&limit=100000")]
+        stored = Counter(event["value"] for event in events if event.get("signal") == "load")
+        assert {stored[number] for number in acknowledged} == {1}
         checks.check_the_past(cluster, told)
         checks.check_tokens(cluster, told)
         assert not is_stopped(cluster) and all(one in cluster.decisions() for one in drains)
+    check_that_it_decides_nothing(release, cluster, drains)
+    check_that_no_action_ran_twice(folder, target)
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.8.0"])
+def test_an_older_release_is_upgraded_only_once_it_has_stopped_and_is_then_shut_out(release, folder, target):
+    with on(release, folder) as cluster:
+        terminate(cluster, "n1")
+        files = {path: path.stat().st_mtime_ns for path in folder.glob("data/n1/**/*")}
+        refusal = galewatch("node", folder, "n1")
+        assert refusal.returncode and "Stop every machine" in refusal.stderr
+        assert {path: path.stat().st_mtime_ns for path in folder.glob("data/n1/**/*")} == files
+        cluster.usual = "n2"
+        drains = [drain(cluster, "h25")]
+
+        kill_all(cluster)
+        with released(COMMITS[release]):
+            cluster.start("n5")  # It has missed the upgrade.
+        for name in cluster.names[:4]:
+            cluster.start(name)
+        eventually(lambda: cluster.status()["ready"], "the hand-over")
+        drains.append(drain(cluster, "h35"))
+        assert cluster.http("POST", "/v1/stop", b"{}", on="n5")[0] == 503 and not is_stopped(cluster)
+        cluster.kill("n5")
+        cluster.start("n5")
+        cluster.wait_ready()
+        checks.check_the_past(cluster, expected(folder))
     if release == "0.5.0":
         check_that_0_5_0_exits(cluster)
     else:
@@ -172,6 +232,7 @@ def test_after_an_upgrade_that_cannot_finish_the_old_release_serves_again(
     check_that_no_action_ran_twice(folder, target)
 
 
+@pytest.mark.parametrize("release", ["0.5.0", "0.7.0", PREVIOUS])
 def test_this_releases_commands_read_a_cluster_that_the_old_one_still_serves(
     release, folder, target, tmp_path
 ):

@@ -1,15 +1,15 @@
-"""At each stage of an upgrade from a real 0.8.0, one machine dies, and the other four go on deciding."""
+"""At each stage of an upgrade from a real 0.9.0, one machine dies, and the other four go on deciding."""
 
 import asyncio
 from contextlib import ExitStack, contextmanager
 
 from tests.cluster import running_cluster, webhook
 from tests.formats.full_disk import start_with_no_room_for_seals
-from tests.formats.test_beside_a_release import said
+from tests.formats.test_beside_a_release import COMMITS, PREVIOUS, said
 from tests.programs import eventually, released
 from tests.system.repairs import drain
 
-COMMIT = "39ed4a0"
+COMMIT = COMMITS[PREVIOUS]
 
 
 @contextmanager
@@ -30,7 +30,6 @@ def test_four_machines_decide_before_during_and_after_the_hand_over(tmp_path):
     with two_upgraded_and_n5_dead(COMMIT, tmp_path) as (cluster, target):
         said(cluster, ["n1", "n2"], "the replicas are waiting for")
         drains = [drain(cluster, "h10")]
-        eventually(lambda: cluster.status()["leader"] in ("n3", "n4"), "a leader beside which queries run")
         log = cluster.lines(f"/v1/log?from={drains[0]['position']}&limit=100000")
         assert not [one for one in log if one["type"] == "join" and one["worker"] in ("n1", "n2")]
 

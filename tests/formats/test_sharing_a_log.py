@@ -1,8 +1,7 @@
-"""Orders, reads, backups and a full disk, while a real 0.8.0 and this release share one log."""
+"""Orders, reads, backups and a full disk, while a real 0.9.0 and this release share one log."""
 
 import asyncio
 import shutil
-import time
 from contextlib import ExitStack
 
 import pytest
@@ -11,10 +10,10 @@ from galewatch.errors import InvalidInput
 from galewatch.recovery.backup import back_up
 from tests.cluster import running_cluster, samples
 from tests.formats.full_disk import make_room, start_with_no_room_for_seals
-from tests.formats.test_beside_a_release import said
+from tests.formats.test_beside_a_release import COMMITS, PREVIOUS, said
 from tests.programs import eventually, released
 
-COMMIT = "39ed4a0"
+COMMIT = COMMITS[PREVIOUS]
 
 
 @pytest.fixture
@@ -52,26 +51,13 @@ def test_an_old_members_backup_is_refused_or_recovers_up_to_the_hand_over(cluste
     assert [one["target"] for one in cluster.json("GET", "/v1/controls")["holds"]] == ["h4"]
 
 
-def test_an_old_machine_reads_a_sample_with_its_labels_or_not_at_all(cluster):
-    upgrade_three(cluster)
-    read = f"/v1/log?from={cluster.status()['head'] + 1}"
-    labels = [{"key": key, "value": {"stringValue": its}} for key, its in (("host", "h7"), ("disk", "sda"))]
-    point = {"asDouble": 0, "attributes": labels, "timeUnixNano": str(time.time_ns())}
-    metric = {"name": "hw_errors", "gauge": {"dataPoints": [point]}}
-    body = {"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]}
-    cluster.json("POST", "/v1/metrics", body, headers={"Content-Type": "application/json"})
-    assert b'"sda"' in cluster.ask("GET", read)[1]
-    status, text = cluster.http("GET", read, on="n4")
-    assert status == 503 or b'"sda"' in text
-
-
-def test_this_releases_command_lifts_a_hold_while_0_8_0_serves(cluster):
+def test_this_releases_command_lifts_a_hold_while_the_old_one_serves(cluster):
     cluster.json("POST", "/v1/hold", {"target": "h4"})
     asyncio.run(cluster.command("release", "h4", "--cluster", cluster.client))
     assert not cluster.json("GET", "/v1/controls")["holds"]
 
 
-def test_0_8_0_goes_on_deciding_while_an_upgraded_member_has_no_room(cluster):
+def test_the_old_release_goes_on_deciding_while_an_upgraded_member_has_no_room(cluster):
     for name in "n1", "n2":
         asyncio.run(cluster.stop(name))
         cluster.start(name)

@@ -91,7 +91,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--release",
         required=True,
-        help="0.8.0 is 39ed4a0, 0.7.0 e8d01a3, 0.6.0 dab8d6b, 0.5.0 8f0fb9d, and 0.4.0 74e8a05.",
+        help="The commits are in test_beside_a_release.py, and that of 0.4.0 is 74e8a05.",
     )
     parser.add_argument("--members", type=int, choices=(3, 4, 5), default=5, help="How many start again.")
     parser.add_argument("--before", type=float, default=60, help="Seconds of load before the kill.")

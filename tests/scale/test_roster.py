@@ -68,15 +68,6 @@ def test_log_members_reason_only_where_nobody_else_can():
     assert scene.sizes(2) == {"n2": 120, "n7": 0}
 
 
-def test_a_worker_of_0_8_0_that_keeps_joining_is_given_no_groups():
-    scene = Scene(10)
-    scene.down = {"n7"}
-    for turn in range(6):
-        scene.roster.join(Join("n7", f"{turn:012x}"), scene.clock)
-        scene.step()
-    assert scene.sizes(2) == {"n2": 120, "n7": 0}
-
-
 def test_hot_groups_that_share_a_worker_are_spread():
     scene = Scene(20)
     hot = sorted(scene.zone(0)["n5"])[:6]

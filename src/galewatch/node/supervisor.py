@@ -32,7 +32,7 @@ from galewatch.recovery import install
 from galewatch.recovery.lock import locked
 from galewatch.trouble import Trouble
 from galewatch.watchdog.watch import Watch
-from galewatch.wire import machine
+from galewatch.wire import machine, releases
 from galewatch.wire.rpc import Server
 
 log = logging.getLogger(__name__)
@@ -45,6 +45,7 @@ async def serve(site: Site) -> None:
     site.data.mkdir(parents=True, exist_ok=True)
     os.environ[STARTED_WITH] = site.fingerprint()
     with locked(site.data):
+        await releases.require_no_old_cluster(site)
         install.prepare(site)
         old_folder.check(site)
         supervisor = Supervisor(dataclasses.replace(site, instance=secrets.token_hex(8)))

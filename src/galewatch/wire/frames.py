@@ -3,6 +3,7 @@
 The side that dials opens with `Hello`, and says nothing more until it has read `Welcome`.
 """
 
+import re
 import struct
 from collections.abc import Iterator
 from typing import Generic, Literal, TypeVar
@@ -15,6 +16,9 @@ from galewatch.errors import InvalidInput, Malformed
 T = TypeVar("T")
 
 VERSION = 7
+PREVIOUS_VERSION = VERSION - 1
+"""Of the only other release with which this one shares a log."""
+TOO_OLD = "a release from before 0.9.0, which cannot share a log with this one"
 LOG_VERSION = 5
 """What the log's processes speak, and the supervisors that vouch for their callers. The log knows none of the
 gate's rules, so members of two releases keep one log, and one majority, in the middle of an upgrade.
@@ -47,6 +51,20 @@ class Welcome(msgspec.Struct, array_like=True, tag=1):
     instance: str = ""
     twin: bool = False
     """The refusal is because another instance answers at the caller's address."""
+    version: int = 0
+    """The sender's `VERSION`, whatever this port speaks. Up to 0.9.0 it was not sent."""
+
+
+def wrong_version(spoken: int, offered: int) -> Welcome:
+    """Every release refuses in these words, which is how `version_in` knows an earlier one."""
+    return Welcome(f"it speaks wire version {spoken}, not {offered}")
+
+
+def version_in(welcome: Welcome | None) -> int:
+    """The `VERSION` of the sender, or 0 if this does not show it. It must not be from the log's ports."""
+    if welcome and (said := re.match(r"it speaks wire version (\d+),", welcome.refusal or "")):
+        return int(said[1])
+    return welcome.version if welcome else 0
 
 
 class Call(msgspec.Struct, Generic[T], array_like=True, tag=2):

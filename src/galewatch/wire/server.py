@@ -124,7 +124,7 @@ class _Accepted(Connection):
     def _greet(self, hello: Hello) -> None:
         site, generation, caller = self._server.site, self._server.generation, hello.machine
         if hello.version != self._version:
-            self._refuse(Welcome(f"it speaks wire version {self._version}, not {hello.version}"))
+            self._refuse(frames.wrong_version(self._version, hello.version))
         elif hello.cluster != site.cluster.id or not hmac.compare_digest(
             hello.secret.encode(), site.cluster.secret.encode()
         ):
@@ -155,7 +155,8 @@ class _Accepted(Connection):
         site = self._server.site
         self._greeted = True
         self.reader.limit = frames.FRAME_BYTES_MAX
-        self.send(Welcome(None, self._server.generation, site.machine.name, site.instance))
+        who = site.machine.name, site.instance
+        self.send(Welcome(None, self._server.generation, *who, version=frames.VERSION))
 
     def _refuse(self, welcome: Welcome) -> None:
         self.send(welcome)

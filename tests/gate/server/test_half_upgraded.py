@@ -1,15 +1,11 @@
-"""When a gate that waits for a hand-over asks for another leader of the log, and who that then is."""
+"""When a gate that waits for a hand-over asks for another leader of the log."""
 
 import asyncio
 from types import SimpleNamespace
 
-import pytest
-
 from galewatch.gate.records import RULES
 from galewatch.gate.server.half_upgraded import HalfUpgraded
 from galewatch.log.ledger.attestations import Attested, Waiting
-from tests.log.expiring import say
-from tests.log.stage import Stage
 
 
 def elections(waiting, answering, leader):
@@ -28,7 +24,7 @@ def elections(waiting, answering, leader):
 
     async def scene():
         nonlocal now
-        gate = HalfUpgraded("a", SimpleNamespace(status=status, hand_over=hand_over), upgraded)
+        gate = HalfUpgraded(SimpleNamespace(status=status, hand_over=hand_over), upgraded)
         for half_seconds in range(2, 41):
             now = half_seconds / 2
             await gate.look(Attested(waiting={name: Waiting(name, 0, RULES) for name in waiting}), now)
@@ -37,24 +33,11 @@ def elections(waiting, answering, leader):
     return asked
 
 
-def test_a_member_that_waits_does_not_stay_leader_unless_the_hand_over_has_begun():
-    assert elections("ab", lambda _: "ab", leader="a") == [5, 10, 15, 20]
-    assert elections("ab", lambda _: "ab", leader="d") == []
+def test_no_election_is_asked_for_without_a_fence_or_while_three_are_behind_it():
+    assert elections("ab", lambda _: "ab", leader="a") == []
     assert elections("abc", lambda _: "abc", leader="a") == []
 
 
 def test_a_fence_is_lifted_only_if_too_few_answer_for_long_and_ever_more_patiently():
     assert elections("abc", lambda _: "ab", leader="d") == [5, 15]
     assert elections("abc", lambda now: "ab" if now % 4 else "abc", leader="d") == []
-
-
-@pytest.mark.parametrize("heir", range(1, 5))
-def test_a_leader_hands_over_to_a_member_that_does_not_wait(heir):
-    stage = Stage.running()
-    cast = stage.cast
-    for name in set(cast) - {cast[heir]}:
-        say(stage, Waiting(name, 0, RULES))
-    stage.run(1)
-    stage.members[cast[0]].hand_over()
-    stage.until(lambda: stage.leader not in (cast[0], None))
-    assert stage.leader == cast[heir]

@@ -36,6 +36,7 @@ from galewatch.gate.upgrade.from_0_6.forces import recall_forces
 from galewatch.gate.upgrade.from_0_6.pooled_debts import recall_debtors
 from galewatch.gate.upgrade.from_0_6.pooled_facts import recall_senders
 from galewatch.gate.upgrade.from_0_8.authors import recall_authors
+from galewatch.gate.upgrade.from_0_8.receipts import leave_receipts
 from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
 from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
 from galewatch.log import passes
@@ -53,7 +54,6 @@ REASON_CHARACTERS_MAX = 300
 REHEARSE_EVERY_S_MAX = 600.0
 TRIES_IN_A_FENCE = 5
 """At a conversion whose input is unavailable. They outlast an election."""
-FIRST_RULES_TO_SHARE_A_LOG = 8
 
 
 class HandOver:
@@ -69,7 +69,7 @@ class HandOver:
         self._has_failed = False
         """At a step, since its last rehearsal that worked."""
         self._rehearse_every_s = AGAIN_AFTER_S
-        self._half_upgraded = HalfUpgraded(self._name, client, self._upgraded)
+        self._half_upgraded = HalfUpgraded(client, self._upgraded)
 
     async def is_due(self, attested: Attested) -> bool:
         if attested.confirmed:
@@ -107,7 +107,8 @@ class HandOver:
                 converting.cancel()
 
     def _must_stand_aside(self, attested: Attested) -> bool:
-        return self._has_failed and attested.rules >= FIRST_RULES_TO_SHARE_A_LOG
+        """Only the release before this one shares the log, so no other is there to make way for."""
+        return self._has_failed and attested.rules == records.RULES - 1
 
     async def _stand_aside(self, since: Attested) -> None:
         attested, rehearsing = since, asyncio.create_task(self._rehearse())
@@ -197,7 +198,9 @@ class HandOver:
 
     async def _convert(self, attested: Attested) -> Seal | None:
         try:
-            seal = await asyncio.to_thread(self._write, await self._reopen(attested))
+            reopening = await self._reopen(attested)
+            await leave_receipts(self._log, attested, reopening.memory)
+            seal = await asyncio.to_thread(self._write, reopening)
         except Unavailable as error:
             self._set_back(f"it cannot convert the earlier release's state yet: {error}")
             raise

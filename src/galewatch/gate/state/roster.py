@@ -21,7 +21,6 @@ from galewatch.cluster.config import PROCESSES_MAX, ZONES, Machine
 from galewatch.cluster.workers import worker_name
 from galewatch.gate.records import Enlist, Join, Report
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.sessions import is_of_0_8_0
 from galewatch.policy.topology import Touched
 
 SILENT_AFTER_S = 1.5
@@ -144,7 +143,7 @@ class Roster(msgspec.Struct):
 
     def join(self, join: Join, clock: Clock) -> None:
         worker = self.workers.get(join.worker)
-        if worker and worker.session != join.session and not is_of_0_8_0(join.session):
+        if worker and worker.session != join.session:
             worker.session, worker.seq = join.session, 0
             worker.hear(0, clock)
             if not worker.number and 0 < join.crew != len(self.crew(join.worker)):

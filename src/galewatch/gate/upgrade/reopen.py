@@ -33,6 +33,7 @@ from galewatch.gate.lasting import Rows
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.upgrade import steps as upgrades
 from galewatch.gate.upgrade.from_0_5.recall import Recollection
@@ -120,6 +121,10 @@ class Reopening:
     @property
     def targets(self) -> dict[str, TargetState]:
         return self._saved.arbiter.targets
+
+    @property
+    def memory(self) -> Memory:
+        return self._saved.memory
 
     @property
     def controls(self) -> Controls:

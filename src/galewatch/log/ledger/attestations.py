@@ -173,9 +173,8 @@ class Attested(msgspec.Struct):
     def to_log(self, failure: Failure) -> Failure:
         """What a gate should log. A failure on an entry that is set aside is restated, to leave it unread.
 
-        Members of 0.8.0 may share the log, and their ledgers must stay equal to this one. They ignore such a
-        failure. But two in mid-round, at `UNREAD` plus the index, make every ledger begin an epoch and note
-        that number in `stepwise`, together with what was confirmed by then.
+        A ledger ignores such a failure. But two in mid-round, at `UNREAD` plus the index, make it begin an
+        epoch and note that number in `stepwise`, together with what was confirmed by then.
         """
         index = failure.index
         if index <= self.confirmed or index not in self.set_aside or self.is_unread(index):

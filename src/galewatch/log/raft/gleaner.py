@@ -1,7 +1,7 @@
 """Collecting the peers' damaged copies of a segment of which no sound one is in reach, so it can be mended.
 
 It asks with the ordinary `WantPiece`. A damaged copy comes under a name that is no segment's, which every
-release's fetcher takes for "none to give". That is also all that 0.8.0 answers.
+release's fetcher takes for "none to give".
 """
 
 import math

@@ -1,4 +1,7 @@
-"""The folders of 0.8.0 open whole, and its runbooks go on. `freeze_0_8_0.py` tells where each stood."""
+"""The folders of 0.8.0 and 0.9.0 open whole, and their runbooks go on.
+
+Both lived through one story. `freeze_0_8_0.py` tells it, and `freeze_0_9_0.py` what that release added.
+"""
 
 import shutil
 
@@ -14,6 +17,8 @@ from tests.formats.test_0_7_0 import check_labelled_series, voting
 from tests.programs import eventually
 from tests.runner.rig import runner_in
 from tests.system.repairs import is_stopped, succeeds
+
+pytestmark = pytest.mark.parametrize("release", ["0.8.0", "0.9.0"])
 
 RESTART = "restart_unit web.service"
 LEFT_ALONE = {"h42": [RESTART, "reboot", "reimage"], "h53": [RESTART], "h55": [], "h61": [], "h62": []}
@@ -93,8 +98,8 @@ def check_that_it_goes_on(cluster, told, target):
 
 
 @pytest.mark.parametrize("name", ["stopped", "killed", "workers"])
-def test_it_opens_whole_and_goes_on(name, tmp_path, monkeypatch):
-    with at_its_ports(f"0.8.0-{name}", tmp_path) as folder:
+def test_it_opens_whole_and_goes_on(release, name, tmp_path, monkeypatch):
+    with at_its_ports(f"{release}-{name}", tmp_path) as folder:
         told, machines = expected(folder), [machine.name for machine in load_cluster(folder).machines]
         monkeypatch.chdir(folder)  # The archive's address leads there.
         shutil.rmtree(folder / "data/n2/seals")
@@ -118,8 +123,8 @@ def test_it_opens_whole_and_goes_on(name, tmp_path, monkeypatch):
             check_that_a_resent_release_lifts_nothing(cluster, told)
 
 
-def test_its_backup_is_recovered(tmp_path):
-    with at_its_ports("0.8.0-backup", tmp_path) as folder:
+def test_its_backup_is_recovered(release, tmp_path):
+    with at_its_ports(f"{release}-backup", tmp_path) as folder:
         told = expected(folder)
         succeeds("recover", folder, "--data", folder / "backup", "--yes")
         with later_target(told, target_port(folder)) as target, started(folder) as cluster:
@@ -130,8 +135,8 @@ def test_its_backup_is_recovered(tmp_path):
             check_that_it_goes_on(cluster, told, target)
 
 
-def test_its_runner_remembers_every_attempt_and_fence(tmp_path):
-    with runner_in(unpack("0.8.0-runner", tmp_path)) as runner:
+def test_its_runner_remembers_every_attempt_and_fence(release, tmp_path):
+    with runner_in(unpack(f"{release}-runner", tmp_path)) as runner:
         runner.start()
         states = {name: runner.settle(name)["state"] for name in ("done", "failed", "void", "running")}
         assert states == {"done": "done", "failed": "failed", "void": "void", "running": "unknown"}
