@@ -17,7 +17,8 @@ def answering(**fields):
     async def answer(*_):
         return SimpleNamespace(troubles=[], unpaged=[], **fields)
 
-    return SimpleNamespace(status=answer, ask=answer, call=answer, is_silent=False)
+    members = mock.AsyncMock(return_value=[])
+    return SimpleNamespace(status=answer, ask=answer, call=answer, members=members, is_silent=False)
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ import time
 from galewatch.cluster.config import Port, Site
 from galewatch.discovery import api as discovery_api
 from galewatch.errors import Unavailable
+from galewatch.executor.absent_members import AbsentMembers
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
@@ -33,6 +34,7 @@ class Health:
         self._supervisor = MachineClient(site)
         self._replicas = Link(site, site.machine, Port.REPLICAS)
         self._discovery = Link(site, site.machine, Port.DISCOVERY)
+        self._absent_members = AbsentMembers(site, log)
         self._outages: dict[Trouble, float] = {}
 
     async def troubles(self, discovers: bool) -> list[Trouble]:
@@ -53,6 +55,7 @@ class Health:
             with contextlib.suppress(Unavailable):
                 found += (await self._gates.ask(api.STATUS, None)).troubles
                 outages.discard(_GATE_SILENT)
+            found += await self._absent_members.troubles(has_quorum=not outages & {_LOG_SILENT, _NO_QUORUM})
         else:
             try:
                 await self._log.barrier()
