@@ -155,7 +155,8 @@ class Slots:
             causes += more
             if wake_at < case.wake_at:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
-        self._pages.give(source, causes)
+        # A shadow is only recorded. Whatever holds it back, nothing real has run or been left undone.
+        self._pages.give(source, [] if causes and self._targets.is_shadow(need) else causes)
         is_kept = grounds and not self._actions[need.kind].undoes
         self._cases.put(need, case if is_kept or self._is_worth_keeping(need, level) else None)
         return has_started
