@@ -19,7 +19,7 @@ import pytest
 
 from tests.cluster import running_cluster, webhook
 from tests.examples.files import FOLDER, merged, policy_text, runner_file
-from tests.executor.receiver import running_receiver
+from tests.executor.receiver import page_key, running_receiver
 from tests.monitoring import node_exporter, prometheus
 from tests.programs import eventually, free_port, running
 
@@ -158,7 +158,7 @@ class Stack:
         return [one["text"] for one in self.slack.taken if words in one["text"]]
 
     def incidents(self):
-        return {one["dedup_key"] for one in self.pagerduty.taken}
+        return {page_key(one["dedup_key"]) for one in self.pagerduty.taken}
 
     def spares_the_look_alike(self, *conditions):
         """Its samples have arrived, and none of them looks bad."""

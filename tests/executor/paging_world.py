@@ -18,6 +18,7 @@ from galewatch.executor import channel, paging, unresolved
 from galewatch.gate import records
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gateway.backend import settings
+from tests.executor.receiver import page_key
 from tests.gate.test_receivers import rig_with
 from tests.known_bugs.staging import run_in_virtual_time
 
@@ -33,7 +34,7 @@ class Executor:
             machine=Machine(self.name, "localhost", 1, zone, True),
             folder=world.folder,
             data=data,
-            cluster=SimpleNamespace(machines=[], generation=GENERATION),
+            cluster=SimpleNamespace(id="c", machines=[], generation=GENERATION),
         )
         self._settings = SimpleNamespace(pager="", receivers={}, console="https://console")
         self.is_cut_off, self.holds_groups, self.troubles, self._task = False, True, [], None
@@ -48,14 +49,7 @@ class Executor:
 
     async def _run(self):
         _CALLER.set(self)
-        self.paging = pages = paging.Paging(
-            self._site,
-            self,
-            self,
-            self._settings,
-            drill_began_at=lambda: self._world.drill_began_at,
-            lacks_a_zone=lambda: self._world.lacks_a_zone,
-        )
+        self.paging = pages = paging.Paging(self._site, self, self, self._settings)
         async with asyncio.TaskGroup() as tasks:
             for job in (
                 pages.follow_gate(lambda _: self._world.turns.index(self)),
@@ -96,9 +90,12 @@ class World:
         self.folder, self.rig, self.logged, self._edits = folder, rig_with(protected=True), {}, 0
         self.executors = [Executor(self, zone) for zone in range(3)]
         self.turns = list(self.executors)
-        self.drill_began_at, self.lacks_a_zone = 0, False
         self.open = set()
         """(host, routing key, dedup key) for an incident, and (host, labels as JSON) for an alert."""
+        self.touched = set()
+        """All that any message has named, in the same form."""
+        self.opened = []
+        """The triggers that opened an incident. PagerDuty notifies nobody of any other."""
         self.arrived, self.dead_hosts = [], set()
         self.fate = lambda executor, body: {}
         """Gives any of `status`, `retry_after_s`, `delay_s` (on the way there) and `is_lost` (the answer)."""
@@ -114,6 +111,19 @@ class World:
             if secret:
                 credentials.keep(self.folder, secret)
         assert not self.rig.record(records.Setting(name, self.logged.get(name))).error
+
+    def begin_drill(self, recovery):
+        """From here on, the gate and the executors play a drill of the cluster that they were."""
+        self.rig.record(recovery)
+        self.logged = {name: text for name, text in self.logged.items() if self._is_set(name)}
+        self.touched.clear()
+        for executor in self.executors:
+            executor.kill()
+            (self.folder / executor.name / "troubles").unlink(missing_ok=True)
+            executor.restart()
+
+    def _is_set(self, name):
+        return self.rig.gate.memory.controls.setting(name) is not None
 
     async def call(self, _, url, body, **__):
         if url.host in self.dead_hosts:
@@ -134,9 +144,20 @@ class World:
                 fires = datetime.fromisoformat(alert["endsAt"]) > datetime.now(UTC)
                 self._note((host, json.dumps(alert["labels"], sort_keys=True)), fires)
         elif "dedup_key" in body:
-            self._note((host, body["routing_key"], body["dedup_key"]), body["event_action"] == "trigger")
+            incident, opens = (
+                (host, body["routing_key"], body["dedup_key"]),
+                body["event_action"] == "trigger",
+            )
+            self.opened += [body] * (opens and incident not in self.open)
+            self._note(incident, opens)
+
+    @property
+    def incidents(self):
+        """(host, routing key, page's key) for each incident that is open."""
+        return sorted((*name[:2], page_key(name[2])) for name in self.open if len(name) == 3)
 
     def _note(self, name, is_open):
+        self.touched.add(name)
         (self.open.add if is_open else self.open.discard)(name)
 
     async def wait(self, seconds):

@@ -8,6 +8,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from galewatch.actuators.receivers.sender import NotTaken
 
 
+def page_key(dedup_key):
+    return dedup_key.partition(" (")[0]
+
+
 async def why_not_taken(call):
     try:
         await call
@@ -17,7 +21,7 @@ async def why_not_taken(call):
 
 
 @contextmanager
-def running_receiver():
+def running_receiver(port=0):
     """It has `url`, and `taken`: each body that got a 2xx. `answer(body)` gives the status and the answer.
 
     `headers` has those of every request.
@@ -39,7 +43,7 @@ def running_receiver():
         def log_message(self, *_):
             pass
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
         server.url, server.taken, server.headers = f"http://127.0.0.1:{server.server_port}", [], []
         server.answer = lambda _: (200, {})
         threading.Thread(target=server.serve_forever, daemon=True).start()

@@ -43,7 +43,10 @@ def run_executor(folder, pager, present, until, settings=None):
     async def scenario():
         machine = Machine("n1", "localhost", 1, 0, True)
         site = SimpleNamespace(
-            machine=machine, folder=folder, data=folder, cluster=SimpleNamespace(machines=[])
+            machine=machine,
+            folder=folder,
+            data=folder,
+            cluster=SimpleNamespace(id="c", generation=0, machines=[]),
         )
         pages = paging.Paging(site, None, None, settings or settings_of(f"{pager.url}/api/v2/alerts"))
         async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:
@@ -160,9 +163,9 @@ def test_a_trouble_goes_to_the_receivers_that_match_it_and_is_resolved_after_a_r
         )
         run_executor(tmp_path, None, DOWN, lambda: duty.taken, settings)
         run_executor(tmp_path, None, [], lambda: len(duty.taken) > 1, settings)
-    assert [(one["event_action"], one["dedup_key"]) for one in duty.taken] == [
-        (action, "trouble actuator n1") for action in ("trigger", "resolve")
-    ]
+    (key,) = {event["dedup_key"] for event in duty.taken}
+    assert key.startswith("trouble actuator n1 (c/0/")
+    assert [event["event_action"] for event in duty.taken] == ["trigger", "resolve"]
     assert others.taken == []
 
 

@@ -13,7 +13,7 @@ from galewatch.errors import InvalidInput
 from galewatch.executor.notices import NoticeQueue
 from galewatch.gateway.backend import settings
 from tests.cluster import running_cluster, samples, webhook
-from tests.executor.receiver import running_receiver, why_not_taken
+from tests.executor.receiver import page_key, running_receiver, why_not_taken
 from tests.programs import eventually, free_port
 
 
@@ -71,10 +71,11 @@ def test_a_routing_key_is_sent_as_given_and_never_quoted(tmp_path):
     key, seen = "hush/key#1%41", []
     with running_receiver() as duty:
         duty.answer = lambda body: (seen.append(body) or 400, body)
-        page = Page("k" * 300, "s" * 2000, 0, link="https://console/")
+        page = Page("k" * 300, "s" * 2000, 0, link="https://console/", episode="c/0/7")
         why_not = send(tmp_path, lambda one: one.page(page), type="pagerduty", url=duty.url, routing_key=key)
     assert seen[0]["routing_key"] == key and "400" in why_not and "hush" not in why_not
     assert len(seen[0]["dedup_key"]) <= 255 and len(seen[0]["payload"]["summary"]) <= 1024
+    assert seen[0]["dedup_key"].endswith(" (c/0/7)")
 
 
 def test_a_users_text_mentions_nobody_in_slack(tmp_path):
@@ -160,7 +161,7 @@ def test_receivers_that_were_down_get_their_own_messages_from_the_machines_that_
         eventually(lambda: duty.taken and chat.taken, "the page and the notice")
         cluster.send(samples("hw_errors", 0, host="db1"))
         eventually(lambda: duty.taken[-1]["event_action"] == "resolve", "the resolve")
-        assert {one["dedup_key"] for one in duty.taken} == {"protected drain_host"}
+        assert {page_key(one["dedup_key"]) for one in duty.taken} == {"protected drain_host"}
         assert all(word in chat.taken[0]["text"] for word in ("h20", "done", f"console.example/#{number}"))
         assert "hush" not in str(cluster.json("GET", "/v1/settings"))
 

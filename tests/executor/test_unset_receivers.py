@@ -19,7 +19,7 @@ def test_another_teams_host_does_not_keep_its_incident_open(world, edits):
             else:
                 world.set("receiver.db", None)
             await stay_faulty(world, ["h0", "h1"], 20)
-        assert world.open == {INCIDENT} and "resolve" not in events(world)
+        assert world.incidents == [INCIDENT] and "resolve" not in events(world)
         await stay_faulty(world, ["h1"], 20)
         assert not world.open
 

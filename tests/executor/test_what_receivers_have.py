@@ -5,10 +5,10 @@ import random
 
 import pytest
 
-from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.trouble import Trouble
 from tests.executor import paging_world
+from tests.executor.receiver import page_key
 from tests.gate.rig import refolded
 from tests.gate.test_receivers import KEY, TEAMS
 
@@ -42,7 +42,8 @@ def test_a_message_that_went_out_of_date_during_a_pause_is_never_sent(world):
         await stay_faulty(world, ["h0"], 60)
 
     world.run(story())
-    assert events(world) == ["trigger", "resolve", "trigger"]
+    assert events(world)[:3] == ["trigger", "resolve", "trigger"] and events(world).count("trigger") == 2
+    assert world.incidents == [INCIDENT]
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -102,13 +103,13 @@ def test_an_edited_receiver_gets_its_resolve_though_it_is_down_and_all_restart(w
 
 def test_an_incident_that_two_receivers_share_stays_open_for_the_last(world):
     async def story():
-        for team in "db", "web":
-            set_duty(world, name=team, where=[f"team={team}"])
-        await stay_faulty(world, ["h0", "h1"], 10)
+        for name in "a", "b":
+            set_duty(world, name=name, where=["team=db"])
+        await stay_faulty(world, ["h0"], 10)
+        set_duty(world, name="a", where=["team=web"])
+        await stay_faulty(world, ["h0"], 90)
+        assert world.incidents == [INCIDENT] and "resolve" not in events(world)
         world.rig.heal("h0")
-        await stay_faulty(world, ["h1"], 30)
-        assert world.open == {INCIDENT} and "resolve" not in events(world)
-        world.rig.heal("h1")
         await world.wait(10)
 
     world.run(story())
@@ -234,16 +235,25 @@ class Story:
         found = []
         for host, *rest in self.world.open:
             labels = json.loads(rest[0]) if len(rest) == 1 else {}
-            found.append((host, labels["number"], labels["key"]) if labels else (host, *rest))
+            found.append(
+                (host, labels["number"], labels["key"]) if labels else (host, rest[0], page_key(rest[1]))
+            )
             if found[-1] in wanted and "target" in labels:
                 assert labels["target"] in self.faulty
             if found[-1] in wanted and "team" in labels:
                 assert labels["team"] in map(self.teams.get, self.faulty)
         # A former place keeps what it was sent until that no longer stands.
-        for left in self.world.rig.gate.memory.pages.leftovers.by_id.values():
-            assert page and left.due is None and left.opened.number in (0, page.number)
+        state = self.world.rig.gate.memory.pages
+        left_over = [left for left in state.leftovers.by_id.values() if left.first_resolved is None]
+        for left in left_over:
+            assert page and left.due is None
+            assert left.opened.is_incident or left.opened.number == page.number
             allowed |= {one for one in found if f"//{one[0]}." in left.opened.place}
-        assert len(found) == len(set(found))
+        # Receivers that share a routing key may have been told of the page at different times.
+        for host, routing_key, key in {one for one in found if found.count(one) > 1}:
+            sharing = [one for one in self.receivers.values() if one[:3] == ("pagerduty", host, routing_key)]
+            held = [left for left in left_over if f"//{host}." in left.opened.place]
+            assert key == KEY and found.count((host, routing_key, key)) <= len(sharing) + len(held)
         assert wanted <= set(found)
         assert {one for one in found if one[2] not in troubles} <= wanted | allowed
 
@@ -279,25 +289,3 @@ def test_receivers_end_up_with_what_stands_whatever_happens_on_the_way(world, se
     world.run(tell())
     assert not world.open
     assert refolded(world.rig.entries, lambda: 50) == world.rig.gate.checkpoint()
-
-
-@pytest.mark.parametrize("is_moved", [False, True])
-def test_a_drills_own_pages_close_no_incident_that_its_original_may_share(world, is_moved):
-    async def tell():
-        set_duty(world)
-        world.rig.record(records.NewGeneration(paging_world.GENERATION, "it was recovered"))
-        world.drill_began_at = world.rig.gate.memory.controls.generation_at
-        world.rig.record(records.Stop(False))
-        world.executors[0].troubles = [Trouble("disk_full", "Its disk is full")]
-        await stay_faulty(world, {"h0"}, 30)
-        set_duty(world, "k2", "duty" if is_moved else "own")
-        await stay_faulty(world, {"h0"}, 30)
-        assert ("duty", "k2", KEY) in world.open
-        world.executors[0].troubles = []
-        await stay_faulty(world, (), 90)
-        assert world.open == {INCIDENT, ("duty", "k1", "trouble disk_full n1")}
-        world.drill_began_at = 0  # The original has been shut down.
-        await stay_faulty(world, (), 60)
-
-    world.run(tell())
-    assert not world.open

@@ -9,7 +9,7 @@ import pytest
 from galewatch.gate.state import pages as module
 from galewatch.gate.state.pages import Cause, Pages, PageState
 
-NO_RECEIVERS = SimpleNamespace(matching=lambda *_: set(), settings=dict)
+NO_RECEIVERS = SimpleNamespace(matching=lambda *_: set(), settings=dict, generation=int)
 
 
 class Book:

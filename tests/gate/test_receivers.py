@@ -34,10 +34,16 @@ def put(rig, name, *where, **fields):
     return rig.record(records.Setting(f"receiver.{name}", value))
 
 
-def take(rig, name, pages=(), resolves=(), notices=(), value=None):
+def take(rig, name, pages=(), notices=(), value=None):
     digest = records.setting_digest(value or rig.gate.memory.controls.setting(f"receiver.{name}"))
-    taken = records.Taken(f"receiver.{name}", digest, list(pages), list(resolves), list(notices))
+    taken = records.Taken(f"receiver.{name}", digest, list(pages), list(notices))
     rig.record(records.Paged([], [taken]))
+
+
+def to_resolve(rig):
+    """The receivers that are owed the resolve of an incident."""
+    left_over = rig.gate.memory.pages.leftovers.by_id.values()
+    return short(left.opened.receiver for left in left_over if left.due is not None)
 
 
 def short(names):
@@ -105,23 +111,21 @@ def test_a_target_that_joins_a_page_tells_its_own_team_at_once():
     assert {"site", "kind", "page"} == rig.pages[KEY].labels.keys() - {"rack"}
 
 
-def test_an_incident_is_owed_its_resolve_unless_the_page_comes_back_for_it():
+def test_an_incident_is_owed_its_resolve_though_the_page_comes_back():
     rig = rig_with(protected=True)
     put(rig, "db", "team=db", type="pagerduty")
     put(rig, "hook")
-    listed = rig.gate.memory.pages.listed
+    state = rig.gate.memory.pages
     rig.fail("h0")
-    take(rig, "db", [listed[KEY].number])
+    first = rig.pages[KEY].incidents["receiver.db"]
+    take(rig, "db", [rig.pages[KEY].number])
     rig.heal("h0")
-    assert short(listed[KEY].unresolved) == ["db"]
+    assert to_resolve(rig) == ["db"]
     rig.fail("h0")
-    assert (short(listed[KEY].owed), listed[KEY].unresolved) == (["db", "hook"], ())
-    take(rig, "db", [listed[KEY].number])
-    rig.heal("h0")
-    rig.fail("h1")
-    assert (short(listed[KEY].owed), short(listed[KEY].unresolved)) == (["hook"], ["db"])
-    take(rig, "db", resolves=[listed[KEY].number])
-    assert listed[KEY].unresolved == ()
+    assert (short(rig.pages[KEY].owed), to_resolve(rig)) == (["db", "hook"], ["db"])
+    assert rig.pages[KEY].incidents["receiver.db"] > first
+    rig.record(records.Paged(leftovers=list(state.leftovers.by_id)))
+    assert to_resolve(rig) == []
 
 
 @pytest.mark.parametrize("leaves", [False, True])
@@ -135,15 +139,15 @@ def test_a_teams_incident_ends_with_its_own_last_target(leaves):
     for team in "db", "web":
         take(rig, team, [rig.pages[KEY].number])
     rig.heal("h0")
-    assert rig.pages[KEY].unresolved == ()
+    assert to_resolve(rig) == []
     if leaves:
         rig.patch(remove={"hosts": ["x"]})
         rig.wait(0)
     else:
         rig.heal("x")
-    assert (short(rig.pages[KEY].receivers), short(rig.pages[KEY].unresolved)) == (["web"], ["db"])
+    assert (short(rig.pages[KEY].receivers), to_resolve(rig)) == (["web"], ["db"])
     rig.fail("h2")
-    assert "db" in short(rig.pages[KEY].owed) and rig.pages[KEY].unresolved == ()
+    assert "db" in short(rig.pages[KEY].owed)
     assert refolded(rig.entries, lambda: 1) == rig.gate.checkpoint()
 
 
@@ -170,9 +174,9 @@ def test_standing_pages_follow_a_receivers_setting():
     take(rig, "duty", [rig.pages[KEY].number], value=former)
     assert short(rig.pages[KEY].owed) == ["duty"]
     put(rig, "duty", "team=web", type="pagerduty", url="http://moved")
-    assert (rig.pages[KEY].receivers, short(rig.pages[KEY].unresolved)) == ((), ["duty"])
+    assert (rig.pages[KEY].receivers, to_resolve(rig)) == ((), ["duty", "duty"])  # At both addresses.
     rig.record(records.Setting("receiver.duty", None))
-    assert rig.pages[KEY].unresolved == () and "receiver.duty" not in rig.gate.memory.controls.settings
+    assert "receiver.duty" not in rig.gate.memory.controls.settings
 
 
 def test_a_page_that_overflows_still_reaches_its_team(monkeypatch):
@@ -238,13 +242,13 @@ def test_an_incident_remembers_the_settings_that_it_was_sent_under_until_its_res
     rig.fail("h0")
     for url in "http://first", "http://second", "http://second", "http://third":
         put(rig, "duty", type="pagerduty", url=url)
-    rig.heal("h0")
-    resolved_before = list(by_id)
-    rig.fail("h0")
     assert left() == {"http://first": False, "http://second": False}
+    held = list(by_id)
+    take(rig, "duty", [rig.pages[KEY].number])
     rig.heal("h0")
-    rig.record(records.Paged(leftovers=resolved_before))
-    assert left() == {"http://first": True, "http://second": True}
+    rig.fail("h0")
+    rig.record(records.Paged(leftovers=held))
+    assert left() == {"http://first": True, "http://second": True, "http://third": True}
     rig.record(records.Paged(leftovers=list(by_id)))
     assert left() == {}
 

@@ -5,7 +5,7 @@ import pytest
 from galewatch.gate.state import pages
 from tests.gate.rig import refolded
 from tests.gate.test_page_floods import Book
-from tests.gate.test_receivers import KEY, fail_to_drain, put, rig_with, short, take
+from tests.gate.test_receivers import KEY, fail_to_drain, put, rig_with, short, take, to_resolve
 
 
 def stay_faulty(rig, *hosts, seconds=80):
@@ -77,7 +77,7 @@ def test_a_host_that_moves_to_another_team_takes_its_page_along(is_event):
     take(rig, "web", [rig.pages[key].number])
     relabel(rig, "h1", not is_event, team="db")
     page = rig.pages[key]
-    assert (short(page.owed), short(page.unresolved), page.labels["team"]) == (["db"], ["web"], "db")
+    assert (short(page.owed), to_resolve(rig), page.labels["team"]) == (["db"], ["web"], "db")
     assert refolded(rig.entries, lambda: 1) == rig.gate.checkpoint()
 
 

@@ -1,4 +1,4 @@
-"""What is left of some bugs in rollbacks, queries and recoveries."""
+"""What is left of some bugs in rollbacks and queries."""
 
 import asyncio
 
@@ -10,16 +10,11 @@ from aiohttp.test_utils import RawTestServer
 from galewatch.actuators.base import Outcome
 from galewatch.actuators.http import Caller
 from galewatch.actuators.prometheus import TooLong, send_query
-from galewatch.gate import records
 from galewatch.gateway.api.promql import fetch
 from galewatch.ingest.queries import elements_of
 from galewatch.ingest.scrape_dates import Query
 from tests.actuators.kubernetes.test_beside_people import on_db
 from tests.actuators.kubernetes.test_delete_pod import server as server
-from tests.executor.paging_world import GENERATION
-from tests.executor.paging_world import world as world
-from tests.executor.test_drills import OldMembers, who_yields
-from tests.executor.test_what_receivers_have import INCIDENT, set_duty, stay_faulty
 from tests.gate.orders.test_returned_services import vote
 from tests.gate.rig import Rig, policy_with
 from tests.known_bugs.staging import given, with_control
@@ -89,25 +84,3 @@ def test_2422_a_query_that_fits_a_url_passes_a_proxy_that_takes_only_get(ask, se
                 await caller.close()
 
     assert {one.labels["host"] for one in asyncio.run(scenario())} == {"h0", "h1"}
-
-
-@with_control("is_edited", False, True, "2486: an edited receiver counts as the drill's own")
-def test_2486_a_drill_resolves_no_incident_under_its_originals_routing_key(world, is_edited):
-    async def tell():
-        set_duty(world)
-        world.rig.record(records.NewGeneration(GENERATION, "it was recovered"))
-        world.drill_began_at = world.rig.gate.memory.controls.generation_at
-        world.rig.record(records.Stop(False))
-        if is_edited:
-            set_duty(world)
-        await stay_faulty(world, {"h0"}, 30)
-        given(INCIDENT in world.open)
-        await stay_faulty(world, (), 90)
-
-    world.run(tell())
-    assert INCIDENT in world.open
-
-
-@with_control("unreadable", 899, 900, "2485: the entry before their outage must be read")
-def test_2485_a_recovered_cluster_does_not_yield_to_members_that_return(unreadable):
-    assert who_yields(OldMembers(5, [*range(900), *range(1100, 1130)], unreadable)) == ["old"]

@@ -127,7 +127,7 @@ def test_a_silence_leaves_the_host_drained_and_pages(stack):
     post(stack.peers[0], "silences", silence)
 
     (page, *_) = eventually(lambda: stack.live("h11", 1) or stack.pages("h11"), "a page")
-    assert (page["labels"]["alertname"], stack.actions("h11")) == ("GalewatchPage", ["drain_host"])
+    assert (page["labels"]["alertname"].split()[0], stack.actions("h11")) == ("GalewatchPage", ["drain_host"])
 
 
 def test_a_notification_that_was_cut_short_pages(stack, tmp_path):
@@ -175,6 +175,6 @@ def test_a_spent_budget_pages(stack):
     post(stack.peers[0], "alerts", [alert("h35", stamp())])
     assert stack.cluster.decided("drain_host", "h35", "blocked")["rule"] == "fleet_budget"
     (page,) = eventually(lambda: stack.pages("fleet_budget"), "a page")
-    assert page["labels"]["alertname"] == "GalewatchPage"
+    assert page["labels"]["alertname"].startswith("GalewatchPage fleet_budget ")
     assert "fleet_budget" in json.dumps(page["annotations"])
     assert stack.actions("h35") == []

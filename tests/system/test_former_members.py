@@ -1,20 +1,25 @@
 """A cluster that was recovered onto new addresses, beside old members that cannot know of it."""
 
 import asyncio
+import json
 import shutil
 from contextlib import contextmanager
 
+from galewatch.cluster.config import load_cluster
 from tests.cluster import Cluster, running_cluster, samples, webhook
+from tests.executor.receiver import page_key, running_receiver
 from tests.programs import eventually
 from tests.system.repairs import drain, is_stopped, kill_all, new_ports, succeeds
 
 
 @contextmanager
-def recovered_elsewhere(old, data, tmp_path):
+def recovered_elsewhere(old, data, tmp_path, *options):
+    """Its folder is a copy of the old one, with the files by which executors page without a quorum."""
     new = Cluster(tmp_path / "new" / "cluster")
-    shutil.copytree(old.folder, new.folder, ignore=shutil.ignore_patterns("data", "witness"))
+    ignored = shutil.ignore_patterns("witness", "log", "gate", "seals", "replicas", "lock", ".*", "*.draft")
+    shutil.copytree(old.folder, new.folder, ignore=ignored)
     nodes = [f"--node={name}=127.0.0.1:{port}" for name, port in new_ports(old.names).items()]
-    succeeds("recover", new.folder, "--data", data, "--yes", *nodes)
+    new.said = succeeds("recover", new.folder, "--data", data, "--yes", *nodes, *options)
     try:
         asyncio.run(new.start_all())
         yield new
@@ -22,39 +27,57 @@ def recovered_elsewhere(old, data, tmp_path):
         kill_all(new)
 
 
-def test_the_old_members_are_stopped_once_the_recovered_cluster_acts_through_their_actuator(tmp_path):
-    with webhook() as target, running_cluster(tmp_path / "old", actuator=target.url) as old:
-        drain(old, "h1")
-        for name in "n1", "n2":
-            old.kill(name)
-        with recovered_elsewhere(old, old.folder / "data" / "n1", tmp_path) as new:
-            new.json("POST", "/v1/settings", {"name": "actuator", "value": f"{target.url}/drill"})
-            new.json("POST", "/v1/resume")
-            drain(old, "h11")  # They share no actuator yet.
-
-            new.json("POST", "/v1/settings", {"name": "actuator", "value": target.url})
-            eventually(lambda: is_stopped(old), "the old members to stop")
-            old.send(samples("hw_errors", 50, host="h21"))
-            old.decided("drain_host", "h21", "blocked")
-            drain(new, "h21")
-        assert [call["target"] for call in target.executed] == ["h1", "h11", "h21"]
-
-
-def test_a_drill_that_is_resumed_on_its_originals_actuator_stops_itself_and_calls_nothing(tmp_path):
+def test_a_take_over_stops_the_old_members_even_if_all_of_them_ran_on(tmp_path):
     with webhook() as target, running_cluster(tmp_path / "old", actuator=target.url) as old:
         drain(old, "h1")
         succeeds("backup", old.folder / "data" / "n1", tmp_path / "backup")
+        with recovered_elsewhere(old, tmp_path / "backup", tmp_path, "--take-over") as new:
+            eventually(lambda: is_stopped(old), "the old members to stop")
+            old.send(samples("hw_errors", 50, host="h21"))
+            old.decided("drain_host", "h21", "blocked")
+            succeeds("resume", "-c", new.folder)
+            drain(new, "h21")
+            assert "drill" not in new.said and not is_stopped(new)
+        assert [call["target"] for call in target.executed] == ["h1", "h21"]
+
+
+def test_a_drill_writes_nothing_to_an_original_that_has_two_members_down(tmp_path):
+    def set_duty(cluster):
+        receiver = {"type": "pagerduty", "url": duty.url, "routing_key": "k", "where": ["page=protected"]}
+        cluster.json("POST", "/v1/settings", {"name": "receiver.duty", "value": json.dumps(receiver)})
+
+    def sent(action):
+        return {event["dedup_key"] for event in list(duty.taken) if event["event_action"] == action}
+
+    with (
+        webhook() as target,
+        running_receiver() as duty,
+        running_receiver() as pager,
+        running_cluster(tmp_path / "old", actuator=target.url, extra=["--pager", pager.url]) as old,
+    ):
+        drain(old, "h1")
+        set_duty(old)
+        old.json("PATCH", "/v1/inventory", {"hosts": [{"id": "db1", "rack": "r0", "protected": True}]})
+        old.send(samples("hw_errors", 50, host="db1"))
+        (originals,) = eventually(lambda: sent("trigger"), "the original's incident")
+        for name in "n4", "n5":
+            old.kill(name)
+        succeeds("backup", old.folder / "data" / "n1", tmp_path / "backup")
         with recovered_elsewhere(old, tmp_path / "backup", tmp_path) as drill:
+            assert "--take-over" in drill.said and load_cluster(drill.folder).pager is None
+            assert list(drill.folder.glob("data/n1/before-*/receivers"))
+            succeeds("resume", "-c", drill.folder)
             drill.send(samples("hw_errors", 50, host="h31"))
-            drill.decided("drain_host", "h31", "blocked")
-            for _ in range(2):
-                drill.json("POST", "/v1/resume")
-                eventually(lambda: is_stopped(drill) or is_stopped(old), "one of them to stop")
-                assert not is_stopped(old)
-            drain(old, "h11")
-            assert [call["target"] for call in target.executed] == ["h1", "h11"]
+            assert drill.ended(drill.decided("drain_host", "h31")) == "shadow"
 
             drill.json("POST", "/v1/settings", {"name": "actuator", "value": f"{target.url}/drill"})
-            drill.json("POST", "/v1/resume")
-            drain(old, "h21")
-            assert not is_stopped(drill)
+            set_duty(drill)
+            drill.send(samples("hw_errors", 50, host="db1"))
+            (own, *_) = eventually(lambda: sent("trigger") - {originals}, "the drill's own incident")
+            drill.send(samples("hw_errors", 0, host="db1"))
+            eventually(lambda: own in sent("resolve"), "its resolve")
+            assert page_key(own) == page_key(originals) and originals not in sent("resolve")
+            drain(old, "h11")
+            assert not is_stopped(old)
+        assert not any(page["key"].startswith("generation") for page in pager.taken)
+        assert [call["target"] for call in target.executed] == ["h1", "h11"]

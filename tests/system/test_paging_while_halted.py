@@ -5,7 +5,7 @@ import json
 import pytest
 
 from tests.cluster import running_cluster, webhook
-from tests.executor.receiver import running_receiver
+from tests.executor.receiver import page_key, running_receiver
 from tests.programs import eventually
 from tests.system.repairs import galewatch, is_stopped
 
@@ -13,7 +13,7 @@ from tests.system.repairs import galewatch, is_stopped
 def test_a_halted_machine_pages_for_its_troubles_and_its_executor_resolves_them(tmp_path):
     def was_sent(action):
         return (action, "trouble halted n1") in [
-            (one["event_action"], one["dedup_key"]) for one in duty.taken
+            (one["event_action"], page_key(one["dedup_key"])) for one in duty.taken
         ]
 
     with (

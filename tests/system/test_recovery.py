@@ -30,7 +30,7 @@ def test_two_disks_become_a_stopped_cluster_and_the_lost_majority_stands_down(tm
         new.names, nodes = list(ports), [f"--node={name}=127.0.0.1:{port}" for name, port in ports.items()]
         assert galewatch("recover", new.folder, *data, *nodes, typed="n\n").returncode == 1
         assert not (new.folder / "recovered").exists()
-        said = succeeds("recover", new.folder, *data, *nodes, typed="y\ny\n")
+        said = succeeds("recover", new.folder, *data, *nodes, "--take-over", typed="y\ny\n")
         assert "The log ends at position" in said and "May be lost" in said and "revoked" in said
         try:
             asyncio.run(new.start_all())

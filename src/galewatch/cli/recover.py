@@ -15,11 +15,12 @@ from galewatch.cluster.config import ZONES, Chart, Cluster, Machine, load_cluste
 from galewatch.cluster.folder import check_machines, client_token, parse_machines, prepare_certificates
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
+from galewatch.gate.records import is_outlet
 from galewatch.log.entries import Entry
 from galewatch.recovery.backup import back_up
 from galewatch.recovery.lock import locked
 from galewatch.recovery.logged import Logged, logged_in
-from galewatch.recovery.rebuild import operators_grant, rebuild
+from galewatch.recovery.rebuild import left_behind, operators_grant, rebuild
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import Salvage, salvage
 
@@ -31,6 +32,9 @@ May be lost: whatever the cluster acknowledged after position {position}, of {wh
 These folders do not show that any later entry was committed. Those that they hold are kept, but if
 their members were cut off, the others may have given the same positions to other entries.
 If these are the last disks of three members that were ready, and not backups, they lack nothing."""
+_DRILL = """\
+This is a drill: its actuators, pager and receivers are unset, so it acts on nothing and pages nobody.
+To replace the original, run the same command with --take-over."""
 
 
 def backup(
@@ -70,6 +74,14 @@ def recover(
             help="Whether all tokens end. With --yes alone, all do but the one in DIR's client.json.",
         ),
     ] = None,
+    take_over: Annotated[
+        bool | None,
+        Option(
+            "--take-over/--drill",
+            help="Whether it replaces the original, or is a drill, which has no actuator, pager or receiver. "
+            "By default it is a drill if three or more log machines get new addresses.",
+        ),
+    ] = None,
     yes: Annotated[bool, Option("--yes", help="Accept the loss without being asked.")] = False,
 ) -> None:
     """Make a working cluster from the disks that are left. Stop every machine first."""
@@ -84,6 +96,10 @@ def recover(
         machines = _machines(folder, old, node, logged, found)
         tls = old.tls or not all(machine.on_loopback for machine in machines)
         typer.echo(_report(found, machines, logged))
+        is_drill = bool(left_behind(found, machines)) if take_over is None else not take_over
+        if is_drill:
+            typer.echo(_DRILL)
+            logged.settings = {name: value for name, value in logged.settings.items() if not is_outlet(name)}
         if not yes:
             typer.confirm("Accept that loss, and rewrite the folder?", abort=True)
         if revoke_tokens is None and not yes:
@@ -93,7 +109,9 @@ def recover(
         is_kept = not revoke_tokens and operators_grant(former, old, found) is not None
         token = former if is_kept else secrets.token_urlsafe(32)
         chart = (Chart.of(machines) or msgspec.UNSET) if node else old.chart
-        cluster = msgspec.structs.replace(old, machines=machines, tls=tls, chart=chart)
+        cluster = msgspec.structs.replace(old, machines=machines, tls=tls, chart=chart, drill=msgspec.UNSET)
+        if is_drill:
+            cluster = msgspec.structs.replace(cluster, drill=True, actuator=None, pager=None)
         new_authority = prepare_certificates(folder, cluster)
         cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
     for complaint in _gather_credentials(folder, paths, logged):
@@ -112,8 +130,11 @@ def recover(
         typer.echo("client.json has a new token: the log does not show that its old one could still operate.")
     if new_authority:
         typer.echo("There is a new certificate authority: give every client the new ca.pem.")
-    reach = "cannot reach the new ones" if new_authority else "stand down only if they reach a new one"
-    typer.echo(f"Old machines {reach}. Keep them off, or change the actuator's credentials.")
+    if is_drill:
+        typer.echo(_DRILL)
+    else:
+        reach = "cannot reach the new ones" if new_authority else "stand down only if they reach a new one"
+        typer.echo(f"Old machines {reach}. Keep them off, or change the actuator's credentials.")
 
 
 def _load(folder: Path, remains: list[Remains]) -> Cluster:

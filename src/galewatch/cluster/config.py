@@ -170,11 +170,13 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     token_digest: str = ""
     generation: int = 0
     """The one that `recover` began when it last rewrote this folder. The log may be in a later one."""
-    # These three are written only if they were given, since earlier releases refuse a field that they lack.
+    # These are written only if they were given, since earlier releases refuse a field that they lack.
     prometheus: str | msgspec.UnsetType = msgspec.UNSET
     shadow: bool | msgspec.UnsetType = msgspec.UNSET
     """The first policy's kinds start in shadow mode."""
     chart: Chart | msgspec.UnsetType = msgspec.UNSET
+    drill: bool | msgspec.UnsetType = msgspec.UNSET
+    """`recover` began this generation as a drill."""
 
     def __post_init__(self) -> None:
         if not (self.token or self.token_digest):

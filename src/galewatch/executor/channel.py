@@ -16,7 +16,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterator, 
 from dataclasses import replace
 from functools import cached_property, partial
 
-from galewatch.actuators.receivers.messages import Notice, Page
+from galewatch.actuators.receivers.messages import Identity, Notice, Page, episode_name
 from galewatch.actuators.receivers.open import open_sender
 from galewatch.actuators.receivers.sender import NotTaken, Sender
 from galewatch.actuators.receivers.setting import parse
@@ -24,10 +24,11 @@ from galewatch.cluster.config import ZONES, Site
 from galewatch.errors import InvalidInput
 from galewatch.executor.deliveries import UNLISTED_PATIENCE_S, Deliveries, Delivery, Step
 from galewatch.executor.notices import NoticeQueue
-from galewatch.executor.traces import LATE_S, Identity, Trace, Traces
+from galewatch.executor.traces import Trace, Traces
 from galewatch.gate import work
 from galewatch.gate.records import Taken, setting_digest
 from galewatch.gate.state.actions import number_of
+from galewatch.gate.state.leftovers import UNRECORDED, Episode
 from galewatch.trouble import Trouble
 
 log = logging.getLogger(__name__)
@@ -56,36 +57,33 @@ class Channel:
         place: str,
         save: Callable[[Trace], Awaitable[None]],
         on_paged: Callable[["Channel", Page], None],
-        drill_began_at: Callable[[], int] = int,
     ) -> None:
         """`name` is a receiver's or `pager`. A pager whose `place` is empty takes every page."""
         self._site, self.name, self.place, self._save, self._on_paged = site, name, place, save, on_paged
-        self._drill_began_at = drill_began_at
         self.setting: str | None = None
         """None if the receiver is no longer at this place."""
         self._is_pager = name == "pager"
         self._keeps_incidents = not self._is_pager and parse(place).keeps_incidents
         self._of_gate = Deliveries((site.machine.zone + 1) / ZONES)
-        self._resolves = Deliveries(1, needs_listing=True)
         self._leftovers = Deliveries(1, needs_listing=True)
-        """These two send each message once, as its first step. A leftover's id stands in for its number."""
+        """It sends each resolve once, as its first step. A leftover's id stands in for its number."""
         self._leftover_pages: dict[int, Page] = {}
         self._of_machine = Deliveries(1)
         self._notices = NoticeQueue()
-        self.traces = Traces(self._identity)
+        self.traces = Traces(self._identity, self._keeps_incidents)
         self._unlogged: dict[Deliveries, list[Delivery]] = {}
         """What the gate takes for undelivered."""
         self._edited: int | None = None
         self._standing: Mapping[Identity, Page] = {}
         self._standing_troubles: dict[Identity, Page] = {}
         self._shown_at, self._stale_since = -math.inf, math.inf
-        self._key_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
+        self._locks = weakref.WeakValueDictionary[Identity, asyncio.Lock]()
         self._failing_since, self._failed_at, self._failure = math.inf, -math.inf, ""
 
     def follow(self, setting: str | None) -> None:
         if setting != self.setting:
             self.setting, self._notices = setting, NoticeQueue()
-            self._start_afresh(self._of_gate, self._resolves, self._of_machine)
+            self._start_afresh(self._of_gate, self._of_machine)
 
     def _start_afresh(self, *some: Deliveries) -> None:
         for deliveries in some:
@@ -117,7 +115,10 @@ class Channel:
         )
 
     def _identity(self, page: Page) -> Identity:
-        return page.key, 0 if self._keeps_incidents else page.number
+        return (page.key, page.episode) if self._keeps_incidents else page.identity
+
+    def _name_of(self, episode: Episode) -> str:
+        return "" if episode.generation == UNRECORDED else episode_name(self._site.cluster.id, *episode)
 
     # The gate's pages and notices
 
@@ -132,11 +133,10 @@ class Channel:
 
     def taken(self) -> Taken | None:
         """What the gate has yet to hear."""
-        pages, resolves = self._taken_of(self._of_gate), self._taken_of(self._resolves)
-        if not (pages or resolves or self._notices.taken):
+        if not ((pages := self._taken_of(self._of_gate)) or self._notices.taken):
             return None
         notices = sorted(self._notices.taken)
-        return Taken(self.name, setting_digest(self.setting), pages, resolves, notices, self._edited)
+        return Taken(self.name, setting_digest(self.setting), pages, notices, self._edited)
 
     def resolved_leftovers(self) -> list[int]:
         return self._taken_of(self._leftovers)
@@ -159,29 +159,30 @@ class Channel:
         name, standing, self._unlogged, self._leftover_pages = self.name, [], {}, {}
         if (edit := listing.edits.get(name)) and edit.position != self._edited:
             self._edited = edit.position  # It may have been edited, and put back, between two listings.
-            self._start_afresh(self._of_gate, self._resolves)
-        for one in listing.own if self.setting is not None else ():
-            page = Page(one.key, one.summary, one.time, one.details, one.number)
-            page = self._labelled(page, one.labels, _link(console, one.decision))
-            is_for_it = self._is_pager or name in one.receivers
-            if stands := is_for_it and not one.resolved:
+            self._start_afresh(self._of_gate)
+        for listed in listing.own if self.setting is not None else ():
+            episode = self._name_of(listed.incidents.get(name, listed.episode))
+            page = Page(
+                listed.key, listed.summary, listed.time, listed.details, listed.number, episode=episode
+            )
+            page = self._labelled(page, listed.labels, _link(console, listed.decision))
+            is_for_it = self._is_pager or name in listed.receivers
+            if stands := is_for_it and not listed.resolved:
                 standing.append(page)
-            if not one.delivered if self._is_pager else name in one.owed:
+            if not listed.delivered if self._is_pager else name in listed.owed:
                 owe(self._of_gate, page, stands)
-            elif name in one.unresolved:
-                owe(self._resolves, page)
             elif is_for_it and not self._keeps_incidents:
-                self._of_gate.show(page, now, wait_s=wait_s(one.key), taken=True, stands=stands)
+                self._of_gate.show(page, now, wait_s=wait_s(listed.key), taken=True, stands=stands)
         for id_, left in listing.leftovers.items():
             if (left.opened.receiver, left.opened.place) == (name, self.place):
-                page = Page(left.key, left.summary, left.time, {}, left.opened.number)
+                episode = self._name_of(left.opened.episode)
+                page = Page(left.key, left.summary, left.time, {}, left.opened.number, episode=episode)
                 page = self._leftover_pages[id_] = self._labelled(page, left.labels, _link(console, 0))
                 if left.due is None:
                     standing.append(page)
                 else:
                     owe(self._leftovers, replace(page, number=id_))
         self._of_gate.keep_only_shown(now, set(listing.others))
-        self._resolves.keep_only_shown(now, set())
         self._leftovers.keep_only_shown(now, set())
         notices = {
             number: Notice(one.action, one.summary, one.labels, _link(console, number))
@@ -192,13 +193,12 @@ class Channel:
         self._shown_at, self._stale_since = time.monotonic(), math.inf
         return {self._identity(page): page for page in standing}
 
-    def compare(self, standing: Mapping[Identity, Page], now: float, lacks_a_zone: bool) -> None:
+    def compare(self, standing: Mapping[Identity, Page], now: float) -> None:
         """Call it after `show`, with all that should be open at its `destination`."""
         self._standing = standing
         if sender := self.sender:
             sender.cancel_resolves(standing)
         owed = (self._message(sort, one) for sort, some in self._unlogged.items() for one in some)
-        self.traces.count_copies(lacks_a_zone)
         self.traces.judge(False, standing, now, set(map(self._identity, owed)))
 
     def _labelled(self, page: Page, labels: dict[str, str], link: str) -> Page:
@@ -240,7 +240,7 @@ class Channel:
             self._stale_since = min(self._stale_since, now)
         if (sender := self.sender) and sender.is_paused:
             return
-        for deliveries in self._of_machine, self._of_gate, self._resolves, self._leftovers:
+        for deliveries in self._of_machine, self._of_gate, self._leftovers:
             for delivery, step in deliveries.start(now):
                 yield self._deliver(deliveries, delivery, step)
         for are_troubles in True, False:
@@ -253,9 +253,8 @@ class Channel:
         page, call, refusal = self._message(deliveries, delivery), self._call_for(deliveries, step), None
         if call and self.place:
             is_trouble = deliveries is self._of_machine
-            may_have_a_copy = delivery.was_anothers and self._keeps_incidents
             is_wanted = partial(deliveries.wants, delivery, step)
-            refusal = await self._send(call, page, is_trouble, is_wanted, may_have_a_copy)
+            refusal = await self._send(call, page, is_trouble, is_wanted)
         if isinstance(refusal, _Unsent):
             deliveries.put_back(delivery)
             return
@@ -268,7 +267,7 @@ class Channel:
 
     def _call_for(self, deliveries: Deliveries, step: Step) -> Step | None:
         """Incidents are resolved only when the gate says so, and troubles only as corrections."""
-        if deliveries in (self._resolves, self._leftovers):
+        if deliveries is self._leftovers:
             return "resolve" if step == "page" else None
         if step == "resolve" and deliveries is self._of_machine:
             return None
@@ -288,31 +287,17 @@ class Channel:
     def _stands(self, page: Page, is_trouble: bool) -> bool:
         return self._identity(page) in (self._standing_troubles if is_trouble else self._standing)
 
-    def _may_be_originals(self, page: Page) -> bool:
-        """An incident goes by its key alone, so a drill's own page may share one with its original's."""
-        if not self._keeps_incidents or not (began_at := self._drill_began_at()):
-            return False
-        is_inherited = self.setting is None or (self._edited or 0) < began_at
-        return is_inherited and str(self._site.cluster.generation) not in page.key.split()
-
     async def _send(
-        self,
-        call: Step,
-        page: Page,
-        is_trouble: bool,
-        is_wanted: Callable[[], bool],
-        may_have_a_copy: bool = False,
+        self, call: Step, page: Page, is_trouble: bool, is_wanted: Callable[[], bool]
     ) -> NotTaken | None:
         """Every page and resolve leaves through here. Returns why it was not taken."""
         opens = call != "resolve"
-        # PagerDuty knows only the key, so a page must not overtake the resolve of the one before.
-        async with self._key_locks.setdefault(page.key, asyncio.Lock()):
+        # A page and its own resolve must not overtake each other.
+        async with self._locks.setdefault(self._identity(page), asyncio.Lock()):
             sender = self.sender
             keeps_pages = bool(sender and sender.keeps_pages)
 
             def objection() -> _Unsent | None:
-                if not opens and self._may_be_originals(page):
-                    return _Unsent("the original of this drill may need the incident")
                 is_known = is_trouble or not keeps_pages or self._knows_enough(opens)
                 is_paused = sender and sender.is_paused
                 return None if is_wanted() and is_known and not is_paused else _Unsent("it was not sent")
@@ -322,8 +307,6 @@ class Channel:
             if not opens and self._stands(page, is_trouble):
                 return None  # It stands for another receiver at the same destination, which will resolve it.
             trace = self.traces.begin(page, opens, is_trouble, time.monotonic())
-            if may_have_a_copy:
-                trace.copy_by = time.monotonic() + LATE_S
             await self._save(trace)
             began = time.monotonic()
             outcome = objection() or await self._try(call, page)

@@ -131,7 +131,7 @@ class Executor:
         Each has the settings to which the kinds of its unfinished attempts go now.
         """
         found: dict[str, set[str]] = {setting: set() for setting in self._settings}
-        for job in self._jobs.values():
+        for job in (job for job in self._jobs.values() if not job.act.off_limits):
             found.setdefault(self._actuator_of(job.act), set()).add(self._setting_for(job.act.kind))
         return {setting: its - {""} for setting, its in found.items() if setting}
 
@@ -163,9 +163,6 @@ class Executor:
         if zone not in zones:
             return ZONES
         return (zones.index(zone) + xxhash.xxh32_intdigest(key.encode()) - tries) % len(zones)
-
-    def lacks_a_zone(self) -> bool:
-        return len(self._zones) < ZONES
 
     def see(self, work: Work, now: float) -> None:
         self._zones, self._log_offset_s = work.zones, work.time - now

@@ -29,8 +29,6 @@ class Delivery:
     stands: bool = True
     failures: int = 0
     sending: bool = False
-    was_anothers: bool = False
-    """Another machine had the first turn, and may have sent it and died."""
 
     @property
     def step(self) -> Step:
@@ -59,7 +57,7 @@ class Deliveries:
         self._listed.add(name)
         if name in self._all and self._all[name].page.time != page.time:  # A trouble has come back.
             del self._all[name]
-        delivery = self._all.setdefault(name, Delivery(page, now, now + wait_s, was_anothers=wait_s > 0))
+        delivery = self._all.setdefault(name, Delivery(page, now, now + wait_s))
         if not (delivery.taken or delivery.failures):  # Its turn comes sooner once the zones have been heard.
             delivery.due = min(delivery.due, delivery.first_shown + wait_s)
         before = delivery.step

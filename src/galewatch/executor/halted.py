@@ -23,8 +23,7 @@ from galewatch.wire.rpc import Server
 async def serve(site: Site) -> None:
     gates = GateClient(site, log := LogClient(site))
     settings, health = Settings(site, log), Health(site, log, gates)
-    # It cannot tell whether a recovered cluster is a drill, so inherited pages wait for the executor.
-    paging = Paging(site, log, gates, settings, has_original=lambda: bool(site.cluster.generation))
+    paging = Paging(site, log, gates, settings)
     server = Server(site)
 
     def see(told: Work) -> None:

@@ -7,10 +7,11 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable
+from functools import partial
 from typing import NoReturn
 
 from galewatch.actuators import api
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import Identity, Page, episode_name
 from galewatch.actuators.receivers.sender import Sender
 from galewatch.actuators.receivers.setting import place_of
 from galewatch.bell import Bell
@@ -19,7 +20,7 @@ from galewatch.errors import Unavailable
 from galewatch.executor import troubles
 from galewatch.executor.channel import Channel
 from galewatch.executor.settings import Settings
-from galewatch.executor.traces import Identity, Trace
+from galewatch.executor.traces import Trace
 from galewatch.executor.unresolved import Saved, Unresolved
 from galewatch.gate import work
 from galewatch.gate.client import GateClient
@@ -44,31 +45,26 @@ CLOSE_AFTER_S = 120.0
 
 
 class Paging:
-    def __init__(
-        self,
-        site: Site,
-        log_client: LogClient,
-        gates: GateClient,
-        settings: Settings,
-        has_original: Callable[[], bool] = bool,
-        drill_began_at: Callable[[], int] = int,
-        lacks_a_zone: Callable[[], bool] = bool,
-    ) -> None:
-        self._drill_began_at, self._lacks_a_zone = drill_began_at, lacks_a_zone
-        self._has_original, self._had_original = has_original, False
+    def __init__(self, site: Site, log_client: LogClient, gates: GateClient, settings: Settings) -> None:
         self._site, self._log, self._gates, self._settings = site, log_client, gates, settings
         self._by_place: dict[tuple[str, str], Channel] = {}
         self._retired: list[tuple[float, Sender]] = []
         self._peer_troubles: list[Trouble] = []
-        self.trouble_pages = troubles.TroublePages(site.machine.name)
+        self.trouble_pages = troubles.TroublePages(
+            site.machine.name, partial(episode_name, site.cluster.id, site.cluster.generation)
+        )
         self._unresolved = Unresolved(site.data / "troubles", self._traces)
         self.paged_index = 0
         """When the gate's pages last changed."""
         self._listed_index = 0
         self._bell, self._news = Bell(), False
         places = [(one.name, one.place) for one in self._channels() if one.place and one.gets_troubles]
-        for name, place, page, opens, is_trouble in self._unresolved.read(places):
+        saved = self._unresolved.read(places)
+        resolving = {trace.page.identity for trace in saved if not trace.opens}
+        for name, place, page, opens, is_trouble in saved:
             self._channel(name, place).traces.restore(page, opens, is_trouble, time.monotonic())
+            if is_trouble and page.identity not in resolving:
+                self.trouble_pages.inherited[page.key] = page.episode
 
     @property
     def troubles(self) -> list[Trouble]:
@@ -91,9 +87,7 @@ class Paging:
 
     def _channel(self, name: str, place: str) -> Channel:
         if (name, place) not in self._by_place:
-            self._by_place[name, place] = Channel(
-                self._site, name, place, self._save, self._note_paged, self._drill_began_at
-            )
+            self._by_place[name, place] = Channel(self._site, name, place, self._save, self._note_paged)
             self._listed_index = 0
         return self._by_place[name, place]
 
@@ -110,7 +104,6 @@ class Paging:
             # Apart from that record, which full disks refuse, since repeats need a listing.
             with contextlib.suppress(Unavailable):
                 is_owed = any(channel.is_owed for channel in self._channels())
-                is_owed |= self._had_original != self._has_original()
                 if self.paged_index > self._listed_index or is_owed or time.monotonic() >= confirm_at:
                     asked, head = time.monotonic(), await self._log.barrier()
                     pages = await self._pages_at(head.index)
@@ -143,15 +136,14 @@ class Paging:
         for channel, destination in destinations.items():
             standing[destination] |= channel.show(listing, console, turn, asked)
         for channel, destination in destinations.items():
-            channel.compare(standing[destination], asked, self._lacks_a_zone())
+            channel.compare(standing[destination], asked)
         self._listed_index = listing.index
         self._tell()
 
     async def _pages_at(self, index: int) -> work.Pages:
         """It waits for this one index, since a gate that lags might never reach the newest."""
         keys = sorted({one.page.key for one in self._traces() if not one.is_trouble})
-        self._had_original = self._has_original()
-        wanted = work.PagesWanted(self._site.machine.name, index, keys, self._had_original)
+        wanted = work.PagesWanted(self._site.machine.name, index, keys)
         while True:
             with contextlib.suppress(Unavailable):
                 return await self._gates.ask(work.PAGES, wanted)
@@ -165,9 +157,10 @@ class Paging:
             present = await gather()
             told = await executors.ask(others, api.TROUBLES, None) if present else {}
             now = time.monotonic()
-            pages = self.trouble_pages.step(present, told, now, time.time())
             # Before then, a page of the last executor's may be for a trouble that has yet to show again.
-            is_all = now - started > troubles.LINGER_S
+            if is_all := now - started > troubles.LINGER_S:
+                self.trouble_pages.inherited.clear()
+            pages = self.trouble_pages.step(present, told, now, time.time())
             for channel in self._channels():
                 channel.show_troubles(pages, self._settings.console, now, is_all=is_all)
             self._tell()

@@ -56,21 +56,10 @@ class ExecutorServer:
         self._core = Executor(site.machine, secrets.token_hex(8))
         self._tasks = asyncio.TaskGroup()
         recognises = partial(recognise, site.cluster.id, self._log, self._gates)
-        self._former = FormerMembers(site, self._log, self._gates)
-        self._targets = Targets(
-            site.folder, self._tasks, recognises, self._core.hear_start, self._former.is_originals
-        )
+        self._targets = Targets(site.folder, self._tasks, recognises, self._core.hear_start)
         self._settings = Settings(site, self._log)
         self._health = Health(site, self._log, self._gates)
-        self._paging = Paging(
-            site,
-            self._log,
-            self._gates,
-            self._settings,
-            self._former.has_original,
-            self._former.drill_began_at,
-            self._core.lacks_a_zone,
-        )
+        self._paging = Paging(site, self._log, self._gates, self._settings)
         self._view = View(site.machine.name, self._log, self._gates)
         self._stranded = Stranded()
         self._tending = Tending(self._log, self._gates, self._view, self._settings, self._targets)
@@ -111,7 +100,7 @@ class ExecutorServer:
             ):
                 self._tasks.create_task(job)
             if self._site.cluster.generation:
-                self._tasks.create_task(self._former.watch())
+                self._tasks.create_task(FormerMembers(self._site, self._log, self._gates).watch())
 
     def _see(self, told: work.Work) -> None:
         self._core.see(told, time.monotonic())

@@ -83,10 +83,7 @@ class Targets:
         tasks: asyncio.TaskGroup,
         recognise: Recognise = any_action,
         started: Started = lambda _: None,
-        is_originals: Callable[[str], bool] = lambda _: False,
     ) -> None:
-        """An actuator that `is_originals` is left to the cluster of which this one is a drill."""
-        self._is_originals = is_originals
         self._folder, self._tasks, self._recognise, self._started = folder, tasks, recognise, started
         self._targets: dict[str, Target] = {}
         self._wanted: Mapping[str, set[str]] = {}
@@ -94,11 +91,7 @@ class Targets:
 
     @property
     def usable(self) -> set[str]:
-        return {
-            name
-            for name, target in self._targets.items()
-            if target.actuator and not target.unreachable and not self._is_originals(name)
-        }
+        return {name for name, target in self._targets.items() if target.actuator and not target.unreachable}
 
     def keep(self, settings: Mapping[str, set[str]], current: Mapping[str, str]) -> None:
         """Opens these, and closes each of the others once its calls have ended.
@@ -143,7 +136,7 @@ class Targets:
         self, setting: str, in_force: list[Standing], permit: Callable[[Standing], Awaitable[None]]
     ) -> dict[str, str]:
         target = self._targets.get(setting)
-        if target is None or target.actuator is None or self._is_originals(setting):
+        if target is None or target.actuator is None:
             return {}
         try:
             return await target.actuator.tend(in_force, permit)

@@ -8,25 +8,23 @@ have arrived, agree with it. If they do not, the machine *corrects* it with the 
 change to the page is the gate's to have delivered. The gate knows nothing of a machine's troubles, so the
 trace of such a page stays until it has been resolved.
 
-A machine that dies leaves its traces unjudged. So one that sends a message in another's place answers for a
-copy that the other may have on its way. A spare resolve does no harm. A spare page may reopen what a person
-has resolved, so a resolve's copy counts only once a zone has fallen silent.
+A machine that dies leaves its traces unjudged. The gate's repeated resolves make up for that (see
+`gate/state/leftovers.py`).
 """
 
 import math
 from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass
 
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import Identity, Page
 from galewatch.actuators.receivers.sender import NotTaken
 from galewatch.executor.deliveries import RETRY_MAX_S, SENDS_AT_ONCE
 from galewatch.gate.state.leftovers import TRIED_FOR_S
 
 LATE_S = 45.0
 """A message that got no answer may still arrive this long after it left."""
-
-Identity = tuple[str, int]
-"""What a receiver knows a page by: its key, and its number or 0."""
+TROUBLE_LATE_S = 3600.0
+"""The same for a trouble's trigger at PagerDuty, whose resolve no gate repeats."""
 
 
 @dataclass
@@ -37,8 +35,6 @@ class Trace:
     is_trouble: bool
     began: float
     arrived_by: float = -math.inf
-    copy_by: float = -math.inf
-    """When another machine's copy of the message can last arrive."""
     calls: int = 0
     """In flight."""
     due: float = 0.0
@@ -47,9 +43,14 @@ class Trace:
     is_corrected: bool = False
 
 
+def _next_correction(trace: Trace, now: float) -> float:
+    """While its message may still arrive, a trace is corrected at doubling intervals, and once after that."""
+    return max(now, min(trace.arrived_by, now + max(LATE_S, now - trace.began)))
+
+
 class Traces:
-    def __init__(self, identity: Callable[[Page], Identity]) -> None:
-        self._identity = identity
+    def __init__(self, identity: Callable[[Page], Identity], keeps_incidents: bool) -> None:
+        self._identity, self._keeps_incidents = identity, keeps_incidents
         self._all: dict[tuple[Identity, bool], Trace] = {}
         self._wrong: dict[bool, list[tuple[Trace, Page]]] = {False: [], True: []}
         """Those to correct now, each with the page to send or resolve. Troubles are under True."""
@@ -71,18 +72,12 @@ class Traces:
     def end(self, trace: Trace, began: float, now: float, refusal: NotTaken | None) -> None:
         identity, trace.calls = self._identity(trace.page), trace.calls - 1
         if refusal is None or refusal.may_have_arrived:
-            trace.arrived_by = max(trace.arrived_by, now, began + LATE_S if refusal else now)
+            late_s = TROUBLE_LATE_S if self._keeps_incidents and trace.is_trouble and trace.opens else LATE_S
+            trace.arrived_by = max(trace.arrived_by, now, began + late_s if refusal else now)
             trace.is_corrected = False
         if refusal is None and (opposite := self._all.get((identity, not trace.opens))):
             opposite.is_corrected = not opposite.calls and opposite.arrived_by <= began
-            opposite.due = max(opposite.due, opposite.arrived_by)
-
-    def count_copies(self, lacks_a_zone: bool) -> None:
-        """Call it before `judge`."""
-        for trace in self._all.values():
-            if trace.copy_by > trace.arrived_by and (trace.opens or lacks_a_zone):
-                trace.arrived_by, trace.is_corrected = trace.copy_by, False
-                trace.due = max(trace.due, trace.copy_by)
+            opposite.due = max(opposite.due, _next_correction(opposite, now))
 
     def judge(
         self,
@@ -102,10 +97,8 @@ class Traces:
                 is_over = trace.arrived_by < as_of and not (are_troubles and opens)
             elif not (is_over := trace.failures * RETRY_MAX_S > TRIED_FOR_S) and trace.due <= as_of:
                 wrong.append((trace, standing.get(identity, trace.page)))
-            if is_over and trace.copy_by < as_of:
+            if is_over:
                 del self._all[identity, opens]
-            elif is_over:
-                trace.is_corrected = True  # It is kept only in case the copy comes to count.
 
     def start(self, are_troubles: bool) -> Iterator[tuple[Trace, Page]]:
         """The corrections to send now. Call `finish` for each."""
@@ -117,4 +110,4 @@ class Traces:
     def finish(self, trace: Trace, now: float, *, failed: bool) -> None:
         self._correcting -= 1
         trace.failures += failed
-        trace.due = now + min(trace.failures, RETRY_MAX_S) if failed else max(now, trace.arrived_by)
+        trace.due = now + min(trace.failures, RETRY_MAX_S) if failed else _next_correction(trace, now)

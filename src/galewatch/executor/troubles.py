@@ -6,7 +6,7 @@ names: the first pages for all that share the trouble, and the rest stay quiet w
 A machine that reaches no other pages for itself.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from galewatch.actuators.api import Troubles
@@ -34,8 +34,11 @@ class _Watched:
 
 
 class TroublePages:
-    def __init__(self, machine: str) -> None:
-        self._machine = machine
+    def __init__(self, machine: str, name_episode: Callable[[int], str] = str) -> None:
+        """A trouble's episode is numbered by the second in which it pages."""
+        self._machine, self._name_episode = machine, name_episode
+        self.inherited: dict[str, str] = {}
+        """The episodes that the last executor left open, by key. A trouble that shows again keeps its own."""
         self._watched: dict[str, _Watched] = {}
         self._present: list[Trouble] = []
 
@@ -76,5 +79,7 @@ class TroublePages:
         ):
             names = ", ".join(machines)
             summary = f"Galewatch on {names}: {watched.trouble.summary}"
-            watched.page = Page(f"trouble {key} {self._machine}", summary, time, {"machines": names})
+            page_key = f"trouble {key} {self._machine}"
+            episode = self.inherited.pop(page_key, self._name_episode(int(time)))
+            watched.page = Page(page_key, summary, time, {"machines": names}, episode=episode)
             watched.machines = machines

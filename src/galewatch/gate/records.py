@@ -44,6 +44,11 @@ def role_of(setting: SettingName) -> str:
     return setting.partition(".")[0]
 
 
+def is_outlet(setting: SettingName) -> bool:
+    """Whether the cluster acts or tells people through it."""
+    return role_of(setting) in ("actuator", "pager", "receiver")
+
+
 def setting_digest(value: str | None) -> int:
     return xxhash.xxh32_intdigest((value or "").encode())
 
@@ -197,7 +202,6 @@ class Taken(msgspec.Struct, frozen=True):
     setting: int
     """The digest of its setting. What went to an earlier one is still owed."""
     pages: list[int]
-    resolves: list[int]
     notices: list[int]
     edited: int | None = None
     """The position of its last edit, for a setting that was changed and put back."""
@@ -403,6 +407,9 @@ class SourceRead(Order, frozen=True, tag="source_read"):
     """By job, if the source is a Prometheus."""
 
 
+Purpose = Literal["drill", "take_over"]
+
+
 class NewGeneration(Order, frozen=True, tag="generation"):
     """The cluster may have lost entries, or be a copy. It stops until a person resumes it."""
 
@@ -414,6 +421,8 @@ class NewGeneration(Order, frozen=True, tag="generation"):
     """The log's ledger does that."""
     former_members: list[Machine] = []
     """Those whose addresses it leaves behind, if they are enough to go on as a cluster of their own."""
+    purpose: Purpose | None = None
+    """What the operator told `recover`. Nobody said so for the log's own generations, or up to 0.9.0."""
 
 
 class Intent(Order, frozen=True):

@@ -51,8 +51,6 @@ class PagesWanted(msgspec.Struct, frozen=True):
     """How far the gate must have applied first."""
     keys: list[str] = []
     """Pages to list as its own, even if another machine now looks after them."""
-    has_original: bool = False
-    """The cluster that this one was recovered from may still run."""
 
 
 class Edit(msgspec.Struct, frozen=True):

@@ -27,6 +27,8 @@ from galewatch.recovery.remains import PARTS, Remains, holds_entries, origin
 log = logging.getLogger(__name__)
 
 _BEFORE = "before-"
+_PAGING_FILES = "pager", "receivers", "troubles"
+"""An executor pages by these when it has no quorum. In a drill's copied folder they are the original's."""
 
 
 def parts(data: Path) -> list[Path]:
@@ -90,6 +92,8 @@ def _note_taken(site: Site) -> None:
 def _set_aside(site: Site) -> None:
     before = site.data / f"{_BEFORE}{site.cluster.generation}"
     ours = parts(site.data)
+    if site.cluster.drill:
+        ours = [site.data / name for name in _PAGING_FILES if (site.data / name).exists()] + ours
     for path in ours:
         before.mkdir(exist_ok=True)
         target = before / path.name

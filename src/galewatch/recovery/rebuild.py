@@ -15,7 +15,7 @@ from galewatch.cluster.config import Cluster, Machine, token_digest
 from galewatch.cluster.folder import copy_tree, sync, write_cluster, write_file
 from galewatch.errors import Malformed
 from galewatch.gate.history import files
-from galewatch.gate.records import Grant, NewGeneration, Record, Revoke, pack_record
+from galewatch.gate.records import Grant, NewGeneration, Purpose, Record, Revoke, pack_record
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.generation import successor
@@ -63,12 +63,15 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
         f"it was recovered from {len(found.sources)} data folder(s), "
         f"for certain up to position {found.committed.last}"
     )
-    former = _left_behind(found.members, cluster) if found.members else []
+    purpose: Purpose = "drill" if cluster.drill else "take_over"
+    former = [] if cluster.drill else left_behind(found, cluster.machines)
     held = operators_grant(token, cluster, found)
     # No grant can have the first token's name. So if that one is kept, the others are revoked one by one.
     revokes_all = revoke_tokens and not (held and held.name == FIRST_TOKEN)
     orders: list[Record] = [
-        NewGeneration(cluster.generation, cause, cluster.machines, revokes_all, former, author=AUTHOR)
+        NewGeneration(
+            cluster.generation, cause, cluster.machines, revokes_all, former, purpose, author=AUTHOR
+        )
     ]
     if revoke_tokens and not revokes_all and (table := found.tokens):
         orders += [Revoke(name, author=AUTHOR) for name in table.granted]
@@ -78,9 +81,12 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
     return orders
 
 
-def _left_behind(members: Members, cluster: Cluster) -> list[Machine]:
-    taken = {(one.host, one.port) for one in cluster.machines}
-    left = [one for one in members.machines if (one.host, one.port) not in taken]
+def left_behind(found: Salvage, machines: list[Machine]) -> list[Machine]:
+    """The members whose addresses none of these machines has, if they are enough to go on as a cluster."""
+    if (members := found.members) is None:
+        return []
+    taken = {(machine.host, machine.port) for machine in machines}
+    left = [member for member in members.machines if (member.host, member.port) not in taken]
     return left if len(left) >= members.majority else []
 
 

@@ -12,9 +12,10 @@ from yarl import URL
 
 from galewatch.actuators import lookups, wall_time
 from galewatch.actuators.http import CONNECT_TIMEOUT_S, Caller
-from galewatch.actuators.receivers.messages import TEXT_MAX, Page, shorten
+from galewatch.actuators.receivers.messages import TEXT_MAX, Identity, Page, shorten
 from galewatch.actuators.receivers.sender import NotTaken, Sender, new_caller, post
 
+ALERT_NAME = "GalewatchPage"
 ALERT_LIFETIME = timedelta(hours=4)
 """Far longer than the time between two sendings, so that an outage of ours does not resolve an alert."""
 TROUBLE_LIFETIME = timedelta(minutes=15)
@@ -40,7 +41,7 @@ class Alertmanager(Sender):
         self._lookups: dict[str, tuple[float, asyncio.Task[None]]] = {}
         """Each name's latest, and when it began."""
         self._calls: set[asyncio.Task[str | None]] = set()
-        self._owed: dict[URL, dict[tuple[str, int], tuple[Page, float]]] = {}
+        self._owed: dict[URL, dict[Identity, tuple[Page, float]]] = {}
         """For each URL, the resolves that not all its peers are known to have, and when each was sent."""
 
     async def page(self, page: Page) -> None:
@@ -61,13 +62,13 @@ class Alertmanager(Sender):
         failures = await asyncio.gather(*(self._to_any_address(url, []) for url in peers))
         return [f"{url.origin()} ({why})" for url, why in zip(peers, failures, strict=True) if why]
 
-    def cancel_resolves(self, standing: Container[tuple[str, int]]) -> None:
+    def cancel_resolves(self, standing: Container[Identity]) -> None:
         for owed in self._owed.values():
             for name in [name for name in owed if name in standing]:
                 del owed[name]
 
     def owes_resolve(self, page: Page) -> bool:
-        return any((page.key, page.number) in owed for owed in self._owed.values())
+        return any(page.identity in owed for owed in self._owed.values())
 
     async def resend_resolves(self) -> None:
         """A resolve counts as sent once one peer has taken it, and another would go on firing for hours.
@@ -103,9 +104,9 @@ class Alertmanager(Sender):
         may_be_missed = resolved and (len(urls) > 1 or len(await self._addresses_of(urls[0])) > 1)
         for url in urls:
             owed = self._owed.setdefault(url, {})
-            owed.pop((page.key, page.number), None)
+            owed.pop(page.identity, None)
             if may_be_missed:
-                owed[page.key, page.number] = page, time.monotonic()
+                owed[page.identity] = page, time.monotonic()
         alerts = [_as_alert(page, resolved)]
         if why_not := await self._any_of(self._to_any_address(url, alerts) for url in urls):
             raise NotTaken(why_not, is_lost=True)
@@ -167,13 +168,11 @@ def _with_plain_names(texts: dict[str, str]) -> dict[str, str]:
 
 def _as_alert(page: Page, resolved: bool) -> dict[str, object]:
     # Alertmanager identifies an alert by its labels, so they hold only what is the same on every machine.
-    # The number makes a second failure under one key a new alert, which notifies.
-    own = {
-        "alertname": "GalewatchPage",
-        "severity": "page",
-        "key": page.short_key(),
-        "number": str(page.number),
-    }
+    # Its stock route groups by `alertname`, and a group is one incident at PagerDuty. So each episode of a
+    # page has a name of its own.
+    own = {"alertname": ALERT_NAME, "severity": "page", "key": page.short_key(), "number": str(page.number)}
+    if page.episode:
+        own |= {"alertname": f"{ALERT_NAME} {page.unique_key()}", "galewatch_cluster": page.cluster}
     # Its clock may be behind ours, and an alert that ends in its future is still firing.
     lifetime = ALERT_LIFETIME if page.number else TROUBLE_LIFETIME
     ends = wall_time.now() + (-timedelta(minutes=1) if resolved else lifetime)

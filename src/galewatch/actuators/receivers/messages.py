@@ -7,6 +7,13 @@ import xxhash
 KEY_MAX, TEXT_MAX, DETAILS_MAX = 255, 1024, 32
 """The first two are PagerDuty's limits."""
 
+Identity = tuple[str, str | int]
+"""What a receiver knows a page by: its key, and its episode or else its number."""
+
+
+def episode_name(cluster: str, generation: int, number: int) -> str:
+    return f"{cluster}/{generation}/{number}"
+
 
 @dataclass(frozen=True, slots=True)
 class Page:
@@ -19,6 +26,21 @@ class Page:
     labels: dict[str, str] = field(default_factory=dict)
     """Those that all its targets share. The `pager` setting gets none, and no link."""
     link: str = ""
+    episode: str = ""
+    """Tells this raising of the key from any other, in any cluster. What 0.9.0 or earlier raised has none."""
+
+    @property
+    def identity(self) -> Identity:
+        return self.key, self.episode or self.number
+
+    @property
+    def cluster(self) -> str:
+        return self.episode.partition("/")[0]
+
+    def unique_key(self) -> str:
+        """The key with the episode, which is never cut."""
+        suffix = f" ({self.episode})" if self.episode else ""
+        return self.short_key(KEY_MAX - len(suffix)) + suffix
 
     def short_key(self, length: int = KEY_MAX) -> str:
         key = self.key

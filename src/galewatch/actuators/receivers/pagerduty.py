@@ -7,6 +7,8 @@ from galewatch.actuators.receivers.messages import TEXT_MAX, Page, shorten
 from galewatch.actuators.receivers.sender import NotTaken, Sender
 
 SOURCE_MAX = 255
+THROTTLED_S = 30.0
+"""PagerDuty documents no `Retry-After`, and asks for this long between tries after a 429."""
 
 
 class PagerDuty(Sender):
@@ -29,9 +31,11 @@ class PagerDuty(Sender):
         url = self._urls()[0]  # The credentials' file keeps the routing key as the URL's fragment.
         if not (routing_key := url.fragment):
             raise NotTaken("its credentials hold no routing key: set the receiver again, with `routing_key`")
-        event = {"routing_key": routing_key, "event_action": action, "dedup_key": page.short_key()}
+        event = {"routing_key": routing_key, "event_action": action, "dedup_key": page.unique_key()}
         try:
             await self._post(url.with_fragment(None), event | more)
         except NotTaken as refusal:
+            if refusal.status == 429:
+                self._pause(THROTTLED_S)
             refusal.args = (str(refusal).replace(routing_key, "***"),)
             raise

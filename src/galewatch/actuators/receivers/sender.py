@@ -7,7 +7,7 @@ from yarl import URL
 
 from galewatch.actuators.base import Outcome
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.receivers.messages import Notice, Page
+from galewatch.actuators.receivers.messages import Identity, Notice, Page
 from galewatch.errors import InvalidInput
 
 PAUSE_MAX_S = 60.0
@@ -18,6 +18,7 @@ class NotTaken(Exception):
 
     def __init__(self, why: str, status: int = 0, *, is_lost: bool = False) -> None:
         super().__init__(why)
+        self.status = status
         self.is_about_the_message = status in (400, 413, 422)
         self.is_final = 400 <= status < 500 and status not in (408, 429)
         self.may_have_arrived = is_lost or status >= 500  # A proxy may have passed it on.
@@ -63,8 +64,8 @@ class Sender:
     async def resend_resolves(self) -> None:
         """For a receiver with several peers, of which `resolve` waits for only one."""
 
-    def cancel_resolves(self, standing: Container[tuple[str, int]]) -> None:
-        """Sends no more resolves for the pages with these keys and numbers."""
+    def cancel_resolves(self, standing: Container[Identity]) -> None:
+        """Sends no more resolves for the pages with these identities."""
 
     def owes_resolve(self, page: Page) -> bool:
         return False

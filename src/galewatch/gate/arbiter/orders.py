@@ -152,8 +152,7 @@ class Orders:
         self._cases.due.update(
             need
             for need, case in self._cases.by_need.items()
-            if (case.rests and need.kind in kinds)
-            or (isinstance(case.state, Blocked) and case.state.rule == OTHER_CAUSE)
+            if need.kind in kinds or (isinstance(case.state, Blocked) and case.state.rule == OTHER_CAUSE)
         )
         targets.changed.update(key for key, state in targets.states.items() if state.may_have_shadows)
         for key, state in targets.states.items() if real else ():
@@ -181,7 +180,6 @@ class Orders:
         if not order.approved:
             self._lifecycle.decline(act, order.author, f"{order.author} cancelled it{_because(order)}")
         else:
-            self._controls.note_persons_action(act.kind)
             note, time = f"approved by {order.author}{_because(order)}", self._clock.time
             self._targets.put_act(replace(act, approved=True, approve_by=None, note=note, waiting_since=time))
         self._targets.changed.add(act.key)
@@ -234,12 +232,22 @@ class Orders:
             return
         controls.generation, controls.generation_after = order.generation, self._memory.totals.decisions
         controls.generation_at = self._clock.position
-        if order.former_members:
+        if order.purpose == "take_over" and order.former_members:
             controls.former_members = tuple(order.former_members)
-            controls.former_actuators, controls.taken_over = tuple(controls.actuators), ()
         for act in sorted(self._targets.live.values(), key=lambda act: act.number):
             self._lifecycle.doubt(act, order.cause)
-        self.stop_unasked(f"generation {order.generation}", order.cause)
+        cause = order.cause
+        if order.purpose == "drill":
+            self._begin_drill()
+            cause += ". It is a drill, so its actuators, pager and receivers were unset"
+        self.stop_unasked(f"generation {order.generation}", cause)
+
+    def _begin_drill(self) -> None:
+        """Cuts every way in which the cluster could write to its original, the fleet or its people."""
+        self._controls.former_members = ()
+        for name in sorted(filter(records.is_outlet, self._controls.settings)):
+            self.obey(records.Setting(name, None, author=AGENT, reason="this is a drill"))
+        self._pages.disown()
 
 
 def _with_step_resolved(state: TargetState, number: int, finished: Moment | None) -> TargetState:

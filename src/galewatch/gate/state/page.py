@@ -9,7 +9,7 @@ import msgspec
 
 from galewatch.actuators.receivers.setting import parse, place_of
 from galewatch.gate.state.actions import number_of
-from galewatch.gate.state.leftovers import Leftover, Opened
+from galewatch.gate.state.leftovers import UNRECORDED, Episode, Leftover, Opened
 
 Labels = dict[str, str]
 
@@ -31,10 +31,17 @@ class Page(msgspec.Struct, frozen=True):
     """The settings of those that it is for."""
     owed: tuple[str, ...] = ()
     """Those of them that have yet to take it."""
-    unresolved: tuple[str, ...] = ()
-    """The receivers that hold an incident open under its key, and have yet to take a resolve."""
     labels: Labels = {}
     """Those that its sources shared when it was raised. It has none unless it has receivers."""
+    generation: int = UNRECORDED
+    """The one in which it was raised."""
+    incidents: dict[str, Episode] = {}
+    """The episode that is open, or about to be, at each PagerDuty receiver. It may be older than the page's
+    number, since a page that is raised again for one team's target opens no incident for another team."""
+
+    @property
+    def episode(self) -> Episode:
+        return Episode(self.generation, self.number)
 
     @property
     def decision(self) -> int:
@@ -51,25 +58,19 @@ def opened_by(page: Page | None, settings: dict[str, str]) -> set[Opened]:
     if page is None:
         return set()
     found, told = set(), {*page.receivers, *page.owed}
-    for name in settings.keys() & {"pager", *told, *page.unresolved}:
+    for name in settings.keys() & {"pager", *told}:
         place = place_of(name, settings[name])
-        if name == "pager" or (parse(place).type == "alertmanager" and name in told):
-            found.add(Opened(name, place, page.number))
-        elif parse(place).keeps_incidents and (name in page.unresolved or not page.resolved):
-            found.add(Opened(name, place, 0))
+        if incident := page.incidents.get(name):
+            found.add(Opened(name, place, incident.number, incident.generation))
+        elif name == "pager" or parse(place).type == "alertmanager":
+            found.add(Opened(name, place, page.number, page.generation))
     return found
 
 
-def owed_resolves(page: Page, were_open: set[Opened], settings: dict[str, str]) -> tuple[str, ...]:
-    """The receivers that have an incident open, or are about to, though the page does not stand for them."""
-    standing_for = () if page.resolved else page.receivers
-    names = {*page.owed, *(one.receiver for one in were_open)}.difference(standing_for, ["pager"])
-    return tuple(
-        name
-        for name in sorted(names & settings.keys())
-        if parse(settings[name]).keeps_incidents
-        and (name in page.owed or Opened(name, place_of(name, settings[name]), 0) in were_open)
-    )
+def needing_incidents(page: Page, settings: dict[str, str]) -> list[str]:
+    """The PagerDuty receivers for which the page stands, or which have yet to take it."""
+    names = {*page.owed, *(() if page.resolved else page.receivers)}
+    return [name for name in sorted(names & settings.keys()) if parse(settings[name]).keeps_incidents]
 
 
 def holds_open(
@@ -81,8 +82,16 @@ def holds_open(
     """
     if page is None or page.resolved:
         return False
-    name, _, number = left.opened
-    if number not in (0, page.number):  # The key must not look resolved until its new alert is there.
+    name, episode = left.opened.receiver, left.opened.episode
+    if left.opened.is_incident:
+        if left.due is not None:
+            return False  # A resolve of it may be on its way, so it can never stand again.
+        if episode == page.incidents.get(name):
+            return True  # The receiver's new setting may lead to the same incident.
+        is_replaced = name in page.incidents
+    else:
+        is_replaced = episode != page.episode
+    if is_replaced:  # The key must not look resolved until its new alert or incident is there.
         return not page.delivered if name == "pager" else name in page.owed
     # A receiver that is unset may go on under another name.
     return name == "pager" or name in page.receivers or (name not in settings and has_cause(left))

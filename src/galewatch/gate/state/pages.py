@@ -14,7 +14,9 @@ a further receiver raises its page again at once, whether it has joined or was g
 A page speaks only of the sources that it has now. When one leaves, the next review words the page afresh.
 
 Every change to a page passes through `Pages._put`, which sees to it that whatever a receiver may have open,
-and should not, is owed a resolve: in the page's `unresolved`, or as one of the `leftovers`.
+and should not, is owed a resolve, as one of the `leftovers`. It also gives each incident at PagerDuty its
+episode. A trigger for an open incident notifies nobody, so a receiver gets a new episode when the page is
+raised again for a source that it matches. An episode that has ended is never used again.
 """
 
 import heapq
@@ -27,10 +29,10 @@ from typing import NamedTuple, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.actuators.receivers.setting import Receiver, parse
+from galewatch.actuators.receivers.setting import Receiver, parse, place_of
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.leftovers import Leftover, Leftovers, LeftoverState
-from galewatch.gate.state.page import Labels, Page, holds_open, opened_by, owed_resolves
+from galewatch.gate.state.leftovers import Episode, Leftover, Leftovers, LeftoverState
+from galewatch.gate.state.page import Labels, Page, holds_open, needing_incidents, opened_by
 from galewatch.matchers import compiled
 
 STANDING_MAX = 8192
@@ -45,6 +47,7 @@ incident of its own waits no longer than this to be told."""
 
 
 class Router(Protocol):
+    def generation(self) -> int: ...
     def settings(self) -> dict[str, str]: ...
     def receivers(self, gets: str) -> dict[str, Receiver]: ...
     def matching(self, gets: str, each: Iterable[Labels]) -> set[str]: ...
@@ -142,6 +145,19 @@ def _unrecorded(key: str, source: str) -> Given:
 def _overflowing(cause: Cause) -> Cause:
     summary = f"Over {STANDING_MAX:,} pages stand, so more like this one share a page: {cause.summary}"
     return Cause(_overflow_key(cause.key), summary, cause.details, stands_for=cause.key)
+
+
+def _joining_an_incident(
+    page: Page, name: str, held: list[Episode], ended: Container[tuple[str, Episode]]
+) -> Page:
+    """Gives a new or moved receiver an episode that is open, if no resolve of that may be on its way.
+
+    If it has the same routing key as before, or as a receiver that it replaces, nobody is then paged twice.
+    """
+    others = {other: episode for other, episode in page.incidents.items() if other != name}
+    choices = [page.incidents[name]] if name in page.incidents else [*others.values(), *held]
+    episode = max((episode for episode in choices if (page.key, episode) not in ended), default=None)
+    return replace(page, incidents=others | {name: episode} if episode else others)
 
 
 def _again_after_s(page: Page, news: Cause) -> float:
@@ -277,19 +293,25 @@ class Pages:
         for page in self._numbered(numbers):
             self._put(page.key, replace(page, delivered=True))
 
-    def taken(self, receiver: str, numbers: list[int], resolves: list[int], edited: int | None) -> None:
+    def taken(self, receiver: str, numbers: list[int], edited: int | None) -> None:
         """`edited` is the position of the last edit of that receiver which their sender knew of."""
         if edited is not None and edited != self._state.edits.get(receiver, 0):
             return
         for page in self._numbered(numbers):
             self._put(page.key, replace(page, owed=without(page.owed, receiver)))
-        for page in self._numbered(resolves):
-            if receiver in page.unresolved:  # Not through `_put`, which would find that resolve owed.
-                self._state.listed[page.key] = replace(page, unresolved=without(page.unresolved, receiver))
-                self.changed = True
 
     def resolved_leftovers(self, ids: list[int]) -> None:
-        self.changed |= self._leftovers.drop(ids)
+        self.changed |= self._leftovers.note_resolved(ids)
+
+    def disown(self) -> None:
+        """Leaves all that has been sent so far to the cluster of which this one is a drill.
+
+        Call it once every receiver is unset. The pages become this generation's, so that a receiver which is
+        set later cannot take them for the original's.
+        """
+        self._leftovers.forget_all()
+        for key, page in sorted(self._state.listed.items()):
+            self._put(key, replace(page, generation=self._router.generation()))
 
     def receivers(self) -> dict[str, str]:
         return self._router.settings()
@@ -303,7 +325,13 @@ class Pages:
         state.edits.pop(name, None)
         if setting := self._router.settings().get(name):
             state.edits[name] = self._clock.position
+        has_moved = not (
+            setting and name in before and place_of(name, setting) == place_of(name, before[name])
+        )
+        held, ended = self._leftovers.episodes()
         for key, page in sorted(state.listed.items()):
+            if receiver and receiver.keeps_incidents and (has_moved or name not in page.incidents):
+                page = _joining_an_incident(page, name, held.get(key, []), ended)
             receivers, owed = without(page.receivers, name), without(page.owed, name)
             if receiver and not page.resolved and any(map(receiver.matches, self._labels(key))):
                 receivers, owed = (tuple(sorted({*names, name})) for names in (receivers, owed))
@@ -315,9 +343,8 @@ class Pages:
                 owed = page.owed
             self._put(key, replace(page, receivers=receivers, owed=owed), before)
         for key in sorted(self._standing) if name == "pager" and setting and name not in before else ():
-            state.raised += 1
-            page = state.listed[key]
-            again = replace(page, number=state.raised, delivered=False, owed=page.receivers)
+            page, (generation, number) = state.listed[key], self._new_episode()
+            again = replace(page, generation=generation, number=number, delivered=False, owed=page.receivers)
             self._put(key, again, before)
         self.changed = True
 
@@ -344,8 +371,7 @@ class Pages:
         if earlier:
             self._keys.pop(earlier.number, None)
         if page:
-            if (unresolved := owed_resolves(page, were_open, settings)) != page.unresolved:
-                page = replace(page, unresolved=unresolved)
+            page = self._with_incidents(page, earlier, settings)
             self._keys[page.number] = key
             if page != earlier:
                 listed[key] = page
@@ -360,6 +386,19 @@ class Pages:
                 self._leftovers.add(left)
         self._leftovers.follow(key, are_open, partial(holds_open, page, settings, self._has_cause))
 
+    def _with_incidents(self, page: Page, earlier: Page | None, settings: dict[str, str]) -> Page:
+        """Each receiver that needs an incident keeps the episode that the page names, or gets a new one."""
+        names = needing_incidents(page, settings)
+        if names == list(page.incidents):  # They are kept sorted.
+            return page
+        is_raised = earlier is None or earlier.number != page.number
+        new = page.episode if is_raised or page.incidents.keys() >= set(names) else self._new_episode()
+        return replace(page, incidents={name: page.incidents.get(name, new) for name in names})
+
+    def _new_episode(self) -> Episode:
+        self._state.raised += 1
+        return Episode(self._router.generation(), self._state.raised)
+
     def _has_cause(self, left: Leftover) -> bool:
         """An overflow page does not remember its events, so it cannot tell."""
         return _is_overflow(left.key) or any(map(compiled(left.where).match, self._labels(left.key)))
@@ -372,7 +411,7 @@ class Pages:
                 del keys[key]
                 if key in self._standing:
                     renew(key)
-        self.changed |= self._leftovers.expire()
+        self.changed |= self._leftovers.review()
         for key in sorted(news):
             if (page := listed.get(key)) is None:  # 0.5.0 dropped standing pages in a flood.
                 self.notify(news.pop(key))
@@ -383,14 +422,14 @@ class Pages:
                 self._raise(news[key], page.repeats + 1)
         for page in [page for page in listed.values() if page.delivered and steady - page.steady > KEPT_S]:
             if page.resolved:
-                if not (page.owed or page.unresolved):
+                if not page.owed:
                     self._put(page.key, None)
             elif page.key not in self._givers and page.key not in self._overflowed:
                 self._resolve(page.key)
         if (surplus := len(listed) - len(self._standing) - RESOLVED_MAX) > 0:
             resolved = (page for page in listed.values() if page.resolved)
             for page in heapq.nsmallest(
-                surplus, resolved, lambda p: (not p.is_taken_by_all or bool(p.unresolved), p.steady, p.number)
+                surplus, resolved, lambda p: (not p.is_taken_by_all, p.steady, p.number)
             ):
                 self._put(page.key, None)
 
@@ -446,9 +485,18 @@ class Pages:
 
     def _raise(self, cause: Cause, repeats: int = 0) -> None:
         state, clock, key, (summary, details) = self._state, self._clock, cause.key, self._worded(cause)
-        state.raised += 1
+        generation, number = self._new_episode()
         state.news.pop(key, None)
-        page = Page(key, summary, details, clock.steady, False, state.raised, clock.time, False, repeats)
+        page = Page(
+            key,
+            summary,
+            details,
+            clock.steady,
+            number=number,
+            time=clock.time,
+            repeats=repeats,
+            generation=generation,
+        )
         self._put(key, self._routed(page, state.listed.get(key), cause.stands_for))
         self._standing.add(key)
 
@@ -458,9 +506,32 @@ class Pages:
         if earlier and stands_for and not earlier.resolved:
             # An overflow page does not remember its events, so it keeps the receivers that they brought.
             names.update(earlier.receivers)
-        owed = tuple(sorted(names.union(earlier.owed if earlier else ())))
-        labels = _shared(self._labels(page.key, stands_for)) if owed else {}
-        return replace(page, receivers=tuple(sorted(names)), owed=owed, labels=labels)
+        kept = self._incidents_with_no_news(earlier, names) if earlier and not stands_for else {}
+        owed = tuple(sorted(names.difference(kept).union(earlier.owed if earlier else ())))
+        labels = _shared(self._labels(page.key, stands_for)) if owed or names else {}
+        return replace(page, receivers=tuple(sorted(names)), owed=owed, labels=labels, incidents=kept)
+
+    def _incidents_with_no_news(self, earlier: Page, names: set[str]) -> dict[str, Episode]:
+        """The open incidents that have told their receivers of every source that those match.
+
+        A page about an event has no source, and each raising of it is news.
+        """
+        key, kept = earlier.key, dict[str, Episode]()
+        if earlier.resolved or not earlier.incidents or key not in self._givers:
+            return kept
+        joined = {source: self._joined_after(source, key) for source in self._givers[key]}
+        receivers = self._router.receivers("pages")
+        for name, episode in earlier.incidents.items():
+            untold = (source for source, after in joined.items() if after >= episode.number)
+            labels = (self._router.of_page(key, source) for source in untold)
+            if name in names and not any(map(receivers[name].matches, labels)):
+                kept[name] = episode
+        return kept
+
+    def _joined_after(self, source: str, key: str) -> int:
+        """As `Given.after`. A source that has no such record yet is joining now."""
+        given = self._state.given.get(source, ())
+        return next((said.after for said in given if said.cause.key == key), self._state.raised)
 
     def _labels(self, key: str, stands_for: str = "") -> Iterator[Labels]:
         """One or more sets: each source's."""

@@ -124,21 +124,20 @@ class Dispatcher:
         def is_own(key: str) -> bool:
             return is_reserve or key in keys or bool(groups and self._group_of(key) in groups)
 
-        may_be_drill = wanted.has_original or controls.resumed_at < controls.generation_at
+        may_be_copy = controls.resumed_at < controls.generation_at
 
-        def is_originals(key: str, raised: float) -> bool:
-            """A drill must not resolve what its original opened, and may still need."""
-            is_inherited = raised < controls.generation + 1 and key != f"generation {controls.generation}"
-            return may_be_drill and is_inherited
+        def may_be_originals(generation: int) -> bool:
+            """Until a person resumes it, a copy must not resolve what its original may still need."""
+            return may_be_copy and generation != controls.generation
 
         for name, setting in controls.settings.items():
             if setting.value and role_of(name) in ("pager", "receiver"):
                 pages.edits[name] = Edit(state.edits.get(name, 0), setting.value)
         for id_, one in state.leftovers.by_id.items():
-            if is_own(one.key) and not is_originals(one.key, one.time):
+            if is_own(one.key) and not may_be_originals(one.opened.generation):
                 pages.leftovers[id_] = one
         for page in state.listed.values():
-            if page.resolved and is_originals(page.key, page.time):
+            if page.resolved and may_be_originals(page.generation):
                 pages.others.append(page.number)
             elif is_own(page.key):
                 pages.own.append(page)

@@ -198,7 +198,7 @@ class Disasters:
             stage.machines.remove(old)
         nodes = [f"--node={stage.address(name)}" for name in (*names, *stage.workers)]
         said = await stage.command(
-            "recover", stage.cluster.folder, *(f"--data={s}" for s in sources), *nodes, "--yes"
+            "recover", stage.cluster.folder, *(f"--data={s}" for s in sources), *nodes, "--take-over", "--yes"
         )
         for name in *names, *stage.workers:
             stage.install(name)

@@ -49,7 +49,7 @@ class Notices:
         self._pages.resolved_leftovers(paged.leftovers)
         for one in paged.by_receivers:
             if one.setting == setting_digest(self._controls.setting(one.receiver)):
-                self._pages.taken(one.receiver, one.pages, one.resolves, one.edited)
+                self._pages.taken(one.receiver, one.pages, one.edited)
                 self._taken(one.receiver, one.notices)
 
     def _taken(self, receiver: str, numbers: list[int]) -> None:

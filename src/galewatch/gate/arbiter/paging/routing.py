@@ -34,6 +34,9 @@ class Routing:
     def __init__(self, outline: Outline, controls: Controls, targets: Targets) -> None:
         self._outline, self._controls, self._targets = outline, controls, targets
 
+    def generation(self) -> int:
+        return self._controls.generation
+
     def settings(self) -> dict[str, str]:
         """Those of the pager, and of each receiver that gets pages."""
         return {

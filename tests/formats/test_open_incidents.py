@@ -1,0 +1,70 @@
+"""What 0.9.0 had open at PagerDuty keeps its key after the upgrade, and is resolved under it."""
+
+import json
+
+import msgspec
+
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.gate.state.leftovers import UNRECORDED
+from galewatch.gate.state.memory import Memory
+from galewatch.gate.upgrade.from_0_9.incidents import forget_former_members, keep_open_incidents
+from tests.executor.receiver import page_key, running_receiver
+from tests.formats.fixtures import at_its_ports, expected, started, target_port
+from tests.gate.test_receivers import KEY, put, rig_with
+from tests.programs import eventually
+
+
+def open_after(events):
+    last = {event["dedup_key"]: event["event_action"] for event in events if "dedup_key" in event}
+    return {key for key, action in last.items() if action == "trigger"}
+
+
+def test_incidents_that_stood_are_not_opened_again_and_end_under_their_old_keys(tmp_path):
+    with at_its_ports("0.9.0-killed", tmp_path) as folder, running_receiver(target_port(folder)) as duty:
+        duty.answer = lambda body: (202 if "dedup_key" in body else 503, {})
+        before = expected(folder)["paged"]
+        with started(folder) as cluster:
+
+            def standing():
+                return {
+                    page["key"]
+                    for page in cluster.json("GET", "/v1/overview")["pages"]
+                    if not page["resolved"]
+                }
+
+            def incidents():
+                return {key for key in open_after(before + duty.taken) if not key.startswith("trouble")}
+
+            eventually(lambda: sorted(map(page_key, incidents())) == sorted(standing()), "one for each page")
+            kept = open_after(before) & incidents()
+            assert {"no better reimage", "unapproved restart_unit"} <= kept
+
+            receiver = json.loads(cluster.json("GET", "/v1/settings")["receiver.duty"]["value"])
+            narrowed = json.dumps(receiver | {"where": ["page=none"]})
+            cluster.json("POST", "/v1/settings", {"name": "receiver.duty", "value": narrowed})
+            eventually(lambda: not incidents(), "every incident to be resolved")
+
+
+def test_a_resolve_that_was_owed_is_sent_once_and_no_former_member_is_stopped():
+    put(rig := rig_with(protected=True), "duty", type="pagerduty")
+    memory = msgspec.to_builtins(rig.gate.memory, builtin_types=(bytes,))
+    page = {"key": KEY, "summary": "", "details": {}, "steady": 0.0, "number": 1, "resolved": True}
+    memory["pages"]["listed"] = {
+        KEY: page | {"receivers": ["receiver.duty"], "unresolved": ["receiver.duty"]}
+    }
+    memory["controls"]["former_members"] = [
+        {"name": "n1", "host": "a", "port": 1, "zone": 0, "holds_log": True}
+    ]
+    keep_open_incidents(memory)
+    forget_former_members(memory)
+    upgraded = msgspec.msgpack.decode(msgspec.msgpack.encode(memory), type=Memory)
+    assert not upgraded.controls.former_members
+
+    rig.gate.memory.pages = upgraded.pages
+    rig.gate = Gate(rig.gate.checkpoint())
+    leftovers = rig.gate.memory.pages.leftovers
+    (left,) = leftovers.by_id.values()
+    assert (left.key, left.opened.episode) == (KEY, (UNRECORDED, 0)) and left.due is not None
+    rig.record(records.Paged(leftovers=list(leftovers.by_id)))
+    assert not (leftovers.by_id or leftovers.to_repeat)
