@@ -235,7 +235,7 @@ def webhook():
                 if self.path == "/execute":
                     server.executed.append(body)
                 state = states.setdefault(attempt, "done" if self.path == "/execute" else "void")
-            answer = json.dumps({"state": state}).encode()
+            answer = json.dumps({"state": state, "fenced": False}).encode()
             self.send_response(409 if (self.path, state) == ("/execute", "void") else 200)
             self.send_header("Content-Length", str(len(answer)))
             self.end_headers()

@@ -1,4 +1,7 @@
-"""What a webhook's 409 leads to in a log that was away, from the bytes of the answer to the gate."""
+"""In a log that was away, only `"fenced": false` clears a refusal: from an answer's bytes to the gate."""
+
+import json
+import random
 
 import pytest
 
@@ -8,7 +11,12 @@ from tests.actuators.test_webhook import ask, respond
 from tests.executor.test_core import Scene, answers
 from tests.gate.actions.test_fences import be_away
 
-BUSY = b'{"error": "h5 is busy"}'
+CLEARED = b'{"fenced": false, "error": "h5 is busy"}'
+WORDS = "busy", "stale", "expired", "fence", "fenced", "false", "Conflict", "another deploy", "<html>", ""
+
+
+def settlement(**fields):
+    return ask("settle", respond(200, json.dumps(fields).encode()))[0]
 
 
 def refused(body, settled=Outcome.VOID, was_away=True):
@@ -18,56 +26,72 @@ def refused(body, settled=Outcome.VOID, was_away=True):
     return scene.run(answers(ask("execute", respond(409, body))[0], settled), 10)
 
 
-def what_stops(scene):
-    if scene.act.ends_generation is not None:
-        return "the cluster"
-    return "the target" if scene.rig.gate.memory.controls.placed_on("host", "h5") else "nothing"
+def with_a_dead_caller(was_away=True):
+    scene = Scene()
+    if was_away:
+        be_away(scene.rig)
+    scene.run(answers(None, None), 2)
+    assert scene.calls("execute")
+    del scene.executors[scene.claimant]
+    return scene
 
 
+def stops_the_cluster(scene):
+    return scene.act.ends_generation is not None
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_any_body_without_the_field_stops_the_cluster(seed):
+    rng = random.Random(seed)
+    words = " ".join(rng.sample(WORDS, rng.randint(0, 3)))
+    fields = {rng.choice(["error", "message", "note"]): words}
+    fenced = rng.choice([{}, {}, {"fenced": rng.choice([True, None, 0, "false"])}, {"x": {"fenced": False}}])
+    body = rng.choice([words, json.dumps(fields | fenced), json.dumps([{"fenced": False}])]).encode()
+    assert stops_the_cluster(refused(body))
+    assert not stops_the_cluster(refused(body, was_away=False))
+    assert not stops_the_cluster(refused(json.dumps(fields | {"fenced": False}).encode()))
+
+
+@pytest.mark.parametrize("state", ["void", "failed", "unknown"])
+def test_a_refusal_that_was_cleared_fails_only_its_action_however_it_is_settled(state):
+    scene = refused(CLEARED, settlement(state=state))
+    assert (scene.act.state, stops_the_cluster(scene)) == ("failed", False)
+    assert not scene.rig.gate.memory.controls.holds
+
+
+def test_a_409_to_a_proxys_second_copy_stops_nothing():
+    scene = refused(CLEARED, Outcome.DONE)
+    assert (scene.act.state, stops_the_cluster(scene)) == ("done", False)
+
+
+@pytest.mark.parametrize("is_held", [False, True])
 @pytest.mark.parametrize(
-    ("body", "stopped"),
+    ("state", "fields", "stops"),
     [
-        (b'{"fenced": true, "error": "too late"}', "the cluster"),
-        (b"", "the cluster"),
-        (b"{}", "the cluster"),
-        (b"409: Conflict", "the cluster"),
-        (b'{"detail": "Conflict", "ok": false}', "the cluster"),
-        (b"<!doctype html><title>409 Conflict</title><p>A conflict happened.", "the cluster"),
-        (b"its fence is below the target's highest, 7", "the cluster"),
-        (b'{"error": "stale token"}', "the cluster"),
-        (BUSY, "the target"),
-        (b"another deploy is in progress", "the target"),
-        (b'{"fenced": false, "error": "h5 is busy"}', "nothing"),
+        ("void", {"fenced": True}, True),
+        ("void", {"fenced": False}, False),
+        ("void", {}, False),
+        ("failed", {"fenced": True}, True),
+        ("failed", {"fenced": False}, False),
+        ("failed", {"fenced": "no"}, True),
+        ("failed", {}, True),
     ],
 )
-def test_only_a_409_that_seems_to_be_for_the_fence_stops_the_cluster(body, stopped):
-    assert what_stops(refused(body)) == stopped
-    assert what_stops(refused(body, was_away=False)) == "nothing"
+def test_whoever_settles_for_a_dead_caller_hears_of_its_low_fence(is_held, state, fields, stops):
+    for was_away in True, False:
+        scene = with_a_dead_caller(was_away)
+        if is_held:
+            scene.rig.record(records.Hold("host", "", True, select=("rack=r0",)))
+        scene.run(answers(Outcome.DONE, settlement(state=state, **fields)), 20)
+        assert stops_the_cluster(scene) == (stops and was_away)
 
 
-@pytest.mark.parametrize("settled", [Outcome.VOID, Outcome.FAILED, Outcome.CANNOT_SETTLE])
-def test_a_409_that_may_be_for_the_fence_lets_no_lost_action_be_repeated(settled):
-    rig = (scene := refused(BUSY, settled)).rig
-    assert scene.act.state == "failed"
-    rig.wait(4000)
-    assert (rig.request("drain_host", "h5").rule, rig.request("drain_host", "h25").outcome) == ("hold", "act")
-    assert rig.record(records.Hold("host", "h5", False, author="ann", prefix=rig.head)).error is None
-    assert not rig.gate.memory.controls.holds
+def test_the_attempt_after_a_void_one_gets_the_refusal():
+    refusal = ask("execute", respond(409, b"its fence is too low"))[0]
+    assert stops_the_cluster(with_a_dead_caller().run(answers(refusal, settlement(state="void")), 40))
 
 
-def test_a_409_to_a_proxys_second_copy_holds_nothing():
-    scene = refused(b"this attempt is known", Outcome.DONE)
-    assert (scene.act.state, what_stops(scene)) == ("done", "nothing")
-
-
-@pytest.mark.parametrize("state", ["void", "failed"])
-@pytest.mark.parametrize("is_held", [False, True])
-@pytest.mark.parametrize(("fenced", "stopped"), [("true", "the cluster"), ("false", "nothing")])
-def test_whoever_settles_for_a_dead_caller_hears_of_its_low_fence(state, is_held, fenced, stopped):
+def test_an_attempt_that_was_seen_to_start_may_fail():
     be_away((scene := Scene()).rig)
-    scene.run(answers(None, None), 2)
-    del scene.executors[scene.claimant]
-    if is_held:
-        scene.rig.record(records.Hold("host", "", True, select=("rack=r0",)))
-    body = f'{{"state": "{state}", "fenced": {fenced}}}'.encode()
-    assert what_stops(scene.run(answers(Outcome.DONE, ask("settle", respond(200, body))[0]), 20)) == stopped
+    scene.run(answers(Outcome.RUNNING, settlement(state="failed")), 20)
+    assert (scene.act.state, stops_the_cluster(scene)) == ("failed", False)

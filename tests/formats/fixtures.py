@@ -16,6 +16,7 @@ from galewatch.cluster.config import load_cluster
 from galewatch.cluster.folder import write_cluster
 from tests.cluster import Cluster
 from tests.formats.freeze_0_8_0 import answer_query
+from tests.formats.freeze_0_9_0 import PAGERDUTY
 from tests.programs import eventually
 
 
@@ -61,13 +62,19 @@ def later_target(told, port=0):
         def do_POST(self):
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             server.calls.append((self.path, body))
+            if self.path == PAGERDUTY:
+                return self.answer(202, {})
             sent = [(one["id"], one["attempt"]) for path, one in server.calls if path == "/execute"]
             about = None if (body["id"], body["attempt"]) in sent else earlier.get(body["id"])
-            answer = json.dumps({"state": "void" if about == "h80" else "done"}).encode()
-            self.send_response(404 if about == "h60" else 200)
-            self.send_header("Content-Length", str(len(answer)))
+            return self.answer(
+                404 if about == "h60" else 200, {"state": "void" if about == "h80" else "done"}
+            )
+
+        def answer(self, status, body):
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(content := json.dumps(body).encode())))
             self.end_headers()
-            self.wfile.write(answer)
+            self.wfile.write(content)
 
         def do_GET(self):
             answer_query(self, server.hot)

@@ -14,5 +14,5 @@ def test_only_a_low_fence_is_called_fenced(runner):
     assert runner.execute(fence=5) == 202
     assert [is_fenced(id="low", fence=4) for _ in range(2)] == [True, True]
     assert ((told := runner.settle("low"))["state"], told["fenced"]) == ("void", True)
-    assert "fenced" not in runner.settle("unsent")
+    assert runner.settle("unsent")["fenced"] is False
     assert is_fenced(id="unsent", fence=4) is False

@@ -110,8 +110,8 @@ class Outcome(enum.StrEnum):
 
 
 Conflict = Literal["fence", "other", "unclear", "presumed"]
-"""Why a target did not run an attempt. It stated that this was for its `fence`, or for some `other` cause. Or
-it gave a reason in its own words, which is `unclear`. Otherwise a low fence is `presumed` of any 409."""
+"""Whether a target turned an attempt away for its fence. It said so (`fence`), or said that it did not
+(`other`). Otherwise that is `presumed` of a 409, and `unclear` of an attempt that it settles as failed."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -43,6 +43,13 @@ class _Settlement(msgspec.Struct):
     remembers_s: float = math.inf
     fenced: object = None
 
+    @property
+    def conflict(self) -> Conflict:
+        """A void attempt needs no word of its fence, since the next one gets the 409."""
+        if self.fenced is True and self.state in ("void", "failed"):
+            return "fence"
+        return "unclear" if self.state == "failed" and self.fenced is not False else "other"
+
 
 class Webhook:
     def __init__(
@@ -129,11 +136,9 @@ class Webhook:
                 told = msgspec.json.decode(answer.body, type=_Settlement)
                 note = answer.redact(told.note) if isinstance(told.note, str) else ""
                 if told.state != "unknown":
-                    reply = Reply(Outcome(told.state), note, remembers_s=told.remembers_s)
-                    is_fenced_off = told.fenced is True and told.state in ("void", "failed")
-                    if told.fenced is None and told.state == "failed":
-                        return dataclasses.replace(reply, conflict="unclear")
-                    return dataclasses.replace(reply, conflict="fence") if is_fenced_off else reply
+                    return Reply(
+                        Outcome(told.state), note, remembers_s=told.remembers_s, conflict=told.conflict
+                    )
                 if note:
                     return Reply(Outcome.CANNOT_SETTLE, note)
         # A redirect or a login page will be the same next time, so a person must look.

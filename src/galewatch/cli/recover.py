@@ -49,9 +49,12 @@ def backup(
             help="The machine's folder, which has its witness. By default, the one whose data/ holds DATA.",
         ),
     ] = None,
+    accept_gaps: Annotated[
+        bool, Option("--accept-gaps", help="Copy it although it lacks history that no member has any more.")
+    ] = False,
 ) -> None:
     """Copy a log member's data as it is at one moment, for `recover`."""
-    back_up(data, target.resolve(), [folder] if folder else [])
+    back_up(data, target.resolve(), [folder] if folder else [], accept_gaps)
     typer.echo(f"Wrote {target}. Copy the machine's secrets/ into it, if it has one.")
 
 
@@ -176,6 +179,10 @@ def _report(found: Salvage, machines: list[Machine], logged: Logged) -> str:
     ]
     lines += [
         f"Lost: positions {first} to {last}, of which no sound copy is here." for first, last in found.holes
+    ]
+    lines += [
+        f"Lost, unless the archive has it: {chunk}, of which no sound copy is here."
+        for chunk in found.lost_history
     ]
     lines += [
         f"Damaged: {path} goes on beyond the log's end, but cannot be read. Unless a power cut tore it, "

@@ -354,7 +354,8 @@ class Executor:
             note = job.deferred
         if not (told := _TOLD.get(outcome)):
             return None
-        return Result(job.act.id, attempt, self._claimant(job), told, note, reply.is_fenced, reply.conflict)
+        conflict = "other" if job.started else reply.conflict  # The log may not have heard of its start.
+        return Result(job.act.id, attempt, self._claimant(job), told, note, reply.is_fenced, conflict)
 
     def _claim(self, job: Job, now: float, *, to_settle: bool = False) -> Claim:
         act, job.due = job.act, now + RESEND_S

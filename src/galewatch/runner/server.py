@@ -144,8 +144,8 @@ class _Server:
         asked = msgspec.json.decode(await request.read(), type=_Question)
         record = await self._attempts.settle(Key(asked.id, asked.attempt), abort=asked.abort is not None)
         age = {"remembers_s": self._store.age_s} if record.state == "void" else {}
-        why = {"fenced": True} if is_fenced_off(record) else {}
-        return web.json_response({"state": record.state, "note": record.note} | age | why)
+        told = {"state": record.state, "note": record.note, "fenced": is_fenced_off(record)}
+        return web.json_response(told | age)
 
 
 def _password_in(request: web.Request) -> bytes:

@@ -111,15 +111,16 @@ def test_an_action_that_was_never_sent_does_not_lift_the_next_above_a_lost_one(r
 
 
 @pytest.mark.parametrize("voided_by", ["a takeover", "an abort"])
-def test_the_refusal_of_an_attempt_that_may_be_void_begins_no_generation(rig, voided_by):
+@pytest.mark.parametrize(("conflict", "then"), [("other", ("claimed", None)), ("presumed", ("unknown", 0))])
+def test_only_its_target_clears_the_refusal_of_an_attempt_that_may_be_void(rig, voided_by, conflict, then):
     be_away(rig)
     act = claimed(rig)
     if voided_by == "a takeover":
         rig.claim(act, "other", to_settle=True)
     else:
         rig.record(records.Stop(True))
-    refuse(rig, act)
-    assert (act.state, act.ends_generation) == ("claimed", None)
+    rig.record(records.Result(act.id, act.attempt, "e", "refused", is_fenced=True, conflict=conflict))
+    assert (act.state, act.ends_generation) == then
 
 
 def test_a_refusal_begins_no_generation_in_a_log_that_was_never_away(rig):

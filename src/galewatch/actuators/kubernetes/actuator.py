@@ -243,7 +243,9 @@ async def _make_edit(change: Change, recognise: Recognise) -> Reply:
     if mark.state is not Outcome.VOID and mark.records(attempt):
         # Our write landed, and the conflict came from the library's resend.
         return await _tidied(change, _recorded(mark, target))
-    return Reply(Outcome.REFUSED, f"it is fenced off by the label {MARK_LABEL}={mark}", is_fenced=True)
+    is_own_void = mark == Mark.of(attempt, Outcome.VOID)
+    note = f"it is fenced off by the label {MARK_LABEL}={mark}"
+    return Reply(Outcome.REFUSED, note, is_fenced=True, conflict="other" if is_own_void else "fence")
 
 
 async def _tidied(change: Change, reply: Reply) -> Reply:
@@ -272,7 +274,7 @@ async def _follow_up(change: Change, abort_reason: str | None) -> Reply:
         return await _record(change, target, Reply(Outcome.VOID))
     if not mark.is_of(attempt.id):
         if given_at(mark.fence) < given_at(attempt.fence):
-            return Reply(Outcome.VOID)  # The mark is of an action that the log lost, and fences this one off.
+            return Reply(Outcome.VOID, conflict="fence")  # The mark is of an action that the log lost.
         raise Declined(f"a later action has replaced its mark with {mark}")
     if mark.attempt != attempt.attempt:
         return Reply(Outcome.VOID)  # Nothing else allows a later attempt at the same action.

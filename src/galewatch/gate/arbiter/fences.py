@@ -12,6 +12,7 @@ from typing import get_args
 
 from galewatch.actuators.fence import RANK_MIN, fence_of, given_at, rank_of
 from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.records import Result
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.memory import Memory
 from galewatch.policy.schema import Target
@@ -86,13 +87,20 @@ class Fences:
                 return True
         return False
 
-    def refusal_shows_loss(self, act: Act) -> bool:
-        """Whether a target that refuses this fence has had a higher one from entries that the log has lost.
+    def shows_loss(self, act: Act, result: Result) -> bool:
+        """Whether the target may have had a higher fence, from entries that the log has lost.
 
         Only a log that has been away can have gone back. An absence that began before this generation did is
-        one that a person has been told of.
+        one that a person has been told of. Until then, only the target's word clears a refusal.
         """
-        return self._is_newest(act) and self._totals.away_from > self._controls.generation
+        if act.started or act.may_hide_attempts or result.conflict == "other":
+            return False
+        # An attempt that is settled as failed may have had a 409 that nobody read, unless somebody did.
+        is_unread = result.conflict == "unclear" and not act.is_turned_away
+        may_be_fenced_off = result.is_fenced or result.conflict == "fence" or is_unread
+        return (
+            may_be_fenced_off and self._is_newest(act) and self._totals.away_from > self._controls.generation
+        )
 
     def _is_newest(self, act: Act) -> bool:
         return self._totals.ranks.get(act.target) == rank_of(act.fence)

@@ -16,7 +16,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from galewatch.actuators.base import BLOCKED, Conflict
+from galewatch.actuators.base import BLOCKED
 from galewatch.actuators.credentials import address_of, place_of
 from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
@@ -489,27 +489,14 @@ class Lifecycle:
         if result.outcome == "started" and act.state == "unknown":
             act = replace(act, state="claimed", never_ran=None)  # The target answers after all.
         act = replace(act, reported_position=self._clock.position)
-        is_fenced_off = result.conflict in ("fence", "unclear") and not (act.started or act.may_hide_attempts)
-        if is_fenced_off and self._fences.refusal_shows_loss(act):
-            self._end_generation(act)
+        if self._fences.shows_loss(act, result):
+            self._targets.put_act(replace(act, state="unknown", ends_generation=self._controls.generation))
         elif result.is_fenced and act.state == "claimed" and not (act.settling or act.started):
-            self._turned_away(act, result.conflict)
+            # The 409 says only that this call did not run. A proxy may have sent it twice, and an abort may
+            # have voided the attempt, since it does not wait for a claim to settle.
+            self._learn(replace(act, settling=True, is_turned_away=not act.abort), "refused")
         else:
             self._learn(act, result.outcome)
-
-    def _turned_away(self, act: Act, conflict: Conflict) -> None:
-        """The target answered as it does to a low fence or a void attempt, and nobody is settling it."""
-        may_show_loss = conflict != "other" and self._fences.refusal_shows_loss(act)
-        if act.abort:  # An abort does not wait for a claim to settle, so one may have voided the attempt.
-            self._learn(replace(act, settling=True), "refused")
-        elif may_show_loss:
-            self._end_generation(act)
-        else:  # A proxy may have sent the call twice, and the 409 says only that the second did not run.
-            act = replace(act, settling=True, is_turned_away=True)
-            self._learn(act, "refused")
-
-    def _end_generation(self, act: Act) -> None:
-        self._targets.put_act(replace(act, state="unknown", ends_generation=self._controls.generation))
 
     def reverted(self, news: Reverted) -> None:
         """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""

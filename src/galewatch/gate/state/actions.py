@@ -79,8 +79,6 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     never_ran: Literal["refused", "unsent"] | None = None
     is_turned_away: bool = False
     """The target answered 409 for good. It is settled only to learn whether a copy of that call had run."""
-    may_show_loss: bool = False
-    """That 409 may have been for its fence, from a log that may have gone back."""
     approve_by: float | None = None
     approved: bool = False
     waiting_since: float = 0

@@ -122,7 +122,9 @@ class MockTarget:
             await asyncio.sleep(runs_until - now)
         if status == 0 and request.transport is not None:
             request.transport.abort()
-        return web.json_response({}, status=status or 500)
+        return web.json_response(
+            {"fenced": (order.id, order.attempt) in self._fenced_out}, status=status or 500
+        )
 
     def _start(self, order: _Order, quirk: Quirk | None, now: float) -> tuple[int, float | None]:
         key = order.id, order.attempt
@@ -152,8 +154,8 @@ class MockTarget:
             state = fate if isinstance(fate, str) else "running" if now < fate else "done"
         status = 200 if self._settles else 404
         write_seen(self._record, "target", [Settle(now, asked.id, asked.attempt, status, state)])
-        why = {"fenced": True} if (asked.id, asked.attempt) in self._fenced_out else {}
-        return web.json_response({"state": state} | why, status=status)
+        is_fenced_out = (asked.id, asked.attempt) in self._fenced_out
+        return web.json_response({"state": state, "fenced": is_fenced_out}, status=status)
 
 
 async def _read(request: web.Request, shape: type[Body]) -> Body:
