@@ -81,17 +81,6 @@ def test_231_a_harmless_deploy_stays_when_it_shows_an_outage_first(lead_s):
     assert not cluster.actions
 
 
-@with_control("served_s", 10, 0, "231: a cycle that fails just as it is deployed looks like a bad deploy")
-def test_231_a_harmless_deploy_stays_when_its_cycle_fails(served_s):
-    inventory = small_inventory()
-    inventory["services"][1]["depends_on"], inventory["services"][11]["depends_on"] = ["s11"], ["s1"]
-    scrape(cluster := cluster_of(inventory), 6)
-    deploy(cluster)
-    scrape(cluster, served_s)
-    scrape(cluster, 15, failing=[1, 11])
-    assert not cluster.actions
-
-
 @with_control("lists_instances", True, False, "229: with only hosts listed, a notice dates the new version")
 def test_229_a_hotfix_is_not_blamed_before_it_runs(lists_instances):
     inventory = small_inventory()

@@ -109,20 +109,23 @@ def test_a_dependencys_bad_deploy_clears_its_only_dependant(seed):
     assert [scene.verdict(0), scene.verdict(1)] == ["the dependency s1", "the deploy"]
 
 
+@pytest.mark.parametrize("lead_s", [0, 2])
 @pytest.mark.parametrize("seed", range(24))
-def test_nothing_that_a_deploy_breaks_excuses_it(seed):
+def test_nothing_that_a_deploy_breaks_excuses_it_but_a_dependency_that_fails_in_the_same_sample(seed, lead_s):
     """In any graph, with cycles, on few hosts or many, and with half of its instances failing or all."""
     draw = np.random.default_rng(seed)
     depends_on = {n: [0 if draw.random() < 0.5 else int(draw.integers(n))] for n in range(1, 31)}
     depends_on[0] = draw.choice(range(1, 31), seed % 3, replace=False).tolist()
     scene = Scene(depends_on, hosts=(8, 40)[seed % 2], on={0: range(6)}, noise=0, seed=seed)
     scene.deploy(0)
-    scene.errors[(scene.service == 0) & (scene.host < (3, 6)[seed // 2 % 2])] = BAD
-    for wave in np.array_split(range(1, 31), draw.integers(1, 4)):
+    scene.errors[(scene.service == 0) & (scene.host < (failing := (3, 6)[seed // 2 % 2]))] = BAD
+    scene.run(lead_s)
+    for wave in (waves := np.array_split(range(1, 31), draw.integers(1, 4))):
         scene.fail(*wave)
         scene.run(2)
     scene.run(3)
-    assert weigh(scene.survey(0).suspects) is None
+    tied = [f"the dependency s{n}" for n in depends_on[0] if n in waves[0] and failing == 6 and not lead_s]
+    assert str(weigh(scene.survey(0).suspects)) in (tied or ["None"])
 
 
 @seeds

@@ -62,6 +62,8 @@ class Outage(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Empty until it pages."""
     paged_at: float = 0.0
     """When the first outage under that key did."""
+    in_cycle: tuple[str, ...] = ()
+    """The excused services that the culprit depends on in turn. Each is a source of the page."""
 
 
 class Outages:
@@ -167,6 +169,7 @@ class Outages:
                 self._rows[name] = replace(outage, sightings={}, idle_since=time)
             elif outage.idle_since == NEVER:
                 self._page(outage)
+        self._page_cycles()
 
     def _has_excuses(self, culprit: Culprit) -> bool:
         keys = self._excused[culprit]
@@ -183,12 +186,50 @@ class Outages:
         first = self._page_to_share(culprit)
         key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {_name(culprit)}", time)
         self._rows[_name(culprit)] = replace(outage, page_key=key, paged_at=paged_at)
-        services = ", ".join(self._some_services(culprit))
-        summary = (
-            f"The replicas blame {culprit} for errors in {services}, so no deploy is rolled back for them"
-        )
-        details = {"cause": culprit.kind, "target": culprit.name, "services": services}
-        self._pages.give(_source(culprit), [Cause(key, summary, details)])
+        self._pages.give(_source(culprit), [self._cause(key, culprit, self._in_cycle(culprit))])
+
+    def _page_cycles(self) -> None:
+        """Names each deploy that may have broken its culprit, even one that is excused after the page."""
+        were_named = {service for outage in self._rows.values() for service in outage.in_cycle}
+        for name, outage in self._rows.items():
+            services = self._in_cycle(outage.culprit) if outage.page_key else ()
+            if services != outage.in_cycle:
+                self._rows[name] = replace(outage, in_cycle=services)
+                cause = self._cause(outage.page_key, outage.culprit, services)._replace(covers_others=True)
+                for service in services:
+                    self._pages.give(_source_in_cycle(service), [cause])
+        are_named = {service for outage in self._rows.values() for service in outage.in_cycle}
+        for service in sorted(were_named - are_named):
+            self._pages.give(_source_in_cycle(service), [])
+
+    def _cause(self, key: str, culprit: Culprit, in_cycle: tuple[str, ...]) -> Cause:
+        services = list(dict.fromkeys([*in_cycle, *self._some_services(culprit)]))[:SERVICES_NAMED_MAX]
+        names, deploys = ", ".join(services), ", ".join(map(self._deploy_of, services))
+        summary = f"The replicas blame {culprit} for errors in {names}, and do not roll back {deploys}"
+        if in_cycle:
+            summary += (
+                f". But {culprit.name} depends on {', '.join(in_cycle)} in turn, so a deploy may be at fault."
+                f" If {culprit.name} has no fault of its own, roll back with `galewatch act`"
+            )
+        details = {"cause": culprit.kind, "target": culprit.name, "services": names, "deploys": deploys}
+        return Cause(key, summary, details)
+
+    def _deploy_of(self, service: str) -> str:
+        excuse = self._targets[target_key("service", service)].excuse
+        notices = self._cases[Need(excuse.kind, service)].level.notices if excuse else ()
+        return f"the deploy of {notices[-1].version} to {service}" if notices else f"the deploy to {service}"
+
+    def _in_cycle(self, culprit: Culprit) -> tuple[str, ...]:
+        """Returns a few of the services that a dependency excuses, and depends on to any depth."""
+        if culprit.kind != "dependency" or not self._excused.get(culprit):
+            return ()
+        details, reached, ahead = self._outline.fleet.details, set[str](), {culprit.name}
+        while (
+            ahead := {name for service in ahead for name in details("service", service).depends_on} - reached
+        ):
+            reached |= ahead
+        excused = (service for service in reached if self._standing(target_key("service", service), culprit))
+        return tuple(heapq.nsmallest(SERVICES_NAMED_MAX, excused))
 
     def _page_to_share(self, culprit: Culprit) -> Outage | None:
         """A recent outage that this may be another name for. Or, if many have come at once, the last."""
@@ -238,6 +279,10 @@ class Outages:
 
 def _name(culprit: Culprit) -> str:
     return f"{culprit.kind} {culprit.name}".strip()
+
+
+def _source_in_cycle(service: str) -> str:
+    return f"outage cycle\n{service}"
 
 
 def _source(culprit: Culprit) -> str:

@@ -486,8 +486,8 @@ class Inquiry:
         return False
 
     def _is_tied_with(self, dependency: int, reading: Reading) -> bool:
-        """Whether nothing tells which of the two broke the other: the service's errors
-        do not keep to a part of its instances, and were not seen a sample sooner."""
+        """Whether nothing tells which of the two broke the other: the service's errors do not keep to a part
+        of its instances, and were not seen a sample sooner. That they began with its deploy is no proof."""
         return (
             dependency in self._draws.dependencies(self._service)  # Farther ones act only through these.
             and self._panorama.fails(self._service)

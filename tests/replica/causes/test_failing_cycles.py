@@ -1,4 +1,7 @@
-"""Only samples of the new version show that it has served. s1 is deployed, and s1 and s11 call each other."""
+"""A cycle that fails within one sample may have a bad deploy or an outage. So it pages, and names the deploy.
+
+s1 is deployed, and s1 and s11 call each other.
+"""
 
 import msgspec
 import pytest
@@ -23,6 +26,8 @@ class Cycle(Rehearsal):
     def __init__(self, policy=POLICY, lists_instances=True, is_sampled=True):
         services = (inventory := small_inventory())["services"]
         services[1]["depends_on"], services[11]["depends_on"] = ["s11"], ["s1"]
+        for number in range(20, 26):
+            services[number]["depends_on"] = ["s11" if number == 20 else "s1"]
         if lists_instances:
             del services[1]["hosts"]
             services[1]["instances"] = instances("v1", "v1", "v1")
@@ -62,29 +67,49 @@ class Cycle(Rehearsal):
     def acted_on(self):
         return [one.target for one in self.actions.values()]
 
+    def standing_page(self):
+        page = self._gate.memory.pages.listed["outage dependency s11"]
+        return None if page.resolved else page.summary
 
-@pytest.mark.parametrize(("served_s", "rolled_back"), [(0, ["s1"]), (10, [])])
-@pytest.mark.parametrize("versions", ["v2 v2 v2", "v2 v2 v1", ""])
-def test_a_deploy_serves_from_its_arrival_and_not_from_its_notice(versions, served_s, rolled_back):
+    def is_left_to_a_person(self):
+        summary = self.standing_page()
+        return not self.acted_on() and "deploy of v2 to s1" in summary and "depends on s1 in turn" in summary
+
+
+@pytest.mark.parametrize("served_s", [0, 10])
+@pytest.mark.parametrize("versions", ["v2 v2 v2", "v2 v2 v1", "", None])
+def test_it_pages_whenever_the_version_arrived_and_however_long_it_served(versions, served_s):
     cycle = Cycle(lists_instances=bool(versions))
-    cycle.scrape(8)
-    cycle.list_v2(*versions.split())
+    if versions is not None:
+        cycle.scrape(8)
+        cycle.list_v2(*versions.split())
     cycle.scrape(served_s)
     cycle.scrape(18, failing=[1, 11])
-    assert cycle.acted_on() == rolled_back
-
-
-def test_a_rollout_has_served_once_its_first_instances_have():
-    cycle = Cycle()
-    cycle.list_v2("v2", "v2", "v1")
-    cycle.scrape(10)
-    cycle.list_v2("v2", "v2", "v2")
-    cycle.scrape(18, failing=[1, 11])
-    assert cycle.acted_on() == []
+    assert cycle.is_left_to_a_person()
 
 
 @pytest.mark.parametrize("for_s", [1, 5, 60])
-def test_the_time_before_an_alert_is_no_sign_of_health(for_s):
+def test_it_pages_if_errors_come_only_as_alerts(for_s):
     cycle = Cycle(lists_instances=False, **BY_ALERTS)
     cycle.alert_after(for_s)
+    assert cycle.is_left_to_a_person()
+
+
+@pytest.mark.parametrize("served_s", [0, 10])
+def test_a_deploy_whose_errors_come_a_sample_sooner_is_rolled_back(served_s):
+    cycle = Cycle(lists_instances=False)
+    cycle.scrape(served_s)
+    cycle.scrape(1, failing=[1])
+    cycle.scrape(15, failing=[1, 11])
     assert cycle.acted_on() == ["s1"]
+
+
+def test_a_page_that_stands_comes_to_name_the_deploy_and_ends_with_the_outage():
+    cycle = Cycle(lists_instances=False)
+    cycle.send([Event(cycle.time, "deploy", "s20", text="v7")])
+    cycle.scrape(10, failing=[11, 20])
+    assert "deploy of v7 to s20" in cycle.standing_page() and "s1 " not in cycle.standing_page()
+    cycle.scrape(10, failing=[1, 11, 20])
+    assert cycle.is_left_to_a_person()
+    cycle.scrape(80)
+    assert cycle.standing_page() is None
