@@ -175,10 +175,13 @@ class Premises:
         return rollout is not None and rollout.stalled and topology.versions[slot] == self.notices[-1].version
 
     def may_be_failing(self) -> bool:
-        """Whether most instances of the current version would be failing if all that are unknown were."""
+        """Whether most instances of the current version would be failing, if all were that have not been
+        seen well. That is also so if the version has no instances."""
         return all(
-            len(one.witnesses) + one.unknown > share_of(one.premise.on_more_than, one.on_version)
-            for one in self.censuses
+            census.on_version - census.count_seen_well()
+            > share_of(census.premise.on_more_than, census.on_version)
+            or not census.on_version
+            for census in self.censuses
         )
 
     def failing_since(self) -> float:

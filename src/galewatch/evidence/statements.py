@@ -117,12 +117,12 @@ class Statements:
         """Takes a fact or a deploy when the log is at `position`."""
         policy, signal = self._world.policy, self._world.signal_of(series) or ""
         declared = policy.signals[signal]
-        if declared.role == "deploy" and event.version in (None, UNKNOWN):
+        if declared.role == "deploy" and event.is_notice and event.kinship & UNDATED:
+            named = (event.version,) if event.version else ()
+            self._deploys.hole(series, Hole(event.ts, event.position, is_undated=True, named=named), position)
+        elif declared.role == "deploy" and event.version in (None, UNKNOWN):
             if event.is_notice:
                 self._deploys.hole(series, Hole(event.ts, event.position, event.sent_ts), position)
-        elif declared.role == "deploy" and event.version and event.kinship & UNDATED:
-            # It may be a copy, or be late, so it says only that some version may have come.
-            self._deploys.hole(series, Hole(event.ts, event.position, event.sent_ts), position)
         elif declared.role == "deploy" and event.version:
             notice = Notice(event.version, event.ts, event.position, event.sent_ts)
             review_at = self._seen.histories.ledgers.get(series, BLANK).review_at

@@ -472,6 +472,8 @@ SERIES: Method[About, list[int]] = Method("series", About, list[int])
 EXPLAIN: Method[TargetLookup, list[Explanation]] = Method("explain", TargetLookup, list[Explanation])
 """One for each sort of target that has this id."""
 HEARD: Method[int, LastHeard] = Method("heard", int, LastHeard)
+UNDATED: Method[int, dict[str, float]] = Method("undated", int, dict[str, float])
+"""By service: when a deploy notice with no time arrived that bars its rollback."""
 RETRACTIONS: Method[int, list[Retracted]] = Method("retractions", int, list[Retracted])
 REACH: Method[int, None] = Method("reach", int, None)
 STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)

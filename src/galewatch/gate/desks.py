@@ -65,6 +65,7 @@ EVIDENCE: Method[api.EvidenceWanted, api.Parcel] = Method("evidence", api.Eviden
 PORTRAITS: Method[str, list[Portrait]] = Method("portraits", str, list[Portrait])
 """Of a shard's own targets that have this id."""
 HEARD: Method[None, LastHeard] = Method("heard", None, LastHeard)
+UNDATED: Method[None, dict[str, float]] = Method("undated", None, dict[str, float])
 ANSWERED: Method[None, Answers] = Method("answered", None, Answers)
 
 
@@ -150,6 +151,7 @@ class ShardsDesk:
             EVIDENCE: self._evidence,
             PORTRAITS: self._portraits,
             HEARD: self._heard,
+            UNDATED: self._undated,
             ANSWERED: self._answered,
             LIST: self._silent,
             PIECE: self._parcels.piece,
@@ -172,6 +174,9 @@ class ShardsDesk:
 
     async def _heard(self, _: None) -> LastHeard:
         return last_heard(shard.seen.tables) if (shard := self._shard()) else {}
+
+    async def _undated(self, _: None) -> dict[str, float]:
+        return shard.seen.histories.undated() if (shard := self._shard()) else {}
 
     async def _answered(self, _: None) -> Answers:
         return shard.seen.answers if (shard := self._shard()) else {}

@@ -91,6 +91,9 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     failing_since: float = NEVER
     """For a rollback: since when most instances of the current version have fired, however few they are.
     For an item: since when it has fired."""
+    unproven_since: float = NEVER
+    """For a rollback: the last `failing_since`, while most of the version's instances no longer fire, but
+    have not been seen well either. They may have been replaced, or have fallen silent."""
     may_be_old: bool = False
     """For a rollback: it has no `symptoms` only because the hosts that came with the deploy show none."""
     is_stalled: bool = False
@@ -153,10 +156,11 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def ailing_since(self) -> float:
-        """For a rollback: since when the current version's instances have been failing too soon to fire."""
+        """For a rollback: since when the current version has been unwell in a way that fires no condition."""
         if not self.notices:
             return NEVER
-        return min(self.notices[-1].unready_since, self.notices[-1].cut_short_since, self.down_since)
+        newest = self.notices[-1]
+        return min(newest.unready_since, newest.cut_short_since, self.down_since, self.unproven_since)
 
     def is_of_another_version(self, other: "Level") -> bool:
         """A deploy begins a new episode, though the old version's pods may keep the symptom from going."""

@@ -12,6 +12,7 @@ from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
 from galewatch.log.entries import Kind
 from galewatch.policy.leavers import KEPT_S
+from galewatch.policy.parse import default_policy_text
 from tests.gate.deploys.test_version_cohorts import once_settled
 from tests.gate.deploys.test_versions import V1, V2, after_bad_v3
 from tests.gate.pods import BAD, GOOD, ROLLBACK, Web, listed
@@ -30,7 +31,7 @@ class Scraped(Web):
     """v1 has reported well, and has then been silent for five scrapes."""
 
     def __init__(self, monkeypatch, named_by="address", has_aliases=True):
-        super().__init__(3, [])
+        super().__init__(3, [], default_policy_text() + b"\nscrape_interval_s: 2\n")
         self._gates, self._labels = OneGate(self, monkeypatch), LABELS[named_by]
         self.names, self._reader = Names(self._gates), None
         self.swap([], V1, ADDRESSES * has_aliases)

@@ -1,5 +1,7 @@
 """A bad deploy whose pods are replaced as they fail, so that most never fire at once."""
 
+import random
+
 import pytest
 
 from galewatch.evidence.frames.variants import Origin, variant
@@ -114,3 +116,67 @@ def test_half_of_the_pods_that_fail_once_and_leave_together_do_not_page():
     web.patch(updates=[{"service": "web", "remove": names[6:]}])
     web.scrape(names[:6], times=70)
     assert (web.proposed, paged(web)) == (None, [])
+
+
+def replace_all(web, names, is_one_patch):
+    old, names[:] = list(names), [name + "1" for name in names]
+    if not is_one_patch:
+        web.update(remove=old)
+        web.wait(1)
+    web.update(names, old * is_one_patch)
+
+
+def barred_on_v2(policy=None):
+    """v1 never served, so there is no version to go back to."""
+    web = Web(3, [], policy)
+    web.update(V1[:3], ready=False)
+    web.deploy("v2")
+    web.update(names := V2[:3], V1[:3], version="v2")
+    return web, names
+
+
+@pytest.mark.parametrize("is_one_patch", [False, True])
+@pytest.mark.parametrize("policy", [None, deleting_pods()], ids=["default", "deleting"])
+def test_pods_that_are_replaced_while_most_fire_hide_no_barred_rollback(is_one_patch, policy):
+    web, names = barred_on_v2(policy)
+    web.scrape(bad=names)
+    fired_at = web.time
+    while web.time < fired_at + 200:
+        replace_all(web, names, is_one_patch)
+        web.scrape(bad=names, times=4)
+        assert len(web.pages) == 1 or web.time < fired_at + 61
+    replace_all(web, names, is_one_patch)
+    web.scrape(names, times=6)
+    assert (len(paged(web)), web.pages) == (1, {})
+
+
+def test_failing_canaries_that_a_person_takes_away_do_not_page():
+    web = Web(6, V1)
+    web.scrape(V1)
+    web.deploy("v2")
+    web.update(V2[:1])
+    web.scrape(V1, V2[:1])
+    web.update(remove=V2[:1])
+    web.scrape(V1, times=70)
+    assert paged(web) == []
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_however_failing_pods_are_replaced_their_deploy_is_rolled_back_or_paged(seed):
+    draw = random.Random(seed)
+    policy, is_one_patch = draw.choice([None, deleting_pods()]), draw.random() < 0.5
+    web, names = barred_on_v2(policy) if seed % 2 else on_v2(draw.choice([1, 2, 3, 6]), policy)
+    warm_up, lives = draw.choice([0, 0, 1, 4]), draw.choice([(1, 2), (3, 3), (2, 5), (3, 12)])
+    ages = [draw.randint(0, warm_up + lives[0] - 1) for _ in names]
+    limits = [warm_up + draw.randint(*lives) for _ in names]
+    for _ in range(150):
+        bad = [name for name, age in zip(names, ages, strict=True) if age >= warm_up]
+        web.scrape([name for name in names if name not in bad], bad, times=1)
+        if web.proposed or paged(web):
+            return
+        for at in range(len(names)):
+            ages[at] += 1
+            if ages[at] >= limits[at]:
+                swap(web, names, at, is_one_patch)
+                ages[at], limits[at] = 0, warm_up + draw.randint(*lives)
+    pytest.fail("five minutes of failures brought neither a rollback nor a page")

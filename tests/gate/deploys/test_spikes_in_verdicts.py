@@ -19,7 +19,7 @@ def services(*pods):
     ]
 
 
-def outcomes(only_value_of_the_first_pod, values_of_the_last_pod=()):
+def rollout(only_value_of_the_first_pod, values_of_the_last_pod=(), until=40):
     fleet = {"hosts": [{"id": f"h{n}", "rack": f"r{n}"} for n in range(6)], "tenants": [{"id": "t"}]}
     policy = parse_policy(default_policy_text())
     run = Rehearsal(policy, msgspec.convert(fleet | {"services": services(0, 1, 2)}, Inventory), START - 80)
@@ -45,15 +45,21 @@ def outcomes(only_value_of_the_first_pod, values_of_the_last_pod=()):
     list_pods(13, 2, 3, 4)
     errors(14, 2, 0.0136)
     list_pods(16, 3, 4, 5)
-    for at in range(22, 40):
+    for at in range(22, until):
         for pod in 3, 4, 5:
             errors(at, pod, 0.4)
-    return [decision.outcome for decision in run.decisions]
+    return [decision.outcome for decision in run.decisions], [page.key for page in run.pages]
 
 
 def test_a_bad_rollout_is_rolled_back_although_the_old_pods_sent_one_sample_each():
-    assert outcomes(0.002) == ["act"]
+    assert rollout(0.002) == (["act"], [])
 
 
 def test_one_old_pods_spike_does_not_outweigh_two_that_were_well():
-    assert outcomes(0.12) == ["act"]
+    assert rollout(0.12) == (["act"], [])
+
+
+def test_two_spikes_page_in_time_and_a_later_healthy_sample_then_allows_the_rollback():
+    """Until the inventory has had its two minutes, that sample may be of a new pod with the old one's id."""
+    assert rollout(0.12, [0.12], until=24 + 15) == ([], ["deploy cannot tell"])
+    assert rollout(0.12, [0.12], until=150)[0][:1] == ["act"]

@@ -98,6 +98,6 @@ def last_good_beside_stuck_pods(notice):
     return web.proposed and web.proposed[1]
 
 
-@pytest.mark.parametrize("notice", ["on time", "before v3 is ready"])
+@pytest.mark.parametrize("notice", ["on time", "before v3 is ready", "after v3 is ready"])
 def test_a_version_whose_own_pods_were_stuck_is_passed_over(notice):
     assert last_good_beside_stuck_pods(notice) == "v1"

@@ -5,7 +5,10 @@ import math
 import pytest
 
 from galewatch.evidence.deploys.releases import Failure, Notice, Verdict, current_release
-from galewatch.evidence.frames.variants import Origin, variant
+from galewatch.evidence.event import Event
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.variants import ENDED, Origin, variant
+from galewatch.log.entries import Kind
 from tests.gate.deploys.test_versions import V1, V2, V3, after_bad_v3, hold, with_pods_on_v2
 from tests.gate.pods import ROLLBACK, Web, listed, pods
 
@@ -130,14 +133,30 @@ def test_aliases_prolong_no_wait_for_instances_whose_events_name_their_ids():
 def test_instances_that_stopped_and_instances_whose_errors_are_late_give_one_log_at_first(
     had_failed, expected
 ):
-    """So no rollback in the first minute can be right in both."""
+    """So no rollback in the first minute can be right in both, and a page comes when one was due."""
     web = on_v1()
     last_heard = web.time
     web.wait(10)
     deploy(web, "v2", V1, V2)
-    assert after_bad_v3(web, V2, times=30) is None
+    assert after_bad_v3(web, V2, times=3 + 7) is None
+    assert "stale markers" in web.pages["deploy cannot tell"].summary
+    assert after_bad_v3(web, V2, times=20) is None
     web.scrape(bad=V1 * had_failed, age_s=web.time - last_heard)
     assert once_settled(web, V2) == expected
+
+
+@pytest.mark.parametrize("proof", ["stale markers", "a patch"])
+def test_proof_that_the_old_instances_stopped_spares_the_wait_and_the_page(proof):
+    web = on_v1()
+    web.wait(2)
+    if proof == "a patch":
+        swap(web, V1, [])
+    else:
+        events = [Event(web.time, "error_rate", "web", value=math.nan, instance=name) for name in V1]
+        web.append(Kind.EVENTS, pack_frame([web.index().rows(events, None, [ENDED] * len(V1))]), len(V1))
+    web.wait(8)
+    deploy(web, "v2", V1 * (proof != "a patch"), V2)
+    assert (after_bad_v3(web, V2, times=3), web.paged) == (("v2", "v1"), [])
 
 
 def test_a_failing_version_is_passed_over_though_it_was_scaled_down_to_one():

@@ -129,6 +129,22 @@ class Census:
             if not self.notices or self._version_of(series, it)[0] in (None, self.version)
         ]
 
+    def count_seen_well(self) -> int:
+        """Counts the instances on the version that are known not to bear the premise out, and whose newest
+        sample does not lead that way. The fold announces no such sample, so it reads them again."""
+        series = list(self.instances)
+        return sum(
+            reading.counts
+            and reading.state not in (self.premise.state, conditions.UNKNOWN)
+            and reading.toward != self.premise.state
+            and max(reading.heard, reading.resolved_ts) > -math.inf
+            and self._version_of(number, reading)[0] in (None, self.version)
+            for number, pods in zip(
+                series, self._seen.pods_of_each(series, self.premise.condition), strict=True
+            )
+            for reading in pods
+        )
+
     def dates(self, instances: Sequence[Instance]) -> list[float]:
         """When the newest whole run of each began, in order."""
         if self._is_fresh:

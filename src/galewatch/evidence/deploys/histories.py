@@ -72,6 +72,17 @@ class Histories:
         history = self.by_series.get(self.series_of(service) or -1)
         return history or (Notice(bounded(self.world.topology.version_of(service)), -math.inf, 0),)
 
+    def undated(self) -> dict[str, float]:
+        """Finds the services where a notice with no time bars a rollback of the current version, and says
+        when the last such notice of each arrived."""
+        found = {}
+        for series, ledger in self.ledgers.items():
+            if arrivals := [hole.ts for hole in ledger.holes if hole.is_undated]:
+                later = {notice.version for notice in self.by_series.peek(series) if notice.ts > arrivals[-1]}
+                if len(later) < 2:
+                    found[self.world.subject_name(series, "service")] = arrivals[-1]
+        return found
+
     def put(self, series: int, ledger: Ledger) -> None:
         if ledger.review_at not in (math.inf, self.ledgers.get(series, BLANK).review_at):
             heapq.heappush(self._reviews, (ledger.review_at, self.world.subject_name(series, "service")))

@@ -1,8 +1,8 @@
 """A *hole* in a service's timeline says that an unknown version ran there. No rollback crosses one.
 
-A hole stands for a deploy notice that named no version, or that the gate could not keep. The ledger keeps the
-holes, and the timeline gets an undated entry of the version `UNKNOWN` for each that is still open. So a hole
-resets no condition, and leaves nothing behind if it is closed.
+A hole stands for a deploy notice that named no version, that had no time, or that the gate could not keep.
+The ledger keeps the holes, and the timeline gets an entry of the version `UNKNOWN` for each that is still
+open. So a hole resets no condition, and leaves nothing behind if it is closed.
 """
 
 from collections.abc import Iterable, Sequence
@@ -20,11 +20,17 @@ class Hole(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ts: float
     position: int
     sent_ts: float | None = None
-    """Of its notice. None if it may stand for several notices, so that no one version can close it."""
+    """The date that its notice gave. None for no date or several notices, and then nothing can close it."""
+    is_undated: bool = False
+    """Its notice had no time. It may be a copy, or tell of a deploy at any time before it arrived."""
+    named: tuple[str, ...] = ()
+    """The version that such a notice named. A hole that stands for several notices has the last few."""
 
     @property
     def entry(self) -> Notice:
-        return Notice(UNKNOWN, self.ts, self.position, is_unnamed=True)
+        return Notice(
+            UNKNOWN, self.ts, self.position, is_unnamed=True, is_undated=self.is_undated, named=self.named
+        )
 
 
 def with_hole(holes: tuple[Hole, ...], new: Hole) -> tuple[Hole, ...]:
@@ -33,7 +39,9 @@ def with_hole(holes: tuple[Hole, ...], new: Hole) -> tuple[Hole, ...]:
         return holes
     found = sorted([*holes, new], key=lambda one: one.ts)
     if len(found) > HOLES_MAX:
-        found[1:3] = [replace(found[2], sent_ts=None)]
+        first, second = found[1:3]
+        named = tuple(dict.fromkeys(first.named + second.named))[-HOLES_MAX:]
+        found[1:3] = [Hole(second.ts, second.position, None, first.is_undated or second.is_undated, named)]
     return tuple(found)
 
 
@@ -60,7 +68,8 @@ def placed(notices: Sequence[Notice], holes: Iterable[Hole], earlier: dict[int, 
             at = min(near, key=lambda at: abs(found[at].ts - hole.ts))
             found[at] = replace(found[at], ts=min(found[at].ts, hole.ts), is_unnamed=True)
         else:
-            found.insert(place, earlier.get(hole.position, hole.entry))
+            entry = earlier.get(hole.position, hole.entry)
+            found.insert(place, replace(entry, is_undated=hole.is_undated, named=hole.named))
     return found
 
 

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from galewatch.evidence.deploys.holes import Hole
-from galewatch.evidence.deploys.releases import ANY_CONDITION, Notice, Waits
+from galewatch.evidence.deploys.releases import ANY_CONDITION, Waits
 from galewatch.evidence.deploys.traces import Trace
 from galewatch.evidence.retraction import Retraction
 
@@ -39,7 +39,7 @@ class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     progress: float = -math.inf
     """The time of its latest progress before it first completed, if the inventory's source tells."""
     ready_until: float = -math.inf
-    """When more than half of the service's instances last ceased to be ready on it."""
+    """When more than half of the service's instances last ceased to be ready on it, or to list it."""
     unready_since: float = math.inf
     """It had served, and then most of its instances ceased to be ready."""
     unready_until: float = math.inf
@@ -49,8 +49,8 @@ class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     cut_short_since: float = math.inf
     """When those became too many for chance."""
     counts_from: Waits = ()
-    served: bool | None = None
-    """If it was listed beside instances with no version: whether most were ever ready on it meanwhile."""
+    listed_until: float = -math.inf
+    """When the inventory last ceased to list any instance with it."""
 
 
 class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -171,8 +171,6 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """As `lingering`, for instances with no listed version."""
     holes: tuple[Hole, ...] = ()
     """In order of `ts`."""
-    contradicted: Notice | None = None
-    """The last notice that is taken for a copy, unless its instances yet come. See `copies.py`."""
     unready: tuple[tuple[float, float], ...] = ()
     """If instances have had no listed version: the last few periods in which no more than half of the
     service's were ready. Only the notices can tell which versions those were on."""

@@ -132,10 +132,10 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Where one of those, or the inventory, named its version, if that was before its own position."""
     is_unnamed: bool = False
     """It stands for a notice whose version is not known. It is a hole, unless the inventory has filled it."""
-    is_untimed: bool = False
-    """It came with no time, and is dated at its arrival."""
-    may_be_copy: bool = False
-    """So did an earlier one of its version, and the inventory has not shown a new deploy. See `copies.py`."""
+    is_undated: bool = False
+    """It is the hole of a notice that came with no time, and its `ts` is that notice's arrival."""
+    named: tuple[str, ...] = ()
+    """For such a hole: the versions that may have run in it."""
 
     before: Verdict | None = None
     """On the service just before it. None until that has been judged."""
@@ -211,8 +211,6 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     """If the inventory brought it, and the last deploy with a date was of the same version: that date. Either
     the inventory was wrong in between, or a person went to and fro. Or the date of an unnamed notice."""
     is_unnamed: bool = False
-    may_be_copy: bool = False
-    """Its notice may be an old one that was sent again, so that the version before it still runs."""
 
     @property
     def fresh_from(self) -> float:
@@ -240,18 +238,23 @@ def current_release(
         release = replace(release, skipped=tuple(one for one in release.skipped if one != UNKNOWN))
     # A source of the inventory that knows no version gives an empty one.
     is_unusable = release.last_good == "" or (release.last_good or "").startswith(_TOO_LONG)
-    if release.in_doubt or release.may_be_copy or is_unusable:
+    if release.in_doubt or is_unusable:
         return replace(release, last_good=None)
     return release
 
 
 def _without_empty_holes(notices: Sequence[Notice]) -> Sequence[Notice]:
-    """No unknown version ran in a hole of which no sample speaks, so the next notice replaced a known one."""
+    """No unknown version ran in a hole of which no sample speaks, so the next notice replaced a known one.
+
+    That does not hold for an undated notice, whose version may have run before it arrived.
+    """
     kept = [notices[0]]
     for notice in notices[1:]:
         verdict = notice.before
         is_empty = verdict and verdict.heard is False and not (verdict.failing or verdict.doubted)
         while is_empty and notice.sent_ts is not None and len(kept) > 1 and kept[-1].version == UNKNOWN:
+            if kept[-1].is_undated:
+                break
             notice = replace(notice, before=kept.pop().before)
         kept.append(notice)
     return kept
@@ -304,8 +307,8 @@ class _Walk:
         """The last that had a date."""
         self._may_be_a_deploy: float | None = None
         """The `ts` of the last return to a version in doubt. It was a rollback only if that one was good."""
-        self._sure_from = -math.inf
-        """Samples from before this do not clear the present release, since its notice may be a copy."""
+        self._behind_hole: set[str | None] = set()
+        """While a hole hides the last good version: the known ones that it may be."""
 
     def roll_back(self, rollback: Rollback) -> None:
         old, undone = self.release, self._versions.get(rollback.position, self.release.version)
@@ -318,11 +321,11 @@ class _Walk:
         self._failed.pop(rollback.to, None)
         if undone == old.version:
             self.release = Release(rollback.to, position=old.position, skipped=(*old.skipped, undone))
-            self._came, self._undone, self._sure_from = rollback.time, (undone, rollback), -math.inf
+            self._came, self._undone = rollback.time, (undone, rollback)
         # Another version came while the rollback was under way, and that one is what runs.
         elif old.version == rollback.to and old.skipped[-1:] == (undone,):  # It was the rollback's doing.
             self.release = Release(rollback.to, position=rollback.position, skipped=old.skipped)
-            self._undone, self._sure_from = (undone, rollback), -math.inf
+            self._undone = undone, rollback
         elif undone == old.last_good:  # It was bad enough to be rolled back.
             last_good, skipped = None if rollback.to == old.version else rollback.to, (*old.skipped, undone)
             self.release = replace(
@@ -331,20 +334,24 @@ class _Walk:
 
     def deploy(self, notice: Notice) -> None:
         old, (undone, rollback) = self.release, self._undone or (None, None)
+        is_hidden = UNKNOWN in (old.version, old.last_good)
+        if notice.version == UNKNOWN:
+            earlier = self._behind_hole if is_hidden else ()
+            self._behind_hole = {old.version, old.last_good, *notice.named, *earlier}
         if notice.version != old.version:
             new = self._replaced(notice)
+            if is_hidden and notice.version in self._behind_hole - {
+                UNKNOWN
+            }:  # It may be a person's rollback.
+                new = replace(new, last_good=UNKNOWN, in_doubt=UNKNOWN)
+                self._behind_hole.add(old.version)
             if rollback and notice.version == undone:
                 new = replace(new, position=rollback.ended_at or new.position)
                 is_merged = notice.ts <= rollback.time < rollback.earliest
                 self._back_by = min(notice.last_ts, notice.ts + notice.pause_s) if is_merged else notice.ts
             else:
                 self._undone = None
-            # After a version that failed, the last good one is the one to go back to, whichever of them runs.
-            is_retreat = (
-                notice.version == old.last_good and not old.in_doubt and self._failed.get(old.version)
-            )
-            self._came, new = notice.ts, replace(new, may_be_copy=notice.may_be_copy)
-            self._sure_from = math.inf if notice.may_be_copy and not is_retreat else -math.inf
+            self._came = notice.ts
             if notice.sent_ts is not None:
                 self._dated = new
             elif notice.is_unnamed:
@@ -358,8 +365,6 @@ class _Walk:
         else:
             position = old.position if rollback else min(old.position, notice.first_known)
             new = replace(old, position=position, progress=max(old.progress, notice.progress))
-            if not notice.may_be_copy:
-                self._sure_from = min(self._sure_from, notice.ts)
         self.release, self._previous, self._versions[new.position] = new, notice, new.version
         if not notice.never_ready:
             self._ready.add(notice.version)
@@ -408,8 +413,6 @@ class _Walk:
         if notice.version == old.last_good:  # A person's rollback.
             self._may_be_a_deploy = ts if old.in_doubt else None
             return replace(new, skipped=skipped)
-        if self._sure_from > -math.inf and (failing or min([notice.ts, *calm_to.values()]) < self._sure_from):
-            return replace(new, last_good=old.version, in_doubt=old.version)
         if (failing and is_fresh) or has_crashed or heard is False or not was_ready:
             return replace(
                 new,

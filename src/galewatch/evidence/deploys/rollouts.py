@@ -238,9 +238,6 @@ class Rollouts:
             ledger, census = self._with_cut_short(ledger, slot, history, move.left), topology.census(slot)
             if (old := self._touched.old_census.get(slot)) is not None:
                 ledger = self._with_unreadiness(self._with_readiness(ledger, slot, old), slot, current, old)
-            for its in map(bounded, filter(None, census)) if None in census else ():
-                served = ledger.rollouts.get(its, NO_ROLLOUT).served or is_mostly_ready(census, its)
-                ledger = _with_rollout(ledger, its, served=served)
             if None in census or ledger.unready or ledger.unversioned_ready_until > -math.inf:
                 ledger = self._with_unready_periods(ledger, slot)
             is_ready = is_mostly_ready(census, current.version)
@@ -337,9 +334,13 @@ class Rollouts:
         return {name: table.parted_rows(slot) for name, table, _ in self._deploys.pasts.judged["instance"]}
 
     def _with_readiness(self, ledger: Ledger, service: int, before: Census) -> Ledger:
+        """Records until when each version served, so that a late notice finds what a timely one would."""
         now = self._topology.census(service)
-        for version in (its and bounded(its) for its in before):
-            if is_mostly_ready(before, version) and not is_mostly_ready(now, version):
+        for listed in before:
+            version, is_gone = listed and bounded(listed), bool(listed) and listed not in now
+            if version and is_gone:
+                ledger = _with_rollout(ledger, version, listed_until=self._time)
+            if is_mostly_ready(before, version) and (is_gone or not is_mostly_ready(now, version)):
                 if version:
                     ledger = _with_rollout(ledger, version, ready_until=self._time)
                 else:

@@ -61,8 +61,6 @@ def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
     undated = {one.position: one for one in history if one.sent_ts is None}
     found, explained = list(dated), _explanations(dated, shown)
     for at, place in explained.items():
-        if found[place].may_be_copy:
-            found[place] = replace(found[place], may_be_copy=False)
         if shown[at].position < found[place].first_known:
             found[place] = replace(found[place], known_at=shown[at].position)
         if (early := undated.get(shown[at].position)) and not found[place].before:
@@ -191,8 +189,9 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         has_crashed = unready_since + UNREADY_S <= unready_until < math.inf and end <= unready_until + LATE_S
         counts_from = _counts_from(rollout, ledger, start) if rollout.counts_from or ledger.echoes else ()
         for one in stint:
-            is_unserved = one.never_ready or rollout.served is False
-            may_be_unready = not is_past or is_unserved or _was_unready(one, end, ledger)
+            # If instances were listed with the version, the ledger has recorded whether it served.
+            is_recorded = not is_past or version in (census or ()) or rollout.listed_until > one.ts
+            may_be_unready = is_recorded or one.never_ready or _was_unready(one, end, ledger)
             found.append(
                 replace(
                     one,

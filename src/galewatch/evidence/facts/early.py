@@ -154,7 +154,9 @@ class WaitingRoom:
             return
         earlier = old.events if (old := self._find(key, takes=True)) else ()
         events = sorted({one.position: one for one in (*earlier, event)}.values(), key=lambda one: one.ts)
-        runs = [list(its) for _, its in groupby(events, lambda one: one.version)]
+        runs = [
+            list(its) for _, its in groupby(events, lambda event: (event.version, event.kinship & UNDATED))
+        ]
         kept = [one for run in runs for one in run[:1] + run[1:][-1:]]
         if gone := self._put(Awaited(key, tuple(kept[-EVENTS_MAX:])), event.time):
             last = max(gone.events, key=lambda one: one.position)

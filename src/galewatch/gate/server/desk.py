@@ -20,6 +20,7 @@ from galewatch.gate.desks import (
     LIVE_SERIES,
     OPENING,
     PORTRAITS,
+    UNDATED,
     DealersDesk,
     ShardsDesk,
 )
@@ -65,6 +66,10 @@ class Desk(ABC):
 
     async def last_heard(self) -> LastHeard:
         return merged(await self._ask(self._all[1:], HEARD, None))
+
+    async def undated(self) -> dict[str, float]:
+        by_shard = await self._ask(self._all[1:], UNDATED, None)
+        return {service: ts for arrivals in by_shard for service, ts in arrivals.items()}
 
     async def answered(self) -> Answers:
         """Every shard that has a partition says the same."""

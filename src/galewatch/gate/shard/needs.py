@@ -330,8 +330,8 @@ class Needs:
         if level.repeats:
             soon = found.time + RUN_EVERY_S
             return self._turn(found.need, watch, soon) if found.notices else soon
-        if level.may_be_old:  # A newcomer's first samples change no state.
-            waited_s = found.time - min(found.time, level.failing_since)
+        if level.may_be_old or level.unproven_since < NEVER:  # A newcomer's first samples change no state.
+            waited_s = found.time - min(found.time, level.failing_since, level.unproven_since)
             return found.time + min(max(RUN_EVERY_S, waited_s / 30), RUN_EVERY_S_MAX)
         if _awaits_a_newcomer(found, watch):
             return found.time + RUN_EVERY_S

@@ -31,6 +31,9 @@ from galewatch.gate.shard.polls import Poll
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need
 
+SUCCESSORS_AWAITED_S = 30.0
+"""A failing version whose instances have all left counts as failing for this long, since others may come."""
+
 
 def is_recovery(found: Premises, since: float | None = None) -> bool:
     """A target with no instances shows no symptom, and no health either. Nor does a deploy's reset."""
@@ -102,7 +105,9 @@ def _with_no_failing_deploy(level: Level) -> Level:
     """For a rollback that does not select its service. Nobody is paged because it was not taken."""
     *older, newest = level.notices
     notices = *older, replace(newest, unready_since=NEVER, cut_short_since=NEVER)
-    return replace(level, notices=notices, failing_since=NEVER, is_stalled=False, down_since=NEVER)
+    return replace(
+        level, notices=notices, failing_since=NEVER, unproven_since=NEVER, is_stalled=False, down_since=NEVER
+    )
 
 
 class Watch(msgspec.Struct, omit_defaults=True, gc=False):
@@ -117,7 +122,10 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     patched_at: int = 0
     """The last patch while the premises did not hold. If it made them hold, no earlier prefix shows that."""
     failing_since: float = NEVER
-    """For a rollback. A gap in the samples, as when Prometheus restarts, does not begin it afresh."""
+    """For a rollback. Only instances that are seen well end it, so neither a gap in the samples nor the
+    replacement of failing instances begins it afresh."""
+    failed_until: float = -math.inf
+    """For a rollback: the log time at which most instances last ceased to fire."""
     wake_at: float = NEVER
     fired_at: float = NEVER
     """The log time since which its symptom has fired."""
@@ -183,6 +191,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             self.went_at = self.told.went_at  # The health of the rest must end no veto of that item.
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
+        failing_since, unproven_since = self._failure(found) if is_rollback else (NEVER, NEVER)
         shows = State.CLEAR
         if items:
             shows = item_levels.worst(items)
@@ -211,7 +220,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             else (),
             repeats_in_episode=redeploys.repeats_in_episode(found) if symptoms and not items else (),
             persists=is_rollback and found.hold_on_all_versions(),
-            failing_since=self._failing_since(found) if is_rollback else NEVER,
+            failing_since=failing_since,
+            unproven_since=unproven_since,
             may_be_old=may_be_old,
             is_stalled=is_rollback and found.is_stalled(),
             down_since=self._down_since(found) if is_rollback else NEVER,
@@ -256,8 +266,20 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         since = min(self.told.down_since, found.time if is_fresh else NEVER)
         return since if since < NEVER and scrapes.is_mostly_down(found) else NEVER
 
-    def _failing_since(self, found: Premises) -> float:
-        is_same_version = self.told.notices and self.told.notices[-1].version == found.notices[-1].version
-        earlier = self.failing_since if is_same_version and found.may_be_failing() else NEVER
-        self.failing_since = min(earlier, now := found.failing_since())
-        return self.failing_since if now < NEVER else NEVER
+    def _failure(self, found: Premises) -> tuple[float, float]:
+        """Returns the level's `failing_since` and `unproven_since`."""
+        newest, told = found.notices[-1], self.told
+        if not (told.notices and told.notices[-1].version == newest.version):
+            self.failing_since = NEVER
+        if (firing_since := found.failing_since()) < NEVER:
+            self.failing_since = min(self.failing_since, firing_since)
+            return self.failing_since, NEVER
+        if told.failing_since < NEVER:
+            self.failed_until = found.time
+        has_instances = all(census.on_version for census in found.censuses)
+        is_withdrawn = not has_instances and found.time >= self.failed_until + SUCCESSORS_AWAITED_S
+        if self.failing_since < NEVER and (is_withdrawn or not found.may_be_failing()):
+            self.failing_since = NEVER
+        # Only a deploy's failure pages, so the instances of other services need not be watched.
+        fresh_until = max(newest.last_ts, newest.progress) + (found.action.reverts_deploy_within_s or 0)
+        return NEVER, self.failing_since if self.failing_since <= fresh_until else NEVER

@@ -1,7 +1,8 @@
 """A bad deploy that leads to no action pages a person once, and says why.
 
 A deploy is *bad* once most of its instances have fired or been unready for a minute, or they keep leaving
-with bad samples, or its rollout has passed its progress deadline.
+with bad samples, or its rollout has passed its progress deadline. If only a doubt about the service's history
+withholds its rollback, it pages in the time in which that rollback was due.
 
     no row ──bad, and nothing is being done──▶ paging ──no longer bad──▶ over ──the next deploy──▶ no row
        └─────bad, and it has had an action or another page────────────────┘
@@ -12,7 +13,7 @@ import math
 import msgspec
 
 from galewatch.evidence.deploys.look_back import look_back_s
-from galewatch.evidence.deploys.releases import UNKNOWN, Release
+from galewatch.evidence.deploys.releases import UNKNOWN, History, Release
 from galewatch.evidence.premises import window
 from galewatch.gate.arbiter.cases import Blocked, Case, Dismissed, Open
 from galewatch.gate.arbiter.outages import Outages
@@ -26,6 +27,8 @@ from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need
 
 FAILING_S = 60.0
+WITHHELD_S = 13.0
+"""A slot whose replicas do not agree pages after the same time."""
 
 
 class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -62,8 +65,9 @@ class Unremedied:
         """Returns what a person should hear, and when to look again. `is_paged` is for some other cause."""
         level, time, row = case.level, self._clock.time, self._rows.get(need)
         since = min(level.failing_since, level.ailing_since)
-        if not (row or level.is_stalled or is_paged or time >= since + FAILING_S):
-            return [], since + FAILING_S
+        soonest = since + (WITHHELD_S if level.symptoms else FAILING_S)
+        if not (row or level.is_stalled or is_paged or time >= soonest):
+            return [], soonest
         action = self._outline.policy.actions.get(need.kind)
         if not (action and action.reverts_deploy_within_s and self._outline.knows(need)):
             self._rows.pop(need, None)
@@ -94,12 +98,8 @@ class Unremedied:
             return [], NEVER
         counts_from, expires = window(release, standing.excuse, within_s)
         # After a rollback of the deploy before, this one's errors need a whole run of their own.
-        rested_at = standing.finished.get(need.kind, -math.inf) + FAILING_S
-        if time < (
-            bad_at := max(
-                _bad_at(case, release, counts_from, expires), rested_at if since < NEVER else -math.inf
-            )
-        ):
+        rested_at = standing.finished.get(need.kind, -math.inf) + FAILING_S if since < NEVER else -math.inf
+        if time < (bad_at := max(_bad_at(case, release, counts_from, expires), rested_at)):
             return [], bad_at
         if isinstance(case.state, Open | Blocked):
             return [], NEVER  # A slot ends within seconds, and a block has its own page.
@@ -126,9 +126,7 @@ class Unremedied:
         if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:
             return "cut short", "its instances keep failing, and are replaced before enough fire at once"
         if release.is_unnamed:
-            return "cannot tell", "its notice named no version, or was lost"
-        if release.may_be_copy:
-            return "cannot tell", "its notice had no time, and may be a copy of an earlier one"
+            return "cannot tell", f"its notice {_flaw_of_last_hole(level.notices)}"
         if release.noticed > -math.inf:
             return (
                 "cannot tell",
@@ -137,15 +135,17 @@ class Unremedied:
         if level.may_be_old:
             return "cannot tell", "the hosts that came with it show no errors, and the others may not run it"
         if release.in_doubt == UNKNOWN:
-            return "cannot tell", "an earlier deploy's notice named no version, or was lost"
+            return "cannot tell", f"an earlier deploy's notice {_flaw_of_last_hole(level.notices)}"
         if release.in_doubt:
-            return "cannot tell", f"the samples do not show whether {release.in_doubt} was good to go back to"
+            return "cannot tell", _doubt_of(release.in_doubt, level.notices, self._clock.time)
         if release.last_good is None:
             return "no good version", "there is no earlier good version to go back to"
         if because := level.look_alike or next(no_better, None):
             return "look-alike", because
         if isinstance(case.state, Dismissed):
             return "dismissed", "the replicas do not blame it"
+        if level.unproven_since < NEVER:
+            return "cut short", "most of its instances fired, and left or fell silent before any recovery"
         if level.failing_since == NEVER:
             return "no errors", "too few of its instances show errors"
         if level.symptoms and level.symptoms.dated < level.notices[-1].counts_from_for(action):
@@ -172,4 +172,27 @@ def _bad_at(case: Case, release: Release, counts_from: float, expires: float) ->
     if case.level.symptoms and release.ts < counts_from > case.level.symptoms.dated:
         return NEVER  # It has had no whole run since its excuse ended.
     since = max(min(case.level.failing_since, case.level.ailing_since), counts_from)
-    return since + FAILING_S if since <= expires else NEVER
+    is_withheld = case.level.symptoms and (release.in_doubt or release.is_unnamed)
+    return since + (WITHHELD_S if is_withheld else FAILING_S) if since <= expires else NEVER
+
+
+def _flaw_of_last_hole(notices: History) -> str:
+    """Says what was wrong with the notice, and which input would mend that."""
+    if next((notice.is_undated for notice in reversed(notices) if notice.is_unnamed), False):
+        return "had no time, so it may be late or a copy. Give each deploy's log record a `timeUnixNano`"
+    return "named no version, or was lost. Send it again with the same time, and with its version"
+
+
+def _doubt_of(version: str, notices: History, time: float) -> str:
+    """Says why an earlier version is unknown, and which input would settle that."""
+    verdicts = (notice.before for notice in notices if notice.before and notice.before.version == version)
+    if (settles_at := max((verdict.settles_at for verdict in verdicts), default=time)) > time:
+        return (
+            f"samples that would show whether {version} was good are awaited for another"
+            f" {math.ceil(settles_at - time)} s. To spare that wait, remove instances from the inventory as"
+            " they stop, or send their stale markers"
+        )
+    return (
+        f"the samples do not show whether {version} was good to go back to. That takes a healthy sample,"
+        " or a whole run of bad ones, from most of its instances"
+    )

@@ -15,7 +15,7 @@ from galewatch.policy.schema import Policy, Signal
 from galewatch.times import clock
 
 WEEK_S = 7 * 86400
-TOKENS_NAMED_MAX = 20
+TOKENS_NAMED_MAX = SERVICES_NAMED_MAX = 20
 
 Values = Mapping[SettingName, str]
 """The settings that are set, as the log has them: without their credentials."""
@@ -52,6 +52,17 @@ def _what_to_send(name: str, signal: Signal) -> str:
         f"Send {what} {signal.metric or name} with labels that name its {subject}{where},"
         " or change the policy to read what you do send."
     )
+
+
+def undated_notices(arrivals: Mapping[str, float]) -> list[str]:
+    """Words the problems of the services whose rollback is barred by a deploy notice with no time."""
+    newest = sorted(arrivals, key=lambda service: (-arrivals[service], service))[:SERVICES_NAMED_MAX]
+    problems = [
+        f"Services that are not rolled back, because a deploy notice had no time: {len(arrivals):,}. Give"
+        " each deploy's log record a `timeUnixNano`. Rollbacks resume once a dated version has served.",
+        *(f"{service} had such a notice at {clock(arrivals[service])}." for service in newest),
+    ]
+    return problems if arrivals else []
 
 
 def unmatched(view: UnmatchedView, unasked: Sequence[str]) -> Check:
