@@ -162,3 +162,26 @@ def test_one_items_undo_waits_for_the_premises_of_anothers():
     assert [act.kind for act in site.actions.values()] == ["drain"] * 2
     site.units(20, a=0, b=0)
     assert [act.kind for act in site.actions.values()] == ["drain"] * 2 + ["undrain"] * 2
+
+
+def test_a_live_undo_waits_for_one_in_shadow_and_pages():
+    """Bug 2734."""
+    rig = drained()
+    rig.record(records.SetMode("undrain_ecc", "shadow"))
+    assert undo(rig) == WAITS
+    rig.wait(61)
+    assert "other_cause undrain_host" in rig.pages
+
+
+def test_the_veto_of_an_undo_ends_when_a_person_returns_the_host_with_another():
+    """Bug 2733."""
+    rig = drained()
+    rig.record(records.SetMode("undrain_ecc", "approve"))
+    rig.heal("h5")
+    assert rig.vote("undrain_ecc", "h5")[-1] == "act"
+    rig.record(records.Approve(rig.last_act().id, False, author="ann"))
+    rig.record(records.SetMode("undrain_ecc", "live"))
+    rig.wait(31)
+    assert rig.request("undrain_host", "h5").outcome == "act"
+    rig.finish()
+    assert "undrain_ecc" not in [hold.kind for hold in rig.gate.memory.controls.all_holds]

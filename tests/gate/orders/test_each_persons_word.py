@@ -130,16 +130,10 @@ def test_an_items_veto_stays_ended_if_it_had_another_recovery(rig):
     assert rig.standing() == {("bob", "b")}
 
 
-@pytest.mark.parametrize("value", [1, 0.85], ids=["bad", "between the thresholds"])
-def test_after_a_return_a_healthy_series_does_not_speak_for_its_sibling(rig, value):
-    rig.veto("ada", "a")
-    rig.leave_and_return()
-    rig.fill(1, a=value)
-    rig.fill(b=0)
-    rig.wait(11)
-    assert rig.standing() == {("ada", "a")}
-    rig.fill(a=0)
-    rig.wait(11)
+def test_one_recovery_ends_several_vetoes(rig):
+    for author, mount in ("ada", "a"), ("bob", "b"), ("cy", "c"):
+        rig.veto(author, mount)
+    rig.fill(a=0, b=0, c=0)
     assert not rig.standing()
 
 

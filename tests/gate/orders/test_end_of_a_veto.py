@@ -90,12 +90,11 @@ def test_a_service_with_no_instances_has_not_recovered():
     rig.move("s4", *hosts)
     rig.wait(11)
     assert is_vetoed(rig)
-    rig.errors("s4", 0, instances=len(hosts))
-    rig.wait(11)
-    assert not is_vetoed(rig)
+    rig.errors("s4")
+    assert rig.vote("restart", "s4")[-1] == "operator"
 
 
-def test_a_host_that_was_repaired_while_away_ends_it_by_a_healthy_run(rig):
+def test_a_host_that_was_away_does_not_end_it_by_a_healthy_run(rig):
     rig.patch(hosts=[SPARE])
     cancel_drain(rig, "spare")
     rig.patch(remove={"hosts": ["spare"]})
@@ -106,7 +105,7 @@ def test_a_host_that_was_repaired_while_away_ends_it_by_a_healthy_run(rig):
     assert is_vetoed(rig)
     rig.heal("spare")
     rig.wait(11)
-    assert not is_vetoed(rig)
+    assert is_vetoed(rig)
 
 
 def test_it_is_forgotten_a_month_after_its_host_left(rig):
@@ -141,11 +140,10 @@ def test_one_that_nobody_ordered_leaves_with_its_host(rig):
     assert not (is_vetoed(rig) or rig.pages)
 
 
-def test_an_upgrade_does_not_take_a_host_that_has_yet_to_report_for_healthy(rig):
+def test_an_upgrade_does_not_take_a_silent_host_for_healthy(rig):
     rig.patch(hosts=[SPARE])
     cancel_drain(rig, "spare")
-    rig.patch(remove={"hosts": ["spare"]})
-    rig.patch(hosts=[SPARE])
+    rig.wait(130)
     rig.gate = without_levels(rig.gate)
     rig.gate.take_over()
     assert is_vetoed(rig)
@@ -154,8 +152,8 @@ def test_an_upgrade_does_not_take_a_host_that_has_yet_to_report_for_healthy(rig)
     assert not is_vetoed(rig)
 
 
-@pytest.mark.parametrize(("healthy", "stands"), [(3, False), (1, True), (0, True)])
-def test_a_healthy_run_of_a_host_that_has_returned_ends_it_while_the_gates_are_halted(rig, healthy, stands):
+@pytest.mark.parametrize("healthy", [3, 1, 0])
+def test_no_run_of_a_host_that_has_returned_ends_it_while_the_gates_are_halted(rig, healthy):
     rig.patch(hosts=[SPARE])
     cancel_drain(rig, "spare")
     halt(rig)
@@ -167,7 +165,7 @@ def test_a_healthy_run_of_a_host_that_has_returned_ends_it_while_the_gates_are_h
     rig.wait(2)
     rig.fail("spare")
     rig.record(records.Stop(False))
-    assert is_vetoed(rig) == stands
+    assert is_vetoed(rig)
 
 
 @pytest.mark.parametrize(("healthy", "stands"), [(3, False), (2, True)])
@@ -176,8 +174,6 @@ def test_a_veto_that_went_unwatched_in_a_halt_ends_by_a_run_in_the_evidence_or_p
     cancel_drain(rig, "spare")
     halt(rig)
     rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, b"not a frame", 3)))
-    rig.patch(remove={"hosts": ["spare"]})
-    rig.patch(hosts=[SPARE])
     rig.wait(1)
     rig.send("hw_errors", *[0] * healthy, host="spare")
     rig.wait(2)

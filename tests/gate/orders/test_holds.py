@@ -156,12 +156,15 @@ def test_a_repeat_under_its_key_renews_nothing(rig):
     assert (rig.hold(expires_s=5, key="k"), rig.gate.memory.controls.holds) == (first, {})
 
 
-def test_a_hold_outlasts_a_recovery_and_the_time_that_the_cluster_was_down_counts(rig):
+def test_a_hold_outlasts_a_recovery_and_the_time_that_the_cluster_was_down_does_not_count(rig):
     rig.hold(expires_s=600)
     rig.record(NewGeneration(1, "it was recovered"))
     rig.record(Stop(False))
     assert rig.request(DRAIN, "h5").rule == "hold"
     rig.time, rig.term = rig.time + 600, 2
+    rig.wait(599)
+    assert rig.request(DRAIN, "h5").rule == "hold"
+    rig.wait(2)
     assert rig.request(DRAIN, "h5").outcome == "act"
 
 

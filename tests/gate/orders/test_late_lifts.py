@@ -6,7 +6,6 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.state import controls
 
 SWITCHES = {
     "stop": records.Stop,
@@ -27,10 +26,11 @@ def test_a_lift_with_no_prefix_may_be_older_than_another_persons_first_order(rig
     assert rig.record(order(False, author="script", **bare(rig))).error == "stale"
 
 
-@pytest.mark.parametrize(("switch", "error"), [("stop", "stale"), ("mode", "stale"), ("hold", None)])
-def test_only_the_senders_own_first_hold_can_be_lifted_with_no_prefix(rig, switch, error):
-    rig.record(SWITCHES[switch](True, author="ann"))
-    assert rig.record(SWITCHES[switch](False, author="ann", **bare(rig))).error == error
+@each_switch
+def test_a_lift_with_no_prefix_may_be_older_than_its_senders_own_first_order(rig, order):
+    """Bug 138."""
+    rig.record(order(True, author="ann"))
+    assert rig.record(order(False, author="ann", **bare(rig))).error == "stale"
 
 
 def test_a_resume_with_no_prefix_may_be_from_before_a_recovery(rig):
@@ -40,11 +40,11 @@ def test_a_resume_with_no_prefix_may_be_from_before_a_recovery(rig):
 
 
 @pytest.mark.parametrize("seed", range(40))
-@pytest.mark.parametrize("switch", ["stop", "mode"])
+@pytest.mark.parametrize("switch", SWITCHES)
 def test_a_restraint_ends_only_by_a_lift_that_was_given_after_it(rig, switch, seed):
     rng, order, on_their_way, placed = random.Random(seed), SWITCHES[switch], [], None
     for step in range(40):
-        signed = {"author": rng.choice(["ann", "bob"]), "key": str(step)}
+        signed = {"author": "ann" if switch == "hold" else rng.choice(["ann", "bob"]), "key": str(step)}
         match rng.choice(["place", "send", "send", "arrive", "arrive", "restart"]):
             case "place":
                 rig.record(order(True, **signed))
@@ -59,7 +59,7 @@ def test_a_restraint_ends_only_by_a_lift_that_was_given_after_it(rig, switch, se
             case "restart":
                 rig.gate = Gate(rig.gate.checkpoint())
         now = rig.gate.memory.controls
-        assert bool(now.stop or now.mode("drain_host") == "shadow") == (placed is not None)
+        assert bool(now.stop or now.holds or now.mode("drain_host") == "shadow") == (placed is not None)
 
 
 @each_switch
@@ -76,12 +76,45 @@ def test_a_refused_lift_is_told_the_prefix_and_may_keep_its_key(rig, order, wait
     assert rig.record(order(False, key="k", **bare(rig))) == refused
 
 
-@pytest.mark.parametrize(("reason", "error"), [("first", None), ("second", "stale")])
-def test_a_different_hold_on_top_of_another_needs_a_prefix_too(rig, reason, error):
-    order = SWITCHES["hold"]
-    for one in "first", reason:
-        rig.record(order(True, author="ann", reason=one))
-    assert rig.record(order(False, author="ann", **bare(rig))).error == error
+@pytest.mark.parametrize("first_s", [None, 600])
+def test_a_hold_cuts_its_authors_longer_one_short_only_if_its_sender_had_seen_that(rig, first_s):
+    def hold(expires_s, author="ann", **seen):
+        return rig.record(SWITCHES["hold"](True, author=author, expires_s=expires_s, **seen)).error
+
+    before = rig.head
+    hold(first_s)
+    assert [hold(5, **bare(rig)), hold(5, prefix=before)] == ["stale", "stale"]
+    assert [hold(5, "bob", prefix=before), hold(first_s and 700, prefix=before)] == [None, None]
+    rig.wait(6)
+    assert [hold.author for hold in rig.gate.memory.controls.all_holds] == ["ann"]
+    assert hold(5, prefix=rig.head) is None
+    rig.wait(6)
+    assert not rig.gate.memory.controls.holds
+
+
+def test_each_persons_stop_stands_until_a_resume_whose_sender_had_seen_it(rig):
+    """Bug 3002."""
+    for author, reason in ("ann", "old"), ("ann", "migration"), ("bob", "incident"):
+        rig.record(records.Stop(True, author=author, reason=reason))
+    anns, bobs = rig.gate.memory.controls.shown_stops()
+    assert (anns.reason, bobs.reason) == ("migration", "incident")
+    refused = rig.record(records.Stop(False, prefix=anns.prefix - 1))
+    assert (refused.error, refused.prefix) == ("stale", bobs.prefix)
+    assert "ann's order (migration) is in force. bob's order (incident)" in refused.message
+    answer = rig.record(records.Stop(False, prefix=anns.prefix))
+    assert (answer.lifted, answer.stops) == ((anns,), (bobs,))
+    assert rig.request("drain_host", "h5").rule == "stop"
+    assert rig.record(records.Stop(False, prefix=bobs.prefix)).stops == ()
+    assert rig.request("drain_host", "h5").outcome == "act"
+
+
+def test_the_page_of_the_agents_own_stop_ends_with_that_stop(rig):
+    rig.record(records.NewGeneration(7, "it was recovered"))
+    seen = rig.head
+    rig.record(records.Stop(True, author="ann"))
+    assert "generation 7" in rig.pages
+    assert [stop.author for stop in rig.record(records.Stop(False, prefix=seen)).stops] == ["ann"]
+    assert "generation 7" not in rig.pages
 
 
 def test_a_bare_live_needs_a_prefix_after_a_shadow_that_tightened_another_persons_approve(rig):
@@ -94,15 +127,6 @@ def test_a_bare_live_needs_a_prefix_after_a_shadow_that_tightened_another_person
 def test_a_mode_that_lifts_nothing_needs_no_prefix(rig):
     for mode in "live", "approve", "approve":
         assert rig.record(records.SetMode("drain_host", mode, **bare(rig))).error is None
-
-
-def test_once_too_many_switches_have_been_reused_every_lift_needs_a_prefix(rig, monkeypatch):
-    monkeypatch.setattr(controls, "REUSED_MAX", 2)
-    errors = []
-    for host in "h1", "h2", "h3":
-        rig.record(records.Hold("host", host, True))
-        errors.append(rig.record(records.Hold("host", host, False, **bare(rig))).error)
-    assert errors == [None, None, "stale"]
 
 
 @each_switch

@@ -16,6 +16,7 @@ def test_clocks_that_step_forwards_neither_shorten_nor_lengthen_a_hold(seed):
     rig.hold(expires_s=90)
     for _ in range(8):
         rig.time += random.choice([0, 3, 100, 86_400])
+        rig.term += random.choice([0, 1])  # Bug 2035 was a step between two leaders.
         if random.random() < 0.5:
             rig.heal("h6")
         if random.random() < 0.3:

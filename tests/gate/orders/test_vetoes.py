@@ -22,6 +22,7 @@ class Story(Rig):
     def __init__(self):
         self.terms = {name: values[0] for name, values in CHOICES.items()}
         self.hosts, self.was_over = HOSTS[:3], False
+        self.failing, self.has_lost_a_failing_instance = set(), False
         self.unproven = set()
         """Instances that have failed, or been through an edit, since their last healthy run."""
         super().__init__(self.policy(), self.inventory())
@@ -44,6 +45,7 @@ class Story(Rig):
         for host in hosts:
             self.send(self.terms["signal"], value, value, value, service="s0", host=host)
             (self.unproven.add if value else self.unproven.discard)(host)
+            (self.failing.add if value else self.failing.discard)(host)
             self.was_over |= not self.unproven
 
     def step(self, rng):
@@ -53,6 +55,8 @@ class Story(Rig):
             self.configure(self.policy())
         elif chance < 0.4:
             self.hosts = sorted(rng.sample(HOSTS, rng.randint(1, 6)))
+            self.has_lost_a_failing_instance |= bool(self.failing - set(self.hosts))
+            self.failing &= set(self.hosts)
             self.configure(inventory=self.inventory())
         elif chance < 0.45:
             self.wait(130)
@@ -85,7 +89,8 @@ def test_a_veto_ends_at_a_whole_recovery_and_no_sooner(seed):
         assert story.was_over
     else:
         story.errors(0, story.hosts)
-        assert story.is_restarted()
+        assert story.is_restarted() == (vetoes(story) == [])
+        assert not vetoes(story) or story.has_lost_a_failing_instance
 
 
 def vetoes(rig):

@@ -4,8 +4,10 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.upgrade import steps
+from galewatch.gate.upgrade.from_0_9.restraints import upgrade_restraints
 from tests.gate.actions.test_fences import claimed, refuse
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
+from tests.gate.upgrade.test_restraints_of_0_9_0 import with_one_stop
 
 
 @pytest.fixture
@@ -13,7 +15,9 @@ def upgrade(rig, monkeypatch):
     def from_0_7_0(state):
         state["memory"]["controls"].pop("generation_at", None)
         state["memory"]["totals"].pop("away_from", None)
+        with_one_stop(state)
         steps.STEPS[4](state)
+        upgrade_restraints(state)
 
     monkeypatch.setattr(steps, "upgrade", from_0_7_0)
     return lambda: reopened(rig)
