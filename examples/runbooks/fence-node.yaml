@@ -10,4 +10,5 @@ actions:
   fence: {target: host, select: [role=worker], when: [{condition: node_down, is: firing}], actuator: scripts, settles_s: 900}
 rules:
   fence_storm: {type: brake, actions: [fence], condition: node_down, min_healthy: 0.51, select: [role=worker]}
+  fence_rack_storm: {type: brake, actions: [fence], condition: node_down, min_healthy: 0.51, select: [role=worker], per: rack}
   fence_once: {type: rate, actions: [fence], times: 1, per_s: 3600}

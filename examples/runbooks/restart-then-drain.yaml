@@ -13,4 +13,5 @@ actions:
     {target: host, verb: drain_host, after: restart_kubelet, when: [{condition: node_down, is: firing}], settles_s: 1800}
 rules:
   ladder_storm: {type: brake, actions: [restart_kubelet, evacuate], condition: node_down, min_healthy: 0.51}
+  ladder_rack_storm: {type: brake, actions: [restart_kubelet, evacuate], condition: node_down, min_healthy: 0.51, per: rack}
   evacuations: {type: budget, action: evacuate, per: fleet, share: 0.1, at_least: 1, within_s: 86400, page: true}

@@ -10,6 +10,10 @@ from tests.runbooks.test_episodes import climb, ladder, running
 from tests.runbooks.test_outcomes import rig_with
 
 
+def is_release(entry):
+    return entry.holds_record and isinstance(records.unpack_record(entry.payload), records.Hold)
+
+
 def upgrade(rig, monkeypatch):
     def as_0_8_0_stored_it(state):
         target = state["arbiter"]["targets"]["host:h1"]
@@ -17,6 +21,8 @@ def upgrade(rig, monkeypatch):
             del trial[9:]
         for past in target["past"]:
             del past[7:]
+        if not rig.gate.memory.controls.holds and any(map(is_release, rig.entries)):
+            state["memory"]["controls"]["reused"] = {records.hold_name("host", "h1", "drain"): None}
         steps.drop_working_state(state)
 
     monkeypatch.setattr(steps, "upgrade", as_0_8_0_stored_it)

@@ -2,9 +2,9 @@
 
 import difflib
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from importlib import resources
-from typing import Any, get_args
+from typing import Any, cast, get_args
 
 import msgspec
 from ruamel.yaml import YAML
@@ -164,14 +164,19 @@ def _convert(part: object, shape: object, place: str) -> object:
         msgspec.msgpack.encode(converted)  # YAML can spell text that is not Unicode.
         return converted
     except (msgspec.ValidationError, OverflowError, UnicodeError) as error:
-        raise InvalidInput(f"{place}: {error}{_advice(str(error), shape)}") from None
+        raise InvalidInput(f"{place}: {error}{_advice(str(error), shape, part)}") from None
 
 
-def _advice(error: str, shape: object) -> str:
+def _advice(error: str, shape: object, part: object) -> str:
     """What to write instead, for a misspelling or a habit from Prometheus's rules."""
     if unknown := re.fullmatch(r"Object contains unknown field `(\w{1,40})`", error):
-        shapes: Iterable[Any] = get_args(shape) or [shape]
-        fields = {field.encode_name for one in shapes for field in msgspec.structs.fields(one)}
+        if shape is Rule and isinstance(part, dict):
+            shape = next(rule for rule in get_args(Rule) if rule.__struct_config__.tag == part["type"])
+        if shape is Budget and unknown[1] == "select":
+            return (
+                ". A budget counts all the targets of its kind. To act on only some, give the kind `select`"
+            )
+        fields = {field.encode_name for field in msgspec.structs.fields(cast(Any, shape))}
         meant = difflib.get_close_matches("query" if unknown[1] == "expr" else unknown[1], fields, 1, 0.7)
         return f". Did you mean `{meant[0]}`?" if meant else ""
     if re.search(r"got `str` - at `.*_s`$", error):
@@ -433,14 +438,24 @@ def _silence_problems(policy: Policy, kind: str, premise: Premise) -> Iterator[s
         return
     if policy.actions[kind].reverts_deploy_within_s:
         yield "a silence says nothing of a version, so no rollback can rest on it"
-    is_braked = any(isinstance(rule, Brake) and kind in rule.actions for rule in policy.rules.values())
+    brakes = (rule for rule in policy.rules.values() if isinstance(rule, Brake) and rule.per == "fleet")
+    is_braked = any(kind in brake.actions for brake in brakes)
     if premise.state == "firing" and not is_braked:
-        yield f"a fault in monitoring silences many subjects at once, so a brake must name {kind}"
+        yield (
+            f"a fault in monitoring silences many subjects at once, so a brake must name {kind}, for the"
+            " whole fleet"
+        )
 
 
 def _rule_problems(policy: Policy, rule: Rule) -> Problems:
     if isinstance(rule, Brake) and rule.condition not in policy.conditions:
         yield "condition", f"{rule.condition!r} is not declared under conditions"
+    if isinstance(rule, Brake) and rule.per == "rack":
+        if (of := policy.signals[policy.conditions[rule.condition].signal].of) != "host":
+            yield "condition", f"only hosts have racks, and {rule.condition} is about a {of}"
+        for kind in rule.actions:
+            if kind in policy.actions and policy.actions[kind].target != "host":
+                yield "actions", f"only hosts have racks, and {kind} does not target one"
     if isinstance(rule, Window):
         yield from _window_problems(rule)
     if not isinstance(rule, Budget | Keep):

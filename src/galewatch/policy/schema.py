@@ -183,6 +183,10 @@ class Action(Declared, frozen=True, dict=True):
         return "service" if self.aimed_at == "instance" else self.aimed_at
 
     @property
+    def takes_host_out(self) -> bool:
+        return self.target == "host" and not (self.stays_in_service or self.undoes)
+
+    @property
     def settling_s(self) -> float:
         """How long after its end an action is judged."""
         return SETTLES_S if self.settles_s is None else self.settles_s
@@ -218,8 +222,12 @@ class Budget(Declared, frozen=True, tag="budget"):
     share: Share
     at_least: Annotated[int, Meta(ge=0, le=10**9)] = 0
     within_s: Seconds | None = None
-    """Counts the targets that got the action in this long, instead of those that are under it."""
+    """Counts the actions that were taken in this long, instead of those that are in force."""
     page: bool = False
+
+    def limit(self, targets: int) -> int:
+        """Returns how many places it has in a pool of so many targets."""
+        return max(self.at_least, share_of(self.share, targets))
 
 
 class Keep(Declared, frozen=True, tag="keep"):
@@ -246,7 +254,9 @@ class Window(Declared, frozen=True, tag="window"):
     """Never in a file. See `windows.py`."""
 
 
-class Brake(Declared, frozen=True, tag="brake"):
+class Brake(Declared, frozen=True, omit_defaults=True, tag="brake"):
+    """Defaults are left out when it is stored, so that 0.9.0 can read one that has no `per`."""
+
     actions: Kinds
     condition: str
     min_healthy: Annotated[float, Meta(gt=0, le=1)]
@@ -254,6 +264,12 @@ class Brake(Declared, frozen=True, tag="brake"):
     select: MatcherTexts = ()
     lifts_after_s: Span = 60.0
     """Afterwards, enough must be healthy for this long."""
+    per: Literal["rack", "fleet"] = "fleet"
+    """Each such pool of subjects is judged by itself, and blocks only its own targets."""
+
+    def pool_of(self, labels: Mapping[str, str]) -> str:
+        """Names the pool of a subject or target with these labels. The whole fleet has the empty name."""
+        return "" if self.per == "fleet" else labels.get(self.per, "")
 
 
 Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window

@@ -100,11 +100,7 @@ class Needs:
         """The longest of those that hold for every kind."""
         self.undos = {action.undoes: kind for kind, action in policy.actions.items() if action.undoes}
         """For each kind that stays in force until it is undone: its undo."""
-        self.taking_out = {
-            kind
-            for kind, one in policy.actions.items()
-            if one.target == "host" and not (one.stays_in_service or one.undoes)
-        }
+        self.taking_out = {kind for kind, action in policy.actions.items() if action.takes_host_out}
         """The kinds that take a host out of service."""
         drains = dict.fromkeys(self.taking_out & self.undos.keys(), DRAIN)
         effects = {kind: switch_of(kind, one) or drains.get(kind) for kind, one in policy.actions.items()}

@@ -33,6 +33,7 @@ class Pods(Mounts):
     def use(self, pod, mount, used, wait_s=11):
         labels = {"mount": mount}
         self.send("used", *[used] * 3, service="store", host="spare", instance=pod, labels=labels)
+        self.send("busy", 0, 0, 0, host="spare")
         if wait_s:
             self.wait(wait_s)
 
@@ -131,7 +132,7 @@ def test_a_departure_between_the_action_and_its_veto_counts(seems_well):
     rig.gate = Gate(rig.gate.checkpoint())
     rig.request("unseal", "spare")
     rig.finish()
-    rig.place("p", "q")
+    rig.place("p")
     rig.use("p", "b", 0)
     rig.use("p", "a", 1)
     assert (rig.ends(), rig.vote("seal", "spare")[-1]) == (["person"], "operator")

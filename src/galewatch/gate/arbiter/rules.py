@@ -77,7 +77,7 @@ class Rules:
         if state.past:
             taken = [past for past in state.past if is_shadow or not past.shadow]
             block = self._on_target(need, params, taken, override_hold_down)
-        return block or self._commons.ask(Ask(need, is_shadow, by_person, ticket, params))
+        return block or self._commons.ask(Ask(need, is_shadow, by_person, ticket, params, item))
 
     def holds_back_s(self, need: Need, params: Params, item: Item) -> float:
         """For how long the rules that can tell a target's items apart block the agent's action on one."""

@@ -123,7 +123,7 @@ class Window(NamedTuple):
     rack: str | None = None
     """Where it counts, if not wherever the target is now."""
     repeat: int = 0
-    """A target has one place, numbered 0, and another for each repeat of the same action."""
+    """A target has one place, numbered 0, and another for each further action of the same kind."""
 
 
 class Spent(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -231,16 +231,17 @@ class Dealer:
                 self._waiting.append(record)
 
     def _vouched(self, request: records.Request) -> records.Record:
-        """Only the dealer has every instance. An undo may name one that has left."""
+        """Refuses a request for an instance that is not on the host that it names. Only the dealer has every
+        instance. An undo may name one that has left."""
         action, params = self.world.policy.actions.get(request.kind), request.params
         if not action or action.undoes or action.aimed_at != "instance" or "host" not in params:
             return request
         host, name = str(params["host"]), str(params.get("instance", ""))
         topology = self.world.topology
-        if (
-            request.target not in topology.targets["service"]
-            or topology.instance(request.target, host, name) is not None
-        ):
+        if request.target not in topology.targets["service"]:
+            return request  # The arbiter refuses it.
+        slot = topology.instance(request.target, host, name)
+        if slot is not None and (name or not topology.is_listed(slot)):
             return request
         cause = f"params: {request.target} has no instance {name!r} on {host!r}"
         return records.Refused(request, "invalid", cause, key=request.key, author=request.author)

@@ -36,8 +36,6 @@ from galewatch.gate.state.clock import LAG_S_MAX, Clock, Moment
 from galewatch.log.ledger.tokens import speaks_for
 from galewatch.policy.schema import Target
 
-REUSED_MAX = 4096
-"""Once so many holds' names have been reused, all are taken to have been."""
 UNAPPROVED = "nobody approved it in time"
 _FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
 
@@ -116,8 +114,7 @@ class Controls(msgspec.Struct):
     """Where the latest policies were accepted, so that a decision can be read under its own."""
     founded_with: dict[SettingName, str] = {}
     reused: dict[str, None] = {}
-    """Each `Hold.name` under which a hold has been lifted, or joined by a different one. A release of one of
-    these may have been meant for that earlier hold."""
+    """Only in a state that is being upgraded: each `Hold.name` under which a hold had been lifted."""
     ended_vetoes: dict[str, tuple[EndedVeto, ...]] = {}
     """By `Hold.name`, the oldest first."""
     inherited_vetoes: int = 0

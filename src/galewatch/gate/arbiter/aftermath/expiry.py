@@ -90,18 +90,18 @@ class Expiry:
         for name, counted, kinds, within_s in self._timed:
             if counted != of:
                 continue
-            places: dict[tuple[str, Moment], Window] = {}
+            places: dict[tuple[str, str, Moment], Window] = {}
             for one in state.spent:
                 is_its = one.rule == name or one.kind in kinds
                 if is_its and (left_s := self._left_s(one.dated, within_s, one.is_unfinished)) >= 0:
-                    places[one.deed, one.dated] = window = Window(name, False, one.rack)
+                    places[one.kind, one.deed, one.dated] = window = Window(name, False, one.rack)
                     windows[window] = None
                     counting.add(one)
                     lefts_s.append(left_s)
             for deed, past in state.deeds(self._outline.policy):
                 left_s = self._left_s(past.dated, within_s, past.finished is None)
                 if past.kind in kinds and left_s >= 0:
-                    places[deed, past.dated] = window = Window(name, past.shadow)
+                    places[past.kind, deed, past.dated] = window = Window(name, past.shadow)
                     windows[window] = None
                     lefts_s.append(left_s)
             windows |= dict.fromkeys(_repeats(places))
@@ -127,13 +127,15 @@ class Expiry:
         return replace(departure, returned=returned, holds_budget=budget_s >= 0)
 
 
-def _repeats(places: dict[tuple[str, Moment], Window]) -> list[Window]:
-    """Each key is one action: its deed and its date."""
-    seen, repeats = set[str](), list[Window]()
-    for (deed, _), window in places.items():
-        if deed and deed in seen:
+def _repeats(places: dict[tuple[str, str, Moment], Window]) -> list[Window]:
+    """Numbers a place for each action that ran, after the first of its kind. Each key is one action: its
+    kind, its deed and its date."""
+    kinds, repeats = set[str](), list[Window]()
+    for (kind, deed, _), window in places.items():
+        if deed and kind in kinds:
             repeats.append(window._replace(repeat=len(repeats) + 1))
-        seen.add(deed)
+        elif deed:
+            kinds.add(kind)
     return repeats
 
 

@@ -5,6 +5,7 @@ import math
 import msgspec
 
 from galewatch.gate.state.pages import Cause
+from galewatch.policy.items import WHOLE, Item
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need
 
@@ -23,6 +24,7 @@ class Ask(msgspec.Struct, frozen=True, gc=False):
     """It may have only the room that needs with earlier tickets leave. None if it waits for nobody's turn."""
     params: Params | None = None
     """None once it has committed, and so has its places."""
+    item: Item = WHOLE
 
 
 class Block(msgspec.Struct, frozen=True, gc=False):

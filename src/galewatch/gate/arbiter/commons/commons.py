@@ -60,7 +60,7 @@ class Commons:
             return block
         for name, rule in self._rules[need.kind]:
             block = None
-            if type(rule) is Budget:
+            if isinstance(rule, Budget):
                 if not holdings.has_ample_room(name, rule, need.target):
                     block = self._budget(name, rule, ask)
             elif type(rule) is Exclusive:
@@ -161,26 +161,37 @@ class Commons:
             name, reason, service_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S, True
         )
 
-    def _repeats_for_s(self, rule: Budget, ask: Ask) -> float | None:
-        """For how long this budget still counts the very same action on the target, if it does."""
+    def _counted_for_s(self, rule: Budget, ask: Ask) -> float | None:
+        """Returns for how long a timed budget still counts an earlier action of this kind on the target."""
+        policy, kind = self._outline.policy, ask.need.kind
         if not rule.within_s or ask.params is None:
             return None
-        state, deed = self._targets[self._outline.key_of(ask.need)], deed_of(ask.need.kind, ask.params)
-        alike = [one for its, one in state.deeds(self._outline.policy) if its == deed]
+        state, deed = self._targets[self._outline.key_of(ask.need)], deed_of(kind, ask.params)
+        earlier = [
+            (its_deed, past) for its_deed, past in state.deeds(policy) if its_deed and past.kind == kind
+        ]
+        alike = [past for its_deed, past in earlier if its_deed == deed]
         if ask.by_person and alike and alike[-1].failure:
             return None  # It takes over that one's place. The agent's retries do not, or they would not end.
-        dates = [one.dated for one in alike]
-        dates += [one.dated for one in state.spent if one.deed == deed]
+        dates = [past.dated for _, past in earlier]
+        dates += [spent.dated for spent in state.spent if spent.deed and spent.kind == kind]
         return left_s if dates and (left_s := self._clock.left_s(max(dates), rule.within_s)) >= 0 else None
 
+    def _needs_another_place(self, name: str, rule: Budget, ask: Ask) -> bool:
+        """Tells whether the target has a place in the budget already, which this action cannot share."""
+        if rule.within_s:
+            return self._counted_for_s(rule, ask) is not None
+        return ask.params is not None and (
+            self.holdings.has_only_other_places(name, ask.need, ask.item, ask.is_shadow)
+        )
+
     def _use(self, name: str, rule: Budget, ask: Ask) -> tuple[int, int]:
-        """A repeat cannot use the place that its target has already."""
         used, limit = self.holdings.budget(name, ask.need.target, ask.is_shadow)
-        return used + (self._repeats_for_s(rule, ask) is not None), limit
+        return used + self._needs_another_place(name, rule, ask), limit
 
     def _queue(self, name: str, rule: Budget, ask: Ask) -> str:
-        is_repeat = self._repeats_for_s(rule, ask) is not None
-        return self.holdings.budget_queue(name, ask.need.target, ask.is_shadow, is_repeat)
+        needs_another = self._needs_another_place(name, rule, ask)
+        return self.holdings.budget_queue(name, ask.need.target, ask.is_shadow, needs_another)
 
     def _budget(self, name: str, rule: Budget, ask: Ask) -> Block | None:
         need, (used, limit) = ask.need, self._use(name, rule, ask)
@@ -197,7 +208,7 @@ class Commons:
     def _queued(self, name: str, rule: Budget, ask: Ask, reason: str) -> Block:
         scope, page_after_s = self.holdings.scope(rule, ask.need.target), 0 if rule.page else PAGE_AFTER_S
         page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
-        queue, left_s = self._queue(name, rule, ask), self._repeats_for_s(rule, ask)
+        queue, left_s = self._queue(name, rule, ask), self._counted_for_s(rule, ask)
         wait_s = math.inf if left_s is None else left_s
         return Block(name, reason, queue, wait_s, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
 

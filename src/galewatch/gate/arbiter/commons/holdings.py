@@ -22,10 +22,15 @@ from galewatch.gate.messages import OutlineChange
 from galewatch.gate.output import BudgetUse
 from galewatch.native import reach as reaches
 from galewatch.native.reach import NO_REACH, Reach, services_in
-from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds, share_of
-from galewatch.policy.world import Needs, split_key, target_key
+from galewatch.policy.caps import place_in
+from galewatch.policy.items import Item
+from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds
+from galewatch.policy.world import Need, Needs, split_key, target_key
 
 FLEET = "the fleet"
+
+_Held = tuple[str, Item, bool]
+"""An action's kind and item, and whether it is a shadow."""
 
 Sort = Literal["budget", "unfinished", "out", "unlisted", "unready"]
 
@@ -83,6 +88,15 @@ def _both(sort: Sort, name: str, is_shadow: bool, rack: str = "", repeat: int = 
     return Pool(sort, name, True, rack, repeat), Pool(sort, name, is_shadow, rack, repeat)
 
 
+def _held_actions(state: TargetState) -> list[_Held]:
+    """Lists the actions that are in force or unfinished on a target."""
+    held = [(kind, force.item, force.shadow) for kind, force in state.forces()] if state.in_force else []
+    # If its subject has left, the call still runs under this name, and counts as a departure.
+    if (act := state.unfinished) and not state.has_left:
+        held.append((act.kind, act.item, False))
+    return held
+
+
 def service_queue(service: str) -> str:
     """For one that waits for another action on the service. A patch frees only targets that it touches."""
     return f"service {service}"
@@ -103,7 +117,7 @@ class Holdings:
     def __init__(
         self, outline: Outline, targets: Targets, silent_hosts: dict[str, None], queues: Queues
     ) -> None:
-        self._waited_for = queues.subjects
+        self._waited_for, self._policy = queues.subjects, outline.policy
         self._fleet, self._targets, self._silent_hosts = outline.fleet, targets, silent_hosts
         actions, rules = outline.policy.actions, outline.rules
         self._budgets = {name: rule for name, rule in rules.items() if isinstance(rule, Budget)}
@@ -240,15 +254,14 @@ class Holdings:
         is_unready = of == "host" and target in self._fleet.unready_hosts
         if (is_absent := of == "host" and self._is_absent(of, target)) and not is_unready:
             pools += Pool("unlisted", "", False), Pool("unlisted", "", False, rack)
-        held = [(kind, force.shadow) for kind, force in state.forces()] if state.in_force else []
-        if act := state.unfinished:
-            # If its subject has left, the call still runs under this name, and counts as a departure.
-            held += [(act.kind, False)] * (not state.has_left)
-            if act.kind in self._unfinished:
-                pools.append(Pool("unfinished", act.kind, False))
-        for kind, shadow in held:
-            for name in self._budgets_of.get(kind, ()):
-                pools += self._places(name, of, shadow, rack)
+        if (act := state.unfinished) and act.kind in self._unfinished:
+            pools.append(Pool("unfinished", act.kind, False))
+        held = _held_actions(state)
+        for name, places in self._places_held(held).items():
+            # The real ones are numbered first, so that each count has a place numbered 0.
+            for number, is_shadow in enumerate(sorted(places.values())):
+                pools += self._places(name, of, is_shadow, rack, number)
+        for kind, _, shadow in held:
             if kind in self._takes_out:
                 pools += _both("out", "", shadow)
                 if is_absent:
@@ -261,6 +274,23 @@ class Holdings:
         ):
             pools += _OUT
         return pools
+
+    def _places_held(self, held: list[_Held]) -> dict[str, dict[Item, bool]]:
+        """Gives these actions' places in each untimed budget, and whether only shadows hold each."""
+        by_budget: dict[str, dict[Item, bool]] = {}
+        for kind, item, is_shadow in held:
+            for name in self._budgets_of.get(kind, ()):
+                places = by_budget.setdefault(name, {})
+                place = place_in(self._budgets[name], kind, item, self._policy)
+                places[place] = is_shadow and places.get(place, True)
+        return by_budget
+
+    def has_only_other_places(self, name: str, need: Need, item: Item, with_shadows: bool) -> bool:
+        """Tells whether the target has places in an untimed budget, and none that this item shares."""
+        held = _held_actions(self._targets[target_key(self._sorts[name], need.target)])
+        places = self._places_held(held).get(name, {})
+        counted = [place for place, is_shadow in places.items() if with_shadows or not is_shadow]
+        return bool(counted) and place_in(self._budgets[name], need.kind, item, self._policy) not in counted
 
     def _places(self, name: str, of: Target, is_shadow: bool, rack: str, repeat: int = 0) -> tuple[Pool, ...]:
         """Until its review after a new policy, a target may name a budget that is not for it."""
@@ -284,7 +314,7 @@ class Holdings:
         """Where a host was last counted. After a patch, ask before `follow`."""
         return self._shares.get(key, _NO_SHARE).rack
 
-    # Questions. Each leaves out the target that it is asked about, so it reads the same after the commit.
+    # Questions. Each leaves out its target's first place, so it reads the same after the commit.
 
     def scope(self, rule: Budget, target: str) -> str:
         return _scope(rule, self._rack(rule, target))
@@ -293,7 +323,7 @@ class Holdings:
         return self._fleet.rack_of[target] if rule.per == "rack" else ""
 
     def budget(self, name: str, target: str, with_shadows: bool) -> tuple[int, int]:
-        """How much the other targets in this one's scope take of a budget, and its limit.
+        """How much of a budget is taken in this target's scope, less its own first place, and the limit.
 
         A share of hosts is of those that are ready and listed, or that an action took out, as this one would.
         One of services or tenants is of those that are listed, and this one.
@@ -304,7 +334,7 @@ class Holdings:
         """Whether `budget` would show room for any target in this one's scope. Most budgets mostly have."""
         rack = self._fleet.rack_of[target] if rule.per == "rack" else ""
         used = self._used.get(Pool("budget", name, True, rack), 0)
-        return used < rule.at_least or used < share_of(rule.share, self._present(self._sorts[name], rack))
+        return used < rule.limit(self._present(self._sorts[name], rack))
 
     def _present(self, of: Target, rack: str) -> int:
         """How many targets of a rack, or else of the fleet, are listed and ready."""
@@ -321,15 +351,17 @@ class Holdings:
         if of == "host":
             unready = Pool("unready", "", budget.with_shadows, budget.rack)
             size += used.get(unready, 0) - (unready in own)
-        return used.get(budget, 0) - (budget in own), max(rule.at_least, share_of(rule.share, size))
+        return used.get(budget, 0) - (budget in own), rule.limit(size)
 
     def _own_pools(self, of: Target, target: str) -> frozenset[Pool]:
         return self._shares.get(target_key(of, target), _NO_SHARE).pools
 
-    def budget_queue(self, name: str, target: str, with_shadows: bool, is_repeat: bool = False) -> str:
+    def budget_queue(self, name: str, target: str, with_shadows: bool, needs_another: bool = False) -> str:
         rule, of = self._budgets[name], self._sorts[name]
         is_absent, rack = self._is_absent(of, target), self._rack(rule, target)
-        is_counted = not is_repeat and Pool("budget", name, with_shadows, rack) in self._own_pools(of, target)
+        is_counted = not needs_another and Pool("budget", name, with_shadows, rack) in self._own_pools(
+            of, target
+        )
         return _budget_queues(name, _scope(rule, rack))[is_absent + 2 * is_counted + 4 * with_shadows]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:

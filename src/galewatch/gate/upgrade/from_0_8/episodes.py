@@ -10,10 +10,13 @@ from galewatch.gate.arbiter.edits import place_steps
 from galewatch.gate.arbiter.lifecycle import OVERDUE, SYMPTOM_GONE
 from galewatch.gate.arbiter.targets import REFUSED, TargetState
 from galewatch.gate.records import hold_name
-from galewatch.gate.state.controls import REUSED_MAX, Controls
+from galewatch.gate.state.controls import Controls
 from galewatch.policy.items import Item, overlap
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import split_key
+
+REUSED_MAX = 4096
+"""Earlier releases noted no more names in `Controls.reused` than this."""
 
 
 def give_steps_their_episodes(policy: Policy, states: dict[str, TargetState], controls: Controls) -> None:
@@ -26,6 +29,7 @@ def give_steps_their_episodes(policy: Policy, states: dict[str, TargetState], co
         for trial in state.trials:
             if (trial.kind, trial.item, trial.ended) in refusals:
                 states[key] = states[key].halted(trial.kind, trial.item, REFUSED)
+    controls.reused.clear()
 
 
 def _interrupted(state: TargetState) -> Iterator[tuple[str, Item]]:
