@@ -10,7 +10,6 @@ rules:
   # To follow the cluster: `init --from kubernetes://...`
   - {apiGroups: [""], resources: [nodes, namespaces, pods], verbs: [list, watch]}
   - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, controllerrevisions], verbs: [list, watch]}
-  - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list, watch]}
   # To act on it: `--actuator kubernetes://...`
   - {apiGroups: [""], resources: [nodes], verbs: [get, list, update]}
   - {apiGroups: [""], resources: [namespaces, pods], verbs: [list]}
@@ -18,11 +17,17 @@ rules:
   - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [get, update]}
   - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, daemonsets, controllerrevisions], verbs: [list]}
   - {apiGroups: [apps], resources: [replicasets, daemonsets], verbs: [update]}
-  - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list]}
   - {apiGroups: [autoscaling], resources: [horizontalpodautoscalers], verbs: [list, update]}
   - {apiGroups: [batch], resources: [jobs, cronjobs], verbs: [list]}
   - {apiGroups: [""], resources: [resourcequotas], verbs: [create]}
   - {apiGroups: [""], resources: [resourcequotas], resourceNames: [galewatch-throttle], verbs: [get, update]}
+  # To see that a pod template can start, before a rollback or a restart stops a pod for it.
+  - {apiGroups: [""], resources: [configmaps, persistentvolumeclaims, serviceaccounts], verbs: [get]}
+  - {apiGroups: [scheduling.k8s.io], resources: [priorityclasses], verbs: [get]}
+  - {apiGroups: [node.k8s.io], resources: [runtimeclasses], verbs: [get]}
+  # Only the names of a Secret's keys are used. If you remove this rule, a rollback that needs another Secret
+  # than the bad version does is refused, unless its Deployment starts each new pod before it stops an old one.
+  - {apiGroups: [""], resources: [secrets], verbs: [get]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding

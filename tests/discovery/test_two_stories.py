@@ -63,7 +63,7 @@ def test_3026_a_restart_of_prometheus_costs_no_service_its_last_host(monkeypatch
 
 @pytest.mark.parametrize("seed", range(40))
 def test_no_action_is_taken_that_either_story_forbids(monkeypatch, seed):
-    """Each story is told to a gate of its own, whose lists lack nothing."""
+    """Each story has a gate of its own: one misses no target, and one has waited until they are gone."""
     draw = random.Random(seed)
     choices = {"role": ["web", "web", "db"], "maintenance": [None, "true", "true"]}
     hosts, selector = [f"extra{number}" for number in range(4)], draw.choice(SELECTORS)
@@ -83,19 +83,26 @@ def test_no_action_is_taken_that_either_story_forbids(monkeypatch, seed):
     for one in others[::2]:
         one["labels"]["job"] += one["labels"]["instance"]  # So none shows another to be gone.
 
-    def gate_of(targets):
-        rig = Followed(monkeypatch, MACHINES + anchors + targets)
+    def new_gate():
+        rig = Followed(monkeypatch, MACHINES + anchors + others)
         drain(rig, hosts[0])
         hold(rig, selector)
         return rig
 
-    late = gate_of(others)
+    def once_gone(listed):
+        rig = new_gate()
+        for _ in range(3):
+            rig.following.now += UNLISTED_S
+            rig.read(MACHINES + anchors + listed)
+        return rig
+
+    late = new_gate()
     lists = [others[:1] + [one for one in others[1:] if draw.random() < 0.6] for _ in range(4)]
     allowed = [
         [host for host in hosts[1:] if late.may_drain(host) and gone.may_drain(host)]
-        for gone in map(gate_of, lists)
+        for gone in map(once_gone, lists)
     ]
-    rig = gate_of(others)
+    rig = new_gate()
     for listed, in_both in zip(lists, allowed, strict=True):
         if draw.random() < 0.3:
             rig.following.fail_over(has_notes=True)

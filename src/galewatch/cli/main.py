@@ -7,9 +7,11 @@ import importlib.metadata
 import os
 import pkgutil
 import sys
+from collections import Counter
 from typing import Annotated
 
 import typer
+from typer.core import TyperGroup, TyperOption
 
 from galewatch.errors import InvalidInput, Unavailable
 
@@ -96,11 +98,27 @@ def application(chosen: str | None) -> typer.Typer:
     return app
 
 
+def _refuse_repeats(app: typer.Typer, words: list[str]) -> None:
+    """Refuses an option that takes one value and is given twice, of which the parser would keep the last."""
+    command = typer.main.get_command(app)
+    while True:
+        context = typer.Context(command, resilient_parsing=True)  # Other mistakes are reported later.
+        _, words, given = command.make_parser(context).parse_args(words)
+        for option, times in Counter(given).items():
+            if times > 1 and isinstance(option, TyperOption) and not (option.multiple or option.is_flag):
+                raise InvalidInput(f"{option.opts[0]} was given {times} times, and takes only one value")
+        if not (words and isinstance(command, TyperGroup) and words[0] in command.commands):
+            return
+        command, words = command.commands[words[0]], words[1:]
+
+
 def main() -> None:
     # Otherwise importing NumPy starts a spinning thread for each core, which nothing here uses.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
-        application(next((word for word in sys.argv[1:] if word != "--"), None))(prog_name="galewatch")
+        app = application(next((word for word in sys.argv[1:] if word != "--"), None))
+        _refuse_repeats(app, sys.argv[1:])
+        app(prog_name="galewatch")
     except (InvalidInput, Unavailable, OSError) as error:
         typer.echo(f"galewatch: {error}", err=True)
         sys.exit(2 if isinstance(error, InvalidInput) else 1)

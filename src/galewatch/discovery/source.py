@@ -17,6 +17,8 @@ DEFAULT = "default"
 SYSTEM_NAMESPACES_PREFIX = "kube-"
 """Kubernetes reserves it."""
 ALIASES_MAX = 64
+SOURCE_LABELS_MAX = 2
+"""A source adds up to this many labels of its own to those that it finds."""
 BUSY_WAIT_MAX_S = 60.0
 """A source that asks to be left alone for longer is asked again after this."""
 UNLISTED_S = 600.0
@@ -66,7 +68,7 @@ def agreed_labels(each: Iterable[Mapping[str, str]]) -> dict[str, str]:
         for name, value in sorted(set.intersection(*pairs) if pairs else ())
         if 0 < len(name) <= TEXT_MAX and len(value) <= TEXT_MAX
     )
-    return dict(islice(fitting, LABELS_MAX))
+    return dict(islice(fitting, LABELS_MAX - SOURCE_LABELS_MAX))
 
 
 def standing_label(values: set[str | None], was: str | None) -> str | None:

@@ -64,6 +64,9 @@ class Change(abc.ABC):
         labels(target)[PLACE_LABEL] = _place(self.collection, target)
         await self.api.write(self.collection, target)
 
+    def allows(self, param: str) -> bool:
+        return self.attempt.params.get(param) in ("yes", "true", 1)
+
     def check_identity(self, target: Object) -> None:
         """Declines an object that only has the name of the one that the action was decided for."""
         return

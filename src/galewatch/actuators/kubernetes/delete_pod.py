@@ -22,7 +22,7 @@ from galewatch.actuators.kubernetes.change import (
     is_terminating,
     labels,
 )
-from galewatch.actuators.kubernetes.eviction import Guard
+from galewatch.actuators.kubernetes.eviction import Guard, mark_against
 from galewatch.actuators.kubernetes.owners import EVICTING_LABEL, TURN_LABEL, Peers
 from galewatch.actuators.kubernetes.workloads import (
     BEGAN_ON_LABEL,
@@ -63,6 +63,8 @@ class DeletePod(WorkloadChange):
         if (node := pod["spec"].get("nodeName")) != (host := str(self.attempt.params.get("host", ""))):
             raise Declined(f"{name} is on {node or 'no node'}, and not on {host!r}")
         if not self.attempt.by_person and (why := await peers.protection(family)):
+            raise Declined(f"{name} {why}")
+        if why := mark_against(pod, self):
             raise Declined(f"{name} {why}")
         is_last = is_serving(pod) and not await peers.peer_in(family)
         if is_last and await self._broken_beside(pod, target) >= target["spec"]["replicas"] - 1:

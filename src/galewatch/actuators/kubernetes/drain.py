@@ -22,6 +22,7 @@ from galewatch.actuators.kubernetes.change import (
 )
 from galewatch.actuators.kubernetes.eviction import Guard, name_of
 from galewatch.actuators.kubernetes.owners import TURN_ANNOTATION
+from galewatch.actuators.kubernetes.ownership import hand_back_taints
 
 PODS_ANNOTATION = "galewatch.io/evicting"
 MIRROR_ANNOTATION = "kubernetes.io/config.mirror"
@@ -88,15 +89,12 @@ class Drain(_NodeChange):
             ("delete_emptydir_data", "would lose the data in an emptyDir", _has_empty_dir),
         ):
             names = [name_of(pod) for pod in pods if applies(pod) and not is_terminating(pod)]
-            if names and not self._allows(param):
+            if names and not self.allows(param):
                 objections.append(f'these pods {harm}, and the param {param} is not "yes": {some_of(names)}')
         return "; ".join(objections)
 
-    def _allows(self, param: str) -> bool:
-        return self.attempt.params.get(param) in ("yes", "true", 1)
-
     async def _evict_all(self, pods: list[Object], target: Object, is_first: bool) -> Reply:
-        guard = Guard(self, target, force=self._allows("force"), is_first=is_first)
+        guard = Guard(self, target, force=self.allows("force"), is_first=is_first)
         obstacles = [obstacle for pod in pods if (obstacle := await guard.evict(pod))]
         if (node := guard.refused_under) and taint.announce(node):
             await self.api.write(self.collection, node)
@@ -112,6 +110,11 @@ class Undrain(_NodeChange):
         _clear_progress(target)
         note = "the cordon is someone else's, so it stays" if taint.is_cordoned(target) else ""
         return Reply(Outcome.DONE, note)
+
+    async def tidy(self) -> None:
+        node = await self.read()
+        if not taint.is_drained(node) and hand_back_taints(node):
+            await self.api.write(self.collection, node)
 
 
 def _clear_progress(node: Object) -> None:

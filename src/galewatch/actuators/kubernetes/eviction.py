@@ -1,7 +1,7 @@
 """The one guard that every eviction passes, whichever verb asks for it.
 
 No pod goes that is its workload's last ready one, that nothing would recreate or, if the action is the
-agent's, that is protected. Nothing is remembered from one eviction to the next.
+agent's, that is protected or marked against disruption. Nothing is remembered from one eviction to the next.
 
 An eviction is conditional on the pod's UID and version, so the server takes only the pod that was judged. It
 cannot be made conditional on another object. So evictions go one at a time, each straight after reads which
@@ -16,22 +16,43 @@ import asyncio
 import time
 
 from galewatch.actuators.kubernetes.api import ApiError, Object, TooLate
-from galewatch.actuators.kubernetes.change import Change, controller, is_serving, is_terminating, labels
+from galewatch.actuators.kubernetes.change import (
+    Change,
+    annotations,
+    controller,
+    is_serving,
+    is_terminating,
+    labels,
+)
 from galewatch.actuators.kubernetes.mark import Mark
 from galewatch.actuators.kubernetes.owners import Peers
 
 # Reads that took longer than this license no eviction: the process may have been paused.
 CHECK_LIFETIME_S = 3.0
+OVERRIDE_PARAM = "ignore_do_not_disrupt"
+_MARKS = {
+    "cluster-autoscaler.kubernetes.io/safe-to-evict": "true",
+    "karpenter.sh/do-not-disrupt": "false",
+    "karpenter.sh/do-not-evict": "false",
+}
+"""The annotations by which autoscalers leave a pod alone, each with the one value that allows an eviction."""
 
 
 class Guard:
     """For one round of a running action. `target` is the object that bears its mark."""
 
     def __init__(
-        self, change: Change, target: Object, *, force: bool = False, is_first: bool = False
+        self,
+        change: Change,
+        target: Object,
+        *,
+        force: bool = False,
+        is_first: bool = False,
+        heeds_marks: bool = True,
     ) -> None:
         self._change, self._api, self._target = change, change.api, target
         self._force, self._is_first = force, is_first
+        self._heeds_marks = heeds_marks
         self._is_over = False
         self.lacks_peer = False
         """Whether a pod has stayed because it is its workload's last ready one."""
@@ -47,6 +68,8 @@ class Guard:
         if not self._force and (not controller(pod) or (family and family.is_orphaned)):
             return f"{name} has no controller to recreate it"
         if not self._change.attempt.by_person and (why := await peers.protection(family)):
+            return f"{name} {why}"
+        if self._heeds_marks and (why := mark_against(pod, self._change)):
             return f"{name} {why}"
         needs_peer = family is not None and is_serving(pod)
         peer = await peers.peer_in(family) if family and needs_peer else None
@@ -84,9 +107,25 @@ class Guard:
         return ""
 
 
+def mark_against(pod: Object, change: Change) -> str:
+    """Says why the pod's annotations keep this action from evicting it. Empty if they do not."""
+    if change.attempt.by_person or change.allows(OVERRIDE_PARAM) or not (marks := _marks_on(pod)):
+        return ""
+    return f'has the annotation {marks[0]}, and the param {OVERRIDE_PARAM} is not "yes"'
+
+
+def _marks_on(pod: Object) -> list[str]:
+    found = annotations(pod)
+    return [
+        f"{name}={found[name]}"
+        for name, allows in _MARKS.items()
+        if found.get(name, allows).lower() != allows
+    ]
+
+
 def name_of(pod: Object) -> str:
     return f"{pod['metadata']['namespace']}/{pod['metadata']['name']}"
 
 
 def _as_judged(pod: Object) -> object:
-    return labels(pod), controller(pod), is_serving(pod), is_terminating(pod)
+    return labels(pod), _marks_on(pod), controller(pod), is_serving(pod), is_terminating(pod)

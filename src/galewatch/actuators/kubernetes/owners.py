@@ -7,7 +7,7 @@ from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object, Page
 from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, labels
 from galewatch.actuators.kubernetes.mark import is_running_on
-from galewatch.actuators.kubernetes.pools import Candidate, pools
+from galewatch.actuators.kubernetes.pools import pool_of
 from galewatch.actuators.kubernetes.taint import is_closed
 
 PEERS_PAGE_SIZE = 20
@@ -45,9 +45,8 @@ def _doomed_in(*workloads: Object) -> dict[str, Turn]:
     return {labels(one).get(EVICTING_LABEL, ""): _turn_of(one) for one in workloads if is_running_on(one)}
 
 
-def _candidate(workload: Object) -> Candidate:
-    name, spec = workload["metadata"]["name"], workload["spec"]
-    return Candidate.of(name, controller(workload).get("name", ""), spec["template"], spec["replicas"])
+def _pool(workload: Object) -> str | None:
+    return pool_of(labels(workload), workload["spec"]["template"])
 
 
 class Family(NamedTuple):
@@ -63,8 +62,7 @@ class Family(NamedTuple):
     """Its owner is of an operator's own kind."""
     workload: str | None = None
     """Its UID."""
-    is_single: bool = False
-    """It wants one pod at most, and so may be in a pool."""
+    pool: str | None = None
     is_orphaned: bool = False
     """The pod's controller is being deleted, and leaves its pods behind."""
     doomed: Mapping[str, Turn] = {}
@@ -123,8 +121,8 @@ class Peers:
         So it relies only on later ones: none rely on each other's pods, and none wait for each other.
         """
         peer = await self._search(family)
-        if peer is None and family.is_single and (pool := await self._pool_of(family)):
-            return await self._search(pool)
+        if peer is None and family.pool:
+            return await self._search(await self._pool_of(family))
         return peer
 
     async def reread(self, pod: Object | None) -> Object | None:
@@ -154,26 +152,15 @@ class Peers:
                     return pod
         return None
 
-    async def _pool_of(self, family: Family) -> Family | None:
+    async def _pool_of(self, family: Family) -> Family:
         """The pods of all the workloads that stand in for this one."""
         namespace, apps = family.namespace, f"apis/apps/v1/namespaces/{family.namespace}"
-        try:
-            budgets = await self._api.items(f"apis/policy/v1/namespaces/{namespace}/poddisruptionbudgets")
-        except ApiError as error:
-            if error.status != 403:
-                raise
-            return None
-        if not budgets:
-            return None
         workloads = [
             each
             for plural in ("deployments", "statefulsets")
             for each in await self._api.items(f"{apps}/{plural}")
         ]
-        candidates = {each["metadata"]["uid"]: _candidate(each) for each in workloads}
-        found = pools((each["spec"].get("selector", {}) for each in budgets), candidates)
-        if not (members := {uid for pool in found if family.workload in pool for uid in pool}):
-            return None
+        members = {each["metadata"]["uid"] for each in workloads if _pool(each) == family.pool}
         revisions = await self._api.items(f"{apps}/replicasets")
         kin = {each["metadata"]["uid"] for each in revisions if controller(each).get("uid") in members}
         return Family(namespace, "", frozenset(members | kin), doomed=_doomed_in(*workloads))
@@ -216,7 +203,7 @@ class Peers:
             alone | kin,
             labels(workload).get(PROTECTED_LABEL),
             workload=workload["metadata"]["uid"],
-            is_single=workload["spec"]["replicas"] <= 1,
+            pool=_pool(workload),
             is_orphaned="orphan" in found["metadata"].get("finalizers", ()),
             doomed=_doomed_in(workload),
         )

@@ -1,4 +1,4 @@
-"""Keeps a rollback or a scale from getting in the way of the tool that deploys the fix.
+"""Keeps a rollback, a scale or a drain from getting in the way of the tools that manage the same objects.
 
 The API server records which *manager* set each field (`managedFields`). A server-side apply, as by Helm 4,
 Flux or Argo CD, fails if it would change another manager's field, and removes only fields of its own. A
@@ -10,10 +10,14 @@ That takes a second write: the server gives the fields that a write changes to t
 import json
 from typing import Any
 
+import msgspec
+
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Object
 from galewatch.actuators.kubernetes.change import annotations
 
 LAST_APPLIED_ANNOTATION = "kubectl.kubernetes.io/last-applied-configuration"
+TAINTS_MANAGERS_ANNOTATION = "galewatch.io/taints-of"
+"""On a drained node: who managed its taints before the drain, as a list of `[manager, operation]`."""
 COUNTS = {"f:replicas", "f:maxReplicas"}
 MERGE_KEYS = {
     **dict.fromkeys(("containers", "initContainers", "env", "volumes", "imagePullSecrets"), "name"),
@@ -54,6 +58,49 @@ def hand_back_count(scaled: Object) -> bool:
         if rest := {name: inner for name, inner in fields.pop("f:spec").items() if name not in COUNTS}:
             fields["f:spec"] = rest
     return bool(ours)
+
+
+def note_taints_managers(node: Object) -> None:
+    """Call it before a change of the taints. They are one field, so whoever changes one takes them all."""
+    others = [
+        [entry.get("manager", ""), entry["operation"]]
+        for entry in node["metadata"].get("managedFields", ())
+        if _has_taints(entry) and entry.get("manager") != FIELD_MANAGER
+    ]
+    if others:
+        annotations(node)[TAINTS_MANAGERS_ANNOTATION] = json.dumps(others)
+
+
+def hand_back_taints(node: Object) -> bool:
+    """Edits the node in memory. False if there was nothing to hand back."""
+    entries, noted = (
+        node["metadata"].get("managedFields", []),
+        annotations(node).pop(TAINTS_MANAGERS_ANNOTATION, None),
+    )
+    ours = [entry for entry in entries if _has_taints(entry) and entry.get("manager") == FIELD_MANAGER]
+    for entry in ours:
+        del entry["fieldsV1"]["f:spec"]["f:taints"]
+        if not entry["fieldsV1"]["f:spec"]:
+            del entry["fieldsV1"]["f:spec"]
+    for manager, operation in _managers_in(noted) if ours else ():
+        heir = {"manager": manager, "operation": operation, "apiVersion": "v1", "fieldsType": "FieldsV1"}
+        # The server drops the entry of a manager that is left with no field.
+        found = [entry for entry in entries if heir.items() <= entry.items() and "subresource" not in entry]
+        entries += [] if found else [heir]
+        inheriting: Object = found[0] if found else heir
+        inheriting.setdefault("fieldsV1", {}).setdefault("f:spec", {})["f:taints"] = {}
+    return bool(ours or noted)
+
+
+def _managers_in(annotation: str | None) -> list[tuple[str, str]]:
+    try:
+        return msgspec.json.decode(annotation or "[]", type=list[tuple[str, str]])
+    except msgspec.DecodeError:
+        return []  # Someone has edited it. With no manager, anyone may set the taints.
+
+
+def _has_taints(entry: Object) -> bool:
+    return "f:taints" in entry.get("fieldsV1", {}).get("f:spec", {})
 
 
 def another_set_count(scaled: Object) -> bool:

@@ -8,6 +8,7 @@ from galewatch.actuators.kubernetes.change import (
     annotations,
     labels,
 )
+from galewatch.actuators.kubernetes.needs import check_can_start
 from galewatch.actuators.kubernetes.templates import RESTART_ANNOTATION, digest_of
 from galewatch.actuators.kubernetes.workloads import (
     BEGAN_ON_LABEL,
@@ -26,6 +27,7 @@ class Restart(WorkloadChange):
     async def edit(self, target: Object) -> Reply:
         if standstill := self._workload(target).standstill or _partition(target):
             raise Declined(standstill)
+        await check_can_start(self.api, target, target["spec"]["template"], "a new pod")
         annotations(target["spec"]["template"])[RESTART_ANNOTATION] = wall_time.now().isoformat()
         labels(target)[RESTARTING_LABEL] = _restart_in(target)
         note_template(target)

@@ -10,16 +10,15 @@ from galewatch.actuators.kubernetes.change import (
     is_overdue,
     is_terminating,
     labels,
-    some_of,
 )
 from galewatch.actuators.kubernetes.eviction import Guard
+from galewatch.actuators.kubernetes.needs import check_can_start
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
 from galewatch.actuators.kubernetes.templates import PUSH_SEPARATOR, Template, before_any_push
 from galewatch.actuators.kubernetes.workloads import Leftover, WorkloadChange
 
 LAST_ROLLBACK_LABEL = "galewatch.io/last-rollback"
 EVICTED_ANNOTATION = "galewatch.io/evicted"  # Such as "db-2=UID db-1=UID", while a rollback runs.
-REFERENCE_FIELDS = {"configMap", "configMapRef", "configMapKeyRef", "secret", "secretRef", "secretKeyRef"}
 
 
 def rollback_label(bad: object, good: object, revision: int) -> str:
@@ -55,13 +54,7 @@ class Rollback(WorkloadChange):
             return Reply(Outcome.OVERRULED, f"someone put version {self._bad!r} back after its last rollback")
         history = await workload.history()
         template = self._template_to_restore(history, workload.kind)
-        # A deployer deletes what its release no longer uses, and the agent has no right to look for it.
-        doubtful = sorted(_references(template) - _references(target["spec"]["template"]))
-        if doubtful and target["spec"].get("strategy", {}).get("type") == "Recreate":
-            raise Declined(
-                f"it would stop every pod first, and version {self._good!r} needs {some_of(doubtful)},"
-                " which may have been deleted"
-            )
+        await check_can_start(self.api, target, template, f"version {self._good!r}")
         note_as_applied(target, template)
         target["spec"]["template"] = template
         annotations(target).pop(EVICTED_ANNOTATION, None)
@@ -114,6 +107,7 @@ class Rollback(WorkloadChange):
         """A StatefulSet replaces no pod while any is broken, so this evicts one. Returns why not, if so.
 
         Each name is evicted once, whatever comes back. Noting that first fails if the rollback has ended.
+        No mark against disruption stops a rollout, so none keeps a broken pod of the bad version.
         """
         evicted = dict(
             pair.partition("=")[::2] for pair in annotations(target).get(EVICTED_ANNOTATION, "").split()
@@ -136,7 +130,7 @@ class Rollback(WorkloadChange):
             await self.api.write(self.collection, target)
         elif evicted[pod["name"]] != pod["uid"]:
             return f"{pod['name']} was evicted, came back on the same version, and is not ready"
-        obstacle = await Guard(self, target).evict(broken.pod)
+        obstacle = await Guard(self, target, heeds_marks=False).evict(broken.pod)
         return obstacle and f"{pod['name']} holds the rollout up; {obstacle}"
 
     def _is_bad(self, template: Object) -> bool:
@@ -169,16 +163,3 @@ class Rollback(WorkloadChange):
             return template
         skipped = f"version {versions[number]!r}" if template else "deleted"
         raise Declined(f"going back to {good!r} would skip revision {number} ({skipped}), which may be sound")
-
-
-def _references(part: object) -> set[str]:
-    """The names of the ConfigMaps and Secrets without which a template's pods cannot start."""
-    if isinstance(part, list):
-        return set[str]().union(*map(_references, part))
-    if not isinstance(part, dict):
-        return set()
-    return _references(list(part.values())) | {
-        reference.get("name") or reference.get("secretName", "")
-        for field in REFERENCE_FIELDS
-        if isinstance(reference := part.get(field), dict) and not reference.get("optional")
-    }

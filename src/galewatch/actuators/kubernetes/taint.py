@@ -12,6 +12,7 @@ Releases up to 0.7.0 drained by a cordon, and a node may still be under such a d
 
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Object
 from galewatch.actuators.kubernetes.change import annotations
+from galewatch.actuators.kubernetes.ownership import note_taints_managers
 
 TAINT_KEY = "galewatch.io/drained"
 TAINT_ANNOTATION = "galewatch.io/tainted-by"
@@ -29,6 +30,7 @@ def close(node: Object, action: str) -> None:
 def reopen(node: Object) -> None:
     """Edits the node in memory. Other taints, and a cordon that is someone else's, stay."""
     spec = node["spec"]
+    note_taints_managers(node)
     if is_cordoned(node) and CORDON_ANNOTATION in annotations(node) and not _another_cordoned(node):
         del spec["unschedulable"]
     spec["taints"] = [taint for taint in spec.get("taints", ()) if not _is_ours(taint)]
@@ -40,12 +42,14 @@ def announce(node: Object) -> bool:
     """Edits a closed node in memory. False if it has a taint with that key already."""
     taints = node["spec"].setdefault("taints", [])
     if is_new := all(taint["key"] != ANNOUNCEMENT["key"] for taint in taints):
+        note_taints_managers(node)
         taints.append(dict(ANNOUNCEMENT))
     return is_new
 
 
 def end_announcement(node: Object) -> None:
     if taints := node["spec"].get("taints"):
+        note_taints_managers(node)
         taints[:] = [taint for taint in taints if not ANNOUNCEMENT.items() <= taint.items()]
 
 

@@ -10,10 +10,10 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
-from galewatch.actuators.kubernetes.pools import Candidate
+from galewatch.actuators.kubernetes.identity import NAMING_NAMESPACE
+from galewatch.actuators.kubernetes.pools import pool_of
 from galewatch.actuators.kubernetes.workloads import WORKLOADS
 from galewatch.discovery.kubernetes import objects
-from galewatch.discovery.kubernetes.budgets import Budgets
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.nodes import Nodes
 from galewatch.discovery.kubernetes.objects import WorkloadKey
@@ -25,8 +25,8 @@ from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found, 
 from galewatch.discovery.table import Changed, Table
 from galewatch.ingest.subjects import first
 from galewatch.policy.inventory import Rollout, Service, Tenant
+from galewatch.policy.source_labels import CLUSTER
 
-BUDGET = "PodDisruptionBudget"
 NAME_CHARACTERS_MAX = 1024
 DEPENDENCIES_MAX = 1000
 EDITS_WAITING_MAX = 50
@@ -54,6 +54,7 @@ class _Workload(NamedTuple):
     least_pods: int
     spec: Spec
     labels: dict[str, str]
+    pool: str | None
 
 
 class Fleet:
@@ -72,7 +73,8 @@ class Fleet:
         self._pods_on = defaultdict[str, dict[str, Pod]](dict)
         self._images_of = defaultdict[WorkloadKey, Counter[tuple[str, str]]](Counter)
         """How many pods have each revision and images."""
-        self._budgets = Budgets()
+        self._cluster: dict[str, str] = {}
+        """The label that names this cluster, which every subject gets."""
         # What they have touched since the last `find`.
         self._changed = Changed()
         self._touched_namespaces: set[str] = set()
@@ -95,8 +97,6 @@ class Fleet:
     def keys(self, kind: str) -> set[str]:
         if kind == "Node":
             return set(self._nodes.by_name)
-        if kind == BUDGET:
-            return self._budgets.keys()
         if kind in ("Pod", "Namespace"):
             return set(self._pods if kind == "Pod" else self._namespaces)
         return {
@@ -131,17 +131,15 @@ class Fleet:
                 found.least_pods,
                 spec,
                 agreed_labels([labels]),
+                pool_of(labels, found.spec.template),
             )
-            name, operator = found.metadata.name, found.metadata.controller.name
-            candidate = Candidate.of(name, operator, found.spec.template, spec.replicas)
-            self._budgets.set_workload((kind, key), candidate)
             if workload != old:
                 self._set_workload((kind, key), workload, bool(old and old.spec.template != spec.template))
-        elif isinstance(found, objects.Budget):
-            self._budgets.set_budget(key, found.spec.selector)
         elif isinstance(found, objects.Node):
-            self._nodes.put(found)
+            self._nodes.put(found, now)
         else:
+            if key == NAMING_NAMESPACE:
+                self._set_cluster(found.metadata.uid)
             protected = is_protected(labels.get(PROTECTED_LABEL), key.startswith(SYSTEM_NAMESPACES_PREFIX))
             namespace = _Namespace(first(self._keys.tenant, labels) or key, protected, labels)
             if namespace != (was := self._namespaces.get(key)):
@@ -158,15 +156,18 @@ class Fleet:
         elif kind == "Namespace":
             self._namespaces.pop(key, None)
             self._touched_namespaces.add(key)
-        elif kind == BUDGET:
-            self._budgets.set_budget(key, None)
         elif kind in WORKLOADS:
-            self._budgets.set_workload((kind, key), None)
             self._workloads.pop((kind, key), None)
             self._later_edits.pop((kind, key), None)
             self._touch(key)
         else:
             self._set_revision(kind, key, None)
+
+    def _set_cluster(self, uid: str) -> None:
+        if uid and uid != self._cluster.get(CLUSTER):
+            self._cluster = {CLUSTER: uid}
+            self._nodes.touched.update(self._nodes.by_name)
+            self._touched_namespaces.update(self._namespaces, [NAMING_NAMESPACE])
 
     def _touch(self, service: str, *pods: str) -> None:
         self._changed.services[service].update(pods)
@@ -233,6 +234,7 @@ class Fleet:
                 self._touch(name)
         if not 0 <= now - self._revisited_at < REVISIT_EVERY_S:
             self._revisited_at = now
+            self._nodes.expire_conditions(now)
             for name in self._timed:
                 self._touch(name)
         while (
@@ -242,8 +244,6 @@ class Fleet:
             del self._deleted_at[oldest]
         self._work_out_hosts()
         self._work_out_tenants(logged)
-        for _, name in self._budgets.work_out():
-            self._touch(name)
         deploys = {
             name: deploy for name in self._changed.services if (deploy := self._work_out(name, logged, now))
         }
@@ -257,7 +257,8 @@ class Fleet:
         self._changed.hosts, self._nodes.touched = self._nodes.touched, set()
         for name in sorted(self._changed.hosts):
             was_listed = name in hosts
-            _set(hosts, name, self._nodes.host(name))
+            host = self._nodes.host(name)
+            _set(hosts, name, host and replace(host, labels=host.labels | self._cluster))
             if was_listed != (name in hosts):
                 for key, pod in self._pods_on.get(name, {}).items():
                     self._touch(pod.workload[1], key)
@@ -275,7 +276,7 @@ class Fleet:
                 name,
                 bool(self._keys.tenant),
                 name in protected,
-                labels=self._tenants_labels(labels, logged.tenants.get(name)),
+                labels=self._tenants_labels(labels, logged.tenants.get(name)) | self._cluster,
             )
             for name, labels in labels_of.items()
         }
@@ -326,8 +327,8 @@ class Fleet:
             protected=is_protected(workload.protected, namespace.protected),
             rollout=self._rollout(name, release, census, now),
             templates=release.owners,
-            pool=self._budgets.pool_of(key),
-            labels=workload.labels,
+            pool=workload.pool and f"{name.partition('/')[0]}/{workload.pool}",
+            labels=workload.labels | self._cluster,
         )
         if is_reinstalled or self._instances[name].ended or name in self._rollouts:
             self._timed.add(name)

@@ -1,5 +1,6 @@
-"""The labels that give racks, groups and tenants."""
+"""A Kubernetes source's options: the labels that give racks, groups and tenants, and a heartbeat's life."""
 
+from typing import Annotated
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -17,6 +18,8 @@ class LabelKeys(msgspec.Struct, frozen=True):
         default_factory=lambda: ["galewatch.io/group", "app.kubernetes.io/part-of"]
     )
     tenant: list[str] = []
+    heartbeat_s: Annotated[float, msgspec.Meta(gt=0, le=1e10)] = 900.0
+    """How long a Node's condition counts after its last heartbeat. The usual writers send one every 300 s."""
 
     @classmethod
     def parse(cls, query: str) -> "LabelKeys":
@@ -24,6 +27,15 @@ class LabelKeys(msgspec.Struct, frozen=True):
         given = dict(parse_qsl(query, keep_blank_values=True))
         if unknown := given.keys() - set(cls.__struct_fields__):
             raise InvalidInput(
-                f"a Kubernetes source takes rack=, group= and tenant=, and not {min(unknown)!r}"
+                f"a Kubernetes source takes rack=, group=, tenant= and heartbeat_s=, and not {min(unknown)!r}"
             )
-        return cls(**{name: list(filter(None, keys.split(","))) for name, keys in given.items()})
+        values = {
+            name: text if name == "heartbeat_s" else list(filter(None, text.split(",")))
+            for name, text in given.items()
+        }
+        try:
+            return msgspec.convert(values, cls, strict=False)
+        except msgspec.ValidationError:
+            raise InvalidInput(
+                f"heartbeat_s must be a number of seconds above 0, and not {given['heartbeat_s']!r}"
+            ) from None

@@ -1,11 +1,13 @@
 """The few fields that discovery reads of each kind of object. The decoder skips the rest."""
 
+from collections.abc import Sequence
 from datetime import datetime
 from typing import Any
 
 import msgspec
 from msgspec import field
 
+from galewatch.actuators.kubernetes.taint import CORDON_ANNOTATION
 from galewatch.actuators.kubernetes.templates import HASH_LABEL, Template, digest_of
 from galewatch.actuators.kubernetes.workloads import REVISION_LABEL
 
@@ -23,6 +25,7 @@ class Fields(msgspec.Struct, rename="camel", gc=False):
 class Metadata(Fields):
     name: str = ""
     namespace: str = ""
+    uid: str = ""
     resource_version: str = ""
     labels: dict[str, str] = {}
 
@@ -42,12 +45,16 @@ class _Condition(Fields):
     status: str
 
 
+class NodeCondition(_Condition):
+    last_heartbeat_time: datetime | None = None
+
+
 class _Status(Fields):
-    conditions: list[_Condition] = []
+    conditions: Sequence[_Condition] = []
 
     @property
     def is_ready(self) -> bool:
-        return _Condition("Ready", "True") in self.conditions
+        return any(condition.type == "Ready" and condition.status == "True" for condition in self.conditions)
 
 
 class _Address(Fields):
@@ -55,10 +62,31 @@ class _Address(Fields):
 
 
 class _NodeStatus(_Status):
+    conditions: Sequence[NodeCondition] = []
     addresses: list[_Address] = []
 
 
+class _Taint(Fields):
+    key: str = ""
+
+
+class _NodeSpec(Fields):
+    unschedulable: bool = False
+    taints: list[_Taint] = []
+
+
+class _NodeAnnotations(Fields):
+    cordoned_by: str = field(default="", name=CORDON_ANNOTATION)
+
+
+class _NodeMetadata(Metadata):
+    deletion_timestamp: str | None = None
+    annotations: _NodeAnnotations = field(default_factory=_NodeAnnotations)
+
+
 class Node(Object):
+    metadata: _NodeMetadata
+    spec: _NodeSpec = field(default_factory=_NodeSpec)
     status: _NodeStatus = field(default_factory=_NodeStatus)
 
 
@@ -134,16 +162,6 @@ class Pod(Object):
         ip = f"[{self.status.ip}]" if ":" in self.status.ip else self.status.ip
         ports = (port.container_port for container in self.spec.containers for port in container.ports)
         return [f"{ip}:{port}" for port in dict.fromkeys(ports)] if ip else []
-
-
-class _BudgetSpec(Fields):
-    selector: dict[str, Any] = {}
-
-
-class Budget(Object):
-    """A PodDisruptionBudget."""
-
-    spec: _BudgetSpec = field(default_factory=_BudgetSpec)
 
 
 class _RevisionAnnotations(Fields):

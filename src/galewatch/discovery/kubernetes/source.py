@@ -15,9 +15,9 @@ from galewatch.actuators.kubernetes.api import WATCH_S, Api, ApiError, Connector
 from galewatch.actuators.kubernetes.change import LIVE_PODS
 from galewatch.discovery import node_conditions
 from galewatch.discovery.kubernetes.cursor import Cursor, Rewound
-from galewatch.discovery.kubernetes.fleet import BUDGET, Fleet
+from galewatch.discovery.kubernetes.fleet import Fleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
-from galewatch.discovery.kubernetes.objects import Budget, Node, Object, Pod, Revision, Workload
+from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Revision, Workload
 from galewatch.discovery.source import BUSY_WAIT_MAX_S, Found, SourceFailed
 from galewatch.discovery.table import Table
 from galewatch.policy.schema import Policy
@@ -32,7 +32,6 @@ OVERDUE_S = WATCH_S + 5
 """A server that is alive has ended a watch by then."""
 RELIST_EVERY_S = 3600.0
 """It bounds the harm of a restore that the check after each watch cannot see."""
-BUDGETS_RETRY_S = 60.0
 FORBIDDEN, EXPIRED = 403, 410
 RBAC_HINT = ". Apply this release's examples/kubernetes/rbac.yaml"
 
@@ -58,7 +57,6 @@ _KINDS = (
     _Kind("StatefulSet", "apis/apps/v1/statefulsets", Workload),
     _Kind("ReplicaSet", "apis/apps/v1/replicasets", Revision),
     _Kind("ControllerRevision", "apis/apps/v1/controllerrevisions", Revision),
-    _Kind(BUDGET, "apis/policy/v1/poddisruptionbudgets", Budget),
     _Kind("Pod", "api/v1/pods", Pod, f"{LIVE_PODS},spec.nodeName!="),
 )
 
@@ -122,9 +120,6 @@ class KubernetesSource:
                     await asyncio.sleep(GATHER_S)  # A proxy may end every watch at once.
             except (ApiError, Unreachable) as error:
                 is_forbidden = isinstance(error, ApiError) and error.status == FORBIDDEN
-                if is_forbidden and kind.name == BUDGET:
-                    await self._do_without_budgets(error)
-                    continue
                 self._unlisted.add(kind.name)
                 if not (isinstance(error, ApiError) and error.status == EXPIRED and pause_s == RETRY_S):
                     hint = RBAC_HINT if is_forbidden else ""
@@ -134,16 +129,6 @@ class KubernetesSource:
                     )
                 await asyncio.sleep(pause_s)
                 pause_s = min(2 * pause_s, RETRY_MAX_S)
-
-    async def _do_without_budgets(self, error: Exception) -> None:
-        """With no budgets there are no pools, which only holds more drains back. So the rest goes on."""
-        log.warning("workloads that share a disruption budget cannot be found: %s%s", error, RBAC_HINT)
-        for key in self._fleet.keys(BUDGET):
-            self._fleet.remove(BUDGET, key)
-        self._unlisted.discard(BUDGET)
-        self._failures.pop(BUDGET, None)
-        self._answered_at.pop(BUDGET, None)
-        await asyncio.sleep(BUDGETS_RETRY_S)
 
     async def _wait_out(self, kind: _Kind, error: ApiError) -> None:
         self._failures[kind.name] = SourceFailed(f"{kind.name}s: {error}", is_busy=True)
