@@ -10,7 +10,12 @@ actions:
   drain_for_reset: {target: host, verb: drain_host, when: [{condition: deadlocked, is: firing}], settles_s: 30}
   # Only while the node is wholly drained. A drain that fails, is refused or is undone pages instead.
   power_cycle:
-    {target: host, after: drain_for_reset, when: [{condition: deadlocked, is: firing}], actuator: scripts, settles_s: 900}
+    target: host
+    select: [galewatch.io/taken-out=]  # Not a node that someone else has cordoned or is removing.
+    after: drain_for_reset
+    when: [{condition: deadlocked, is: firing}]
+    actuator: scripts
+    settles_s: 900
   undrain_for_reset:
     {target: host, verb: undrain_host, undoes: drain_for_reset, when: [{condition: deadlocked, is: clear}]}
 rules:

@@ -9,7 +9,13 @@ conditions:
   wants_reboot: {signal: reboot_required, fires: {above: 0.5}, clears: {below: 0.5}}
 actions:
   # One command drains, reboots and reopens. As a ladder, the reboot would follow a drain that failed too.
-  reboot: {target: host, when: [{condition: wants_reboot, is: firing}], actuator: scripts, timeout_s: 3600, settles_s: 900}
+  reboot:
+    target: host
+    select: [galewatch.io/taken-out=]  # Not a Kubernetes node that someone else has cordoned or is removing.
+    when: [{condition: wants_reboot, is: firing}]
+    actuator: scripts
+    timeout_s: 3600
+    settles_s: 900
 rules:
   weekend_nights: {type: window, actions: [reboot], days: [sat, sun], from: "02:00", to: "05:00", zone: Europe/Oslo}
   # A node that has waited a minute for its turn pages. Give your receivers `page!=one_at_a_time`.

@@ -238,10 +238,11 @@ def test_init_takes_the_fleet_from_prometheuss_targets(tmp_path):
         found = eventually(lambda: (one := init(next(folders)))["hosts"] and one, "Prometheus to load them")
 
     assert [(host["id"], host["rack"]) for host in found["hosts"]] == [("a", "r1"), ("b", "default")]
+    labels = web | {"job": "all"}  # This Prometheus is young, so a target that disputes them may yet come.
     assert found["services"] == [
         {"id": "web", "group": "front", "tenant": "shop", "hosts": ["a", "b"], "version": "v7"}
         | {"version_by_label": True, "unconfirmed": True, "gone": ["a", "b"]}  # Its targets are dead.
-        | {"labels": web | {"job": "all"}}
+        | {"labels": labels | {f"galewatch.io/or/{name}": "" for name in ("job", "service", "version")}}
     ]
 
 

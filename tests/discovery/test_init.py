@@ -50,3 +50,16 @@ def test_it_warns_of_queries_that_have_no_prometheus(tmp_path):
     (tmp_path / "policy.yaml").write_bytes(starter_policy_text())
     assert "settings set prometheus" in init_with(tmp_path, "--policy", tmp_path / "policy.yaml").stderr
     assert not json.loads((tmp_path / "cluster/cluster.json").read_text()).keys() & {"prometheus", "shadow"}
+
+
+@pytest.mark.parametrize(
+    ("words", "option"),
+    [
+        (["init", "DIR", "--from", "east.json", "--from=west.json"], "--from"),
+        (["init", "DIR", "--prometheus", "http://east", "--prometheus", "http://west"], "--prometheus"),
+        (["settings", "show", "--cluster", "east.json", "--cluster", "west.json"], "--cluster"),
+    ],
+)
+def test_3012_an_option_with_one_value_is_refused_if_it_is_repeated(words, option):
+    done = galewatch(*words)
+    assert done.returncode == 2 and f"{option} was given 2 times" in done.stderr

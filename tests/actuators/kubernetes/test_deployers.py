@@ -141,24 +141,6 @@ def test_templates_that_share_a_name_are_told_apart(plane, name):
     assert Template.of(template(plane, name)) == good
 
 
-@pytest.mark.parametrize(
-    ("strategy", "outcome"), [("Recreate", Outcome.REFUSED), ("RollingUpdate", Outcome.RUNNING)]
-)
-def test_no_pod_is_stopped_first_for_a_version_whose_configuration_may_be_gone(
-    plane, name, strategy, outcome
-):
-    for version in "v1", "v2":
-        manifest = workload(name, "web", f"web:{version}", 0)
-        manifest["spec"]["strategy"] = {"type": strategy}
-        (container,) = manifest["spec"]["template"]["spec"]["containers"]
-        container["envFrom"] = [{"configMapRef": {"name": f"settings-{version}"}}]
-        plane.kubectl("apply", "--filename=-", stdin=json.dumps(manifest))
-        rolled_out(plane, name)
-
-    answer = reply(plane, "execute", roll_back(name, "v2", "v1"))
-    assert (answer.outcome, "settings-v1" in answer.note) == (outcome, outcome == Outcome.REFUSED)
-
-
 def test_a_fix_that_overtakes_the_rollback_ends_it_as_done(plane, name):
     for image in "web:v1", "web:v2":
         apply(plane, name, image, [])

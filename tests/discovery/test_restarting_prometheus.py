@@ -1,0 +1,53 @@
+"""Five real machines follow a real Prometheus that forgets its targets and their health, as at a restart."""
+
+import urllib.request
+
+import yaml
+
+from galewatch.policy.source_labels import other_values
+from tests.cluster import running_cluster, samples
+from tests.discovery.scene import listed
+from tests.monitoring import node_exporter, prometheus
+from tests.programs import eventually
+
+
+def config(exporter, h1_every):
+    def job(name, every, *labels):
+        targets = [{"targets": [exporter], "labels": each} for each in labels]
+        return {"job_name": name, "scrape_interval": every, "static_configs": targets}
+
+    jobs = [
+        job("shop-h1", h1_every, {"host": "h1", "service": "shop"}),
+        job("shop-h2", "2s", {"host": "h2", "service": "shop"}),
+        job("others", "2s", *({"host": f"h{number}"} for number in range(3, 21))),
+    ]
+    return {"scrape_configs": jobs}
+
+
+def test_3026_a_services_last_host_is_kept_until_it_has_been_scraped_again(tmp_path):
+    def reload(new):
+        (tmp_path / "prometheus/config.yml").write_text(yaml.safe_dump(new))
+        urllib.request.urlopen(f"http://{address}/-/reload", b"").close()
+
+    def shop():
+        return listed(cluster, "services").get("shop", {"unconfirmed": True})
+
+    with (
+        node_exporter(tmp_path / "exporter") as exporter,
+        prometheus(tmp_path / "prometheus", config(exporter, "2s"), "--web.enable-lifecycle") as address,
+        running_cluster(tmp_path, extra=["--from", f"http://{address}/api/v1/targets"]) as cluster,
+    ):
+        eventually(lambda: not shop().keys() & {"unconfirmed", "gone"}, "both instances to be scraped")
+        assert other_values(shop()["labels"]) == {"instance": "", "service": ""}  # The server is young.
+        cluster.send(samples("hw_errors", 50, host="h2"))
+        cluster.decided("drain_host", "h2")
+        reload({})
+        eventually(lambda: shop().get("unconfirmed"), "the targets to go")
+        reload(config(exporter, "10y"))
+        eventually(lambda: not shop().get("unconfirmed"), "h2 to be scraped")
+
+        cluster.send(samples("hw_errors", 50, host="h1"))
+        decision = eventually(
+            lambda: [one for one in cluster.decisions() if one["subject"] == "h1"], "a decision"
+        )[0]
+        assert decision.get("rule") == "last_host"
