@@ -1,5 +1,7 @@
 # What an absent target still says
 
+This rule was replaced in 0.10.0 by [one that logs both readings](two-stories-of-a-missing-target.md).
+
 [Bug 2210](bug-2210-a-partial-list-changes-labels.md) showed that a late job changed labels. [The earlier rule](partial-target-lists.md) kept a rack, group, tenant or protection only if no listed target had one.
 A seeded test with targets that disagree showed all of those changing, and versions too: the old code failed all 40 seeds.
 

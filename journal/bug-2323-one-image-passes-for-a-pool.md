@@ -14,8 +14,6 @@ Three databases with one image and no command passed too. It is what was left of
 | Trust any workloads of one owner | An operator may run a web server, a worker and a scheduler from one image |
 
 **What stays open.** Shards that are numbered copies, with one environment and one budget, are the same objects as a pool's daemons. Only the program knows if its data is replicated.
-They are evicted as far as their budget allows. `tests/known_bugs/test_numbered_shards.py` has the expected failure.
-
-**Test.** `tests/discovery/test_pools.py`, the tests named for this bug.
+They are evicted as far as their budget allows. So [a label now declares a pool](leaving-alone-in-kubernetes.md#the-rest), and this comparison is gone.
 
 **Cost.** Discovery serialises and hashes part of each one-pod workload's template. Not timed. Daemons that are named by words are no pool now, and hold up their nodes' drains.

@@ -1,6 +1,6 @@
 # Bug 2382: a departed target withholds a new label
 
-Narrowed: `tests/known_bugs/test_removed_targets.py` shows what is left. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
+This fix left part of the bug, and [a later rule](two-stories-of-a-missing-target.md) replaced it. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
 
 A label put on all of a host's targets was ignored for ten minutes after any other target of that host left. So the host was drained under `hold --select maintenance=true`, with no page.
 
@@ -12,6 +12,6 @@ A follower also [notes which labels are disputed](absent-targets.md#targets-that
 
 **Runs.** With Prometheus 3.5 the host was drained before the fix, and is held after it. The control passes, as do the three variants of 2210.
 
-**Test.** `tests/discovery/test_departed_targets.py`. Its seeded test of edits failed 58 of 60 seeds before.
+**Test.** A seeded test of edits failed 58 of 60 seeds before.
 
 **Cost.** See [the design](absent-targets.md#targets-that-left-for-good).

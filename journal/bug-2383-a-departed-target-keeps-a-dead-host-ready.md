@@ -1,6 +1,6 @@
 # Bug 2383: a departed target keeps a dead host ready
 
-Narrowed: `tests/known_bugs/test_removed_targets.py` shows what is left. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
+This fix left part of the bug, and [a later rule](two-stories-of-a-missing-target.md) replaced it. It came with [the fix of 2210](absent-targets.md), and was in no release. Found by a model-run tester.
 
 A host whose targets failed in different polls stayed ready for up to ten minutes if another of its targets had lately left. So dead hosts widened a budget: three drains where one was allowed.
 
@@ -12,6 +12,6 @@ Never counting an absent target is simpler, and was only reasoned about. A late 
 
 **Runs.** With Prometheus 3.5 and 10 of 20 hosts dead, 20 were listed as ready and three were drained. Now 10 are, and one is drained, as in the control.
 
-**Test.** `tests/discovery/test_departed_targets.py`. Its seeded test of failures and departures failed all 30 seeds before.
+**Test.** A seeded test of failures and departures failed all 30 seeds before.
 
 **Cost.** One more number for each target, [timed with 2382](absent-targets.md#targets-that-left-for-good).

@@ -251,8 +251,9 @@ def run_daemons(plane, namespace, *nodes):
     return names
 
 
-def test_a_daemon_is_evicted_only_while_another_under_its_budget_serves(plane, name):
+def test_a_daemon_is_evicted_only_while_another_of_its_pool_serves(plane, name):
     here, *others = run_daemons(plane, name, name, "elsewhere", "elsewhere")
+    plane.kubectl("label", "deployments", "--all", "-n", name, "galewatch.io/pool=disks")
     for other in others:
         set_ready(plane, name, other, False)
     drain = begin(plane, name)
@@ -263,6 +264,6 @@ def test_a_daemon_is_evicted_only_while_another_under_its_budget_serves(plane, n
     assert plane.evictions(name) == [here]
 
 
-def test_two_workloads_under_one_budget_do_not_stand_in_for_each_other(plane, name):
-    run_daemons(plane, name, name, "elsewhere")
+def test_2323_numbered_workloads_under_one_budget_do_not_stand_in_for_each_other(plane, name):
+    run_daemons(plane, name, name, "elsewhere", "elsewhere")
     assert "last ready pod" in reply(plane, "settle", begin(plane, name)).note

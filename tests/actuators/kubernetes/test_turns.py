@@ -23,10 +23,9 @@ def three_pods(server):
 
 
 def a_pool(server):
-    server.add("poddisruptionbudgets", "disks", spec={"selector": {"matchLabels": {"role": "disk"}}})
     for node in "abc":
         server.add_set(f"disk-{node}", node)
-        server.edit("statefulsets", f"disk-{node}")["spec"]["template"]["metadata"]["labels"]["role"] = "disk"
+        server.edit("statefulsets", f"disk-{node}")["metadata"]["labels"]["galewatch.io/pool"] = "disks"
     return [replace(delete(f"disk-{node}-0", node), target=f"shop/disk-{node}") for node in "abc"]
 
 

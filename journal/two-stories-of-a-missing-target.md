@@ -1,0 +1,63 @@
+# Two stories of a missing target
+
+Bugs 3026, 2210, 2382 and 2383 have one cause. Prometheus's list does not say whether a target that it lacks is late or gone, and discovery had to log one inventory. So it guessed.
+
+## How it was known
+
+A model-run tester restarted a real Prometheus 3.5. `shop` ran on two faulty hosts, and one was drained. The list was empty, then all `unknown`, and then the drained host was scraped first.
+Discovery called the other instance gone, so `keep` had nothing to guard there, and the service's last host was drained with no page. VictoriaMetrics did the same, since it calls a target `down` before its first scrape.
+
+The other three were what was left of [an earlier rule](absent-targets.md), which detected edits in order to tell a real change from an absence. Each round had added a case to it.
+
+## The rule
+
+Read each subject with and without its missing targets. Log both readings, and take no action that either forbids. A need that is held back pages.
+
+The mistake behind 3026 was to think that "not ready" is the cautious guess. It is cautious for the other hosts' drains, and reckless for the instance's own. A doubt needs a third state, which counts for nobody and is still guarded.
+
+| In doubt | The gate |
+|---|---|
+| A label | Blocks if a selector's answer could differ (`gate/arbiter/doubts.py`) |
+| A host's readiness | Counts the host as out, and guards it as if it were in |
+| An instance's readiness | Does the same for the instance |
+
+## Options
+
+Only the last of each table was built. The others were reasoned about.
+
+| For a subject whose readings differ | Verdict |
+|---|---|
+| Block every action on it | A host's labels are those on which its targets agree, so nearly any pod that leaves changes them. After each deploy or drain, its hosts would wait ten minutes for a difference that nothing reads. |
+| Log the names of the labels in doubt | A hold on `role=db` would block a host that is `web` or nothing. |
+| **Log both values, and try each selector on both** | It blocks only where the answer can differ. |
+
+| For 3026 | Verdict |
+|---|---|
+| Stay `unconfirmed` until every instance that was ready is scraped | The tester's trial fix. It covers a restart but not a late job, and it blocks all hosts of a wide service for one instance. |
+| **Mark the service, and guard its unready instances** | A host is blocked only if too few others are known to serve. |
+
+| Where the doubt is kept | Verdict |
+|---|---|
+| New fields of hosts, tenants and services | Each needs a place in the stored topology, the patcher, the slices and the outline. |
+| **Reserved labels** | They reach all of those already, and a person sees them in the inventory. No stored format changes. |
+
+A first list may lack targets that nobody has seen. Holding back every action until Prometheus has run for ten minutes would stall each first trial. But an unseen target can dispute a label and cannot add one.
+So a young server's labels are in doubt, and the rest is believed. A protection or an instance that Galewatch has never been shown cannot be told from none.
+
+## What went wrong on the way
+
+- The first version let a follower with no notes doubt every loss of a value. A protection that it had itself seen taken off then stayed for ten minutes, which an old test caught.
+- The property test first told the "gone" story by a list that never had the targets. That is a third story, in which the scene's first drain is refused. It now waits the ten minutes.
+
+## Tests
+
+`tests/discovery/test_two_stories.py` gives each story a gate of its own, and requires that a third gate, which gets partial lists and failovers, allows only what both allow. The old code failed 9 of its 40 seeds, and all four scenes of 3026.
+`tests/discovery/test_restarting_prometheus.py` has a real Prometheus and five machines. The tests of edit detection went with it.
+
+## Cost
+
+- An edit that comes while a target is missing takes effect when that is settled, and no longer at once. A hold covers it at once, and pages.
+- For Prometheus's first ten minutes, a kind with a `select` waits on a new cluster.
+- A blocked need is looked at again every 15 s. Each need that reaches the rules costs one more look at its target's labels.
+- An instance still leaves early when it is [plainly replaced](partial-target-lists.md#when-an-instance-is-plainly-replaced), which is a guess too.
+COST
