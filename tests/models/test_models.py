@@ -361,3 +361,17 @@ def test_the_limit_on_tokens_has_both_names_until_a_provider_refuses_the_older(p
     assert asyncio.run(ask_twice()) == [True, True]
     limits = [(sent.get("max_tokens"), sent["max_completion_tokens"]) for sent in provider.requests]
     assert limits == [(77, 77), (None, 77), (None, 77)]
+
+
+@pytest.mark.parametrize(("context", "counts"), [(16_384, True), (2048, False), (1026, False)])
+def test_a_vote_on_a_question_that_the_server_has_cut_does_not_count(provider, context, counts):
+    """Ollama answers 200, and counts only the tokens that it has kept."""
+
+    def as_ollama(body):
+        tokens = sum(len(message["content"]) for message in body["messages"]) // 3
+        return 200, vote()[1] | {"usage": {"prompt_tokens": min(tokens, context), "completion_tokens": 10}}
+
+    provider.answer = as_ollama
+    suspects = tuple(Suspect(Culprit("rack", f"r{n}"), "1 of 9 hosts fail; " * 40, 0) for n in range(12))
+    said = ask_once(machine(), setting_for(provider.url), question(suspects=suspects))
+    assert said.act if counts else "OLLAMA_CONTEXT_LENGTH" in str(said)

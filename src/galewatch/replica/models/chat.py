@@ -18,6 +18,9 @@ from galewatch.replica.reasoner import Conclusion, Question
 ANSWER_BYTES_MAX = 1 << 20
 BYTES_PER_TOKEN = 2
 """For the estimate that a call is charged until its answer says better. JSON with figures is near three."""
+CONTEXT_TOKENS_MIN = 512
+"""Ollama cuts a long prompt to fit its context, and only its count of tokens shows that. No context is
+shorter than this, so a lower count is that of a server which leaves out what it had cached."""
 
 for _library in "openai", "httpx", "httpx2":
     logging.getLogger(_library).setLevel(logging.WARNING)  # They log each URL, whose query may hold a key.
@@ -73,8 +76,9 @@ class ChatModel:
 
     async def answer(self, question: Question, charge: Charge) -> Conclusion:
         """No word of the provider's goes into an error, since some quote the key."""
+        prompt = prompt_for(question)
         try:
-            completion = await self._complete(question, charge)
+            completion = await self._complete(prompt, charge)
         except openai.RateLimitError as error:
             self._was_refused = True  # Providers also answer so for a key whose quota is spent.
             charge.settle(0, 0)
@@ -94,10 +98,16 @@ class ChatModel:
             raise Abstention("failed", f"it cannot be reached: {type(error.__cause__).__name__}") from None
         if (usage := completion.usage) and usage.prompt_tokens > 0:
             charge.settle(usage.prompt_tokens, max(0, usage.completion_tokens))
+            if CONTEXT_TOKENS_MIN <= usage.prompt_tokens < (least := prompt.tokens_at_least()):
+                raise Abstention(
+                    "failed",
+                    f"it read {usage.prompt_tokens:,} tokens of a question of over {least:,}: give it a"
+                    " longer context, as with OLLAMA_CONTEXT_LENGTH=16384",
+                )
         return self._read(question, completion)
 
-    async def _complete(self, question: Question, charge: Charge) -> _Completion:
-        prompt, settings = prompt_for(question), self._settings
+    async def _complete(self, prompt: Prompt, charge: Charge) -> _Completion:
+        settings = self._settings
         was_refused, self._was_refused = self._was_refused, False
         if was_refused:
             self._use_key_of(await asyncio.to_thread(self._read_url))

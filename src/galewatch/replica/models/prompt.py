@@ -24,6 +24,7 @@ REASONING_CHARACTERS_MAX = 400
 NO_OTHER_CAUSE = "none"
 
 _STRING = re.compile(r'"(?:[^"\\]|\\.)*"')
+_PIECE = re.compile(r"[A-Za-z]+|[0-9]+|[!-/:-@\[-`{-~]{2,}")
 _ESCAPES = str.maketrans({"<": r"\u003c", "[": r"\u005b"})
 """Servers take a chat template's own markers, such as <|im_end|> and [INST], for what they are even inside a
 message. Those that begin otherwise are not ASCII, which JSON's encoder escapes."""
@@ -59,6 +60,13 @@ class Prompt(NamedTuple):
     instructions: str
     data: str
     schema: dict[str, Any]
+
+    def tokens_at_least(self) -> int:
+        """Counts its words, its numbers and the runs of signs between them, which tokenizers do not join.
+
+        A single sign may share a token with the word after it, so only longer runs count.
+        """
+        return len(_PIECE.findall(f"{self.instructions} {self.data}"))
 
 
 def prompt_for(question: Question) -> Prompt:
