@@ -19,8 +19,10 @@ from aiohttp.client_proto import ResponseHandler
 from aiohttp.http import StreamWriter
 from yarl import URL
 
+from galewatch.actuators import url_headers
 from galewatch.actuators.base import Outcome, Permit, Reply, Withheld
 from galewatch.actuators.lookups import Resolver
+from galewatch.errors import InvalidInput
 
 CONNECT_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 10.0
@@ -33,6 +35,12 @@ _BLANK_LINE = b"\r\n\r\n"
 _RUN = re.compile(r"[A-Za-z0-9]+")
 
 
+def shortened(text: str, length: int) -> str:
+    """Cuts out the middle of a long text. A server may quote the whole request before it gives its cause."""
+    end = length // 2
+    return text if len(text) <= length else f"{text[: length - end - 3]}...{text[-end:]}"
+
+
 @dataclass(frozen=True, slots=True)
 class Answer:
     status: int
@@ -42,13 +50,15 @@ class Answer:
     path_is_secret: bool = False
     hung: bool = False
     """Its body was still open when the caller's time ran out."""
+    sent_secrets: tuple[str, ...] = field(default=(), repr=False)
+    """The values of the headers that its URL asked for."""
 
     @property
     def quoted(self) -> str:
-        """The status and the start of the body, for a person."""
+        """The status and both ends of the body, for a person."""
         # Cutting comes last, so that it cannot leave half a password.
         words = self.redact(self.body[: 64 << 10].decode(errors="replace")).split()
-        return f"{self.status}: {' '.join(words)[:QUOTED_MAX]}" if words else str(self.status)
+        return f"{self.status}: {shortened(' '.join(words), QUOTED_MAX)}" if words else str(self.status)
 
     def redact(self, text: str) -> str:
         """Error pages and redirects often repeat the request, and what we quote from them is logged.
@@ -57,7 +67,7 @@ class Answer:
         """
         url = self.url
         login = [url.user or "", url.password or ""]
-        values = [*login, *url.query.values(), url.path if self.path_is_secret else ""]
+        values = [*login, *url.query.values(), *self.sent_secrets, url.path if self.path_is_secret else ""]
         secrets = {*login, url.raw_user or "", url.raw_password or "", *url.raw_query_string.split("&")}
         # A short value, such as the 1 of `v=1`, goes only with its name, or the text would be garbled.
         secrets |= {f"{name}={value}" for name, value in url.query.items()}
@@ -146,6 +156,13 @@ def _login_of(url: URL) -> dict[str, str]:
     return {"Authorization": f"Basic {base64.b64encode(login).decode()}"}
 
 
+async def _headers_of(url: URL) -> dict[str, str]:
+    try:
+        return await asyncio.to_thread(url_headers.headers_of, url)
+    except InvalidInput as error:
+        raise NoAnswer(Outcome.UNSENT, f"cannot call {url.origin()}: {error}") from None
+
+
 class Caller:
     """Makes each call on a new connection, follows no redirect and uses no proxy.
 
@@ -186,13 +203,15 @@ class Caller:
         """
         permitted = _PermittedBody(body, permit) if permit else None
         data = body if isinstance(body, aiohttp.FormData) else permitted
-        where, tls_name, head = url, None, None
+        where, tls_name, head, asked_for = url, None, None, dict[str, str]()
+        if parameters := url_headers.parameters_of(url):
+            where, asked_for = url.without_query_params(*parameters), await _headers_of(url)
         if address:
-            where, tls_name = url.with_host(address), url.raw_host if url.scheme == "https" else None
+            where, tls_name = where.with_host(address), url.raw_host if url.scheme == "https" else None
             headers = {"Host": url.with_user(None).raw_authority, **(headers or {})}
         if self._session is None:
             self._session = self._new_session()
-        headers = _login_of(url) | dict(headers or {})
+        headers = _login_of(url) | asked_for | dict(headers or {})
         try:
             async with (
                 asyncio.timeout(self._total_s),  # aiohttp's own swallows a cancellation that comes with it.
@@ -207,7 +226,12 @@ class Caller:
                 ) as response,
             ):
                 head = Answer(
-                    response.status, b"", retry_after_s(response.headers), url, self._path_is_secret
+                    response.status,
+                    b"",
+                    retry_after_s(response.headers),
+                    url,
+                    self._path_is_secret,
+                    sent_secrets=tuple(asked_for.values()),
                 )
                 on_status(response.status)
                 return replace(head, body=await read_bounded(response, self._bytes_max))

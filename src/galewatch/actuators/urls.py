@@ -2,6 +2,7 @@
 
 from yarl import URL
 
+from galewatch.actuators import url_headers
 from galewatch.errors import InvalidInput
 
 
@@ -13,4 +14,5 @@ def parse_http_url(text: str, role: str) -> URL:
         raise InvalidInput(f"the {role} URL is not valid: {error}") from error
     if url.scheme not in ("http", "https") or not url.host:
         raise InvalidInput(f"the {role} URL must start with http:// or https:// and name a host")
+    url_headers.check(url)
     return url
