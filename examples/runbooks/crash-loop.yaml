@@ -5,13 +5,15 @@ format: 1
 signals:
   backing_off:
     of: instance
-    # A healthy pod has no reason to wait, so `or` gives it a 0. The inventory has no DaemonSets or Jobs.
+    # A healthy pod has no reason to wait, so `or` gives it a 0. The inventory has no DaemonSets, Jobs or ended pods.
     # Without `honor_labels`, `namespace` and `pod` may be the exporter's own, and the `exported_` ones the workload's.
     query: >-
       max by (namespace, pod) (label_replace(label_replace((
       max_over_time(kube_pod_container_status_waiting_reason{reason="CrashLoopBackOff"}[5m])
       or 0 * kube_pod_container_status_waiting)
-      and on (namespace, pod, exported_namespace, exported_pod) kube_pod_owner{owner_kind=~"ReplicaSet|StatefulSet"},
+      and on (namespace, pod, exported_namespace, exported_pod) kube_pod_owner{owner_kind=~"ReplicaSet|StatefulSet"}
+      unless on (namespace, pod, exported_namespace, exported_pod)
+      kube_pod_status_phase{phase=~"Failed|Succeeded"} == 1,
       "namespace", "$1", "exported_namespace", "(.+)"), "pod", "$1", "exported_pod", "(.+)"))
 conditions:
   crash_looping: {signal: backing_off, fires: {above: 0.5}, for_s: 900, clears: {below: 0.5, for_s: 60}}

@@ -62,8 +62,13 @@ def pod(name, waiting=0, reason=None, owner="StatefulSet"):
     reasons = {kube("pod_container_status_waiting_reason", **its, container="app", reason=reason): waiting}
     return (reasons if reason else {}) | {
         kube("pod_owner", **its, owner_kind=owner): 1,
+        kube("pod_status_phase", **its, phase="Failed"): 0,
         kube("pod_container_status_waiting", **its, container="app"): waiting,
     }
+
+
+def ended_pod(name, phase):
+    return pod(name) | {kube("pod_status_phase", namespace="shop", pod=name, phase=phase): 1}
 
 
 def autoscaler(replicas, limit):
@@ -259,6 +264,12 @@ STORIES = [
         45,
         pod("web-0") | pod("web-1", {0: 0, 2: 1, 18: 0}, "CrashLoopBackOff"),
         acts=["17 delete_pod shop/web host=h1 instance=shop/web-1"],
+    ),
+    Story(
+        "crash-loop",
+        "pods that a node's shutdown has ended, and the inventory leaves out",
+        10,
+        pod("web-0") | ended_pod("web-x2k4q", "Failed") | ended_pod("web-b7z9c", "Succeeded"),
     ),
     Story(
         "crash-loop",
