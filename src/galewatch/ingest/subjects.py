@@ -172,6 +172,11 @@ class Reading:
             del labels[service_key]
         return named
 
+    def pod_name(self) -> str | None:
+        """Returns the pod that the series names, after its namespace."""
+        namespace, pod = self._value(self.roles.namespace), self._value(self.roles.pod)
+        return f"{namespace}/{pod}" if namespace and pod else pod
+
     def forget(self, role: str) -> None:
         """The label that has this role is not to name the subject."""
         blank: dict[str, Any] = {role: "", "are_ids": False}
@@ -262,13 +267,35 @@ class Reading:
             # A ServiceMonitor adds `endpoint`, and its `service` is a Kubernetes Service.
             is_monitors = pod and "endpoint" in labels and not roles.service.startswith(EXPORTED)
             if not is_monitors or service == name in directory.services:
-                return service
+                return self._workload_behind(service, of, prefix, names) or service
         if owner := next(filter(None, map(directory.owner, names)), None):
             return owner
         may_have_left = of == "instance" and directory.owners.keys().isdisjoint(names)
         if may_have_left and (leaver := self._leaver(names)):
             return leaver.service
         return pod and prefix + _POD_SUFFIX.sub("", pod)
+
+    def _workload_behind(self, service: str, of: Subject, prefix: str, names: list[str]) -> str | None:
+        """Returns the service of the listed instance that a series names, if `service` is only a Service.
+
+        A scraper that finds pods through a Kubernetes Service adds that Service's name and namespace. A
+        Service may be called anything and may select several workloads, but only in its own namespace. What a
+        proxy says of another service is nearer than the labels of its own pod, or is in another namespace.
+        """
+        roles, directory = self.roles, self._directory
+        is_a_scrapers = roles.service != "service.name" and not roles.service.startswith(EXPORTED)
+        if not (prefix and is_a_scrapers) or self._nearness(roles.service) > self._nearness(roles.pod):
+            return None
+        if service in directory.services:
+            listed = directory.instance_ids.get(service)
+            if of != "instance" or not listed or not listed.keys().isdisjoint(names):
+                return None
+        elif roles.pod:  # A job that scrapes pods adds no `service`, so the pod may be speaking of another.
+            return None
+        owner = next(filter(None, map(directory.owner, names)), None)
+        if not owner and directory.owners.keys().isdisjoint(names) and (leaver := self._leaver(names)):
+            owner = leaver.service
+        return owner if owner and owner.startswith(prefix) else None
 
     def _leaver(self, names: list[str], service: str | None = None) -> Leaver | None:
         return next(filter(None, (self._directory.leavers.called(one, service) for one in names)), None)
