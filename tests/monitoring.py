@@ -1,5 +1,6 @@
 """Real Prometheus, node exporter and Alertmanager processes, on loopback."""
 
+import os
 import subprocess
 import urllib.request
 from contextlib import contextmanager
@@ -12,8 +13,8 @@ from tests.programs import debian, free_port, running
 _direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def fetch(url):
-    with _direct.open(url, timeout=10) as response:
+def fetch(url, body=None):
+    with _direct.open(url, body, timeout=10) as response:
         return response.read()
 
 
@@ -42,6 +43,17 @@ def prometheus(folder, config, *options, program=None):
     return _serving(
         folder, [program, "--config.file=config.yml", "--storage.tsdb.path=data", *options], "/-/ready"
     )
+
+
+@contextmanager
+def victoria_metrics(folder, *options):
+    """Yields its address. `VICTORIA_METRICS` may name another release than Debian's."""
+    folder.mkdir(exist_ok=True)
+    program = os.environ.get("VICTORIA_METRICS") or debian("victoria-metrics") / "usr/bin/victoria-metrics"
+    address = f"127.0.0.1:{free_port()}"
+    command = [program, "-storageDataPath=data", f"-httpListenAddr={address}", *options]
+    with running(command, folder / "output.log", lambda: fetch(f"http://{address}/health")):
+        yield address
 
 
 def node_exporter(folder, *more, under=()):

@@ -61,7 +61,9 @@ class Cluster:
 
         return SimpleNamespace(
             site=SimpleNamespace(machine=machine, folder=machine.name),
-            settings=SimpleNamespace(policy=POLICY, machines=MEMBERS, controls=SimpleNamespace(setting=str)),
+            settings=SimpleNamespace(
+                policy=POLICY, machines=MEMBERS, controls=SimpleNamespace(setting={"prometheus": "set"}.get)
+            ),
             log=SimpleNamespace(status=status, clock=SimpleNamespace(time=lambda: START + self.now)),
             gates=SimpleNamespace(ask_any=latest),
             names=SimpleNamespace(load_directory=latest),
@@ -128,12 +130,12 @@ def test_answers_that_nobody_can_store_page(cluster):
     assert "cannot be stored: the intake is full" in cluster.pages["query errors"]
 
 
-@pytest.mark.parametrize("padding", [0, 440])
+@pytest.mark.parametrize("padding", [0, 150, 440])
 def test_a_warning_that_repeats_the_url_leaves_no_part_of_its_secret(cluster, padding):
-    cluster.warnings = ["x" * padding + " partial {}"]
+    cluster.warnings = ["x" * padding + " {} is partial"]
     cluster.run(150)
     told = cluster.pages["query errors"] + str(cluster.stored)
-    assert "partial" in told and SECRET[:4] not in told
+    assert "is partial" in told and SECRET[:4] not in told and SECRET[-4:] not in told
 
 
 @pytest.mark.parametrize(("scrape_s", "gaps"), [(60, {0}), (100, {0}), (120, {0, 120}), (300, {0, 300})])

@@ -17,16 +17,24 @@ conditions: {bad: {signal: errors, fires: {above: 40}, clears: {below: 30}}}
 
 
 @contextlib.contextmanager
-def serving(folder, history):
+def serving(folder, history, *options):
     """`history` has each series' values, 15 s apart from `START`. None is no sample."""
     samples = [(START + 15 * n, series, one) for series, its in history.items() for n, one in enumerate(its)]
     backfill(folder, [f"{series} {value} {ts}" for ts, series, value in sorted(samples) if value is not None])
-    with prometheus(folder, {}) as address:
+    with prometheus(folder, {}, *options) as address:
         url = f"http://{address}/api/v1/query?"
         yield lambda text, ts: elements_of(fetch(url + urlencode({"query": text, "time": ts})))
 
 
-def states(ask, text, seconds, lag_s=0, policy=POLICY):
+def measure(ask, query, now, behind_s=0):
+    """Asks as a gateway does, of a server that answers as of `behind_s` ago."""
+    elements = ask(query.with_dates(), now - behind_s)
+    if questions := query.questions_of_origin(elements):
+        elements += ask(" or ".join(questions), now - behind_s)
+    return query.measurements(elements, now)
+
+
+def states(ask, text, seconds, lag_s=0, policy=POLICY, behind_s=0):
     """After each answer. Each sample reaches Prometheus `lag_s` after its date."""
     gateway, backdated, found = Gateway(policy % text), Backdated(), []
     query = Query.all_of(gateway.world.policy)["errors"]
@@ -35,7 +43,7 @@ def states(ask, text, seconds, lag_s=0, policy=POLICY):
         follows = gateway.time
         gateway.time, measured = now + shift + lag_s, []
         with contextlib.suppress(AllEnded):
-            measured = query.measurements(ask(query.with_dates(), now), now)
+            measured = measure(ask, query, now, behind_s)
         for one in measured:
             one.ts += shift
         measured = backdated.redated(query, measured, gateway.time, follows)

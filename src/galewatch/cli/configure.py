@@ -18,6 +18,7 @@ from galewatch.cli.durations import duration_option
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
 from galewatch.client.answers import as_answer_to
+from galewatch.ingest import site_match
 from galewatch.lab.replay.backtest import backtest
 from galewatch.lab.replay.prometheus import base_url
 from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
@@ -112,6 +113,8 @@ def test_policy(
     if last < 1:
         raise typer.BadParameter("--last must be at least 1 s")
 
+    settings = msgspec.json.decode(_get(cluster, token, "/v1/settings"))
+    match = site_match.parsed(settings.get(site_match.SETTING, {}).get("value"))
     errors = Console(stderr=True)
     progress = Progress(console=errors, transient=True, disable=not errors.is_terminal)
 
@@ -120,7 +123,7 @@ def test_policy(
             window = await last_seconds(client, last)
             world = await read_world(client)
             check_as_written(candidate, world.policy)
-            trial = Trial(world, candidate, window)
+            trial = Trial(world, candidate, window, match)
             task = progress.add_task("Replaying", total=window.last - window.first + 1)
             async for entry in read_entries(client, window):
                 await trial.fetch_labels(client, entry)
@@ -140,6 +143,7 @@ def test_policy(
             max(1, now - last),
             now,
             lambda done: progress.update(task, completed=done),
+            match,
         )
 
     with progress:

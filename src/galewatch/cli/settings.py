@@ -32,7 +32,7 @@ def _known(name: str) -> str:
 Name = Annotated[str, Argument(help=f"One of {_NAMES}.", callback=_known)]
 Value = Annotated[
     str,
-    Argument(help="A URL, a path, a duration, or JSON. With -, it is read from standard input."),
+    Argument(help="A URL, a path, a duration, a matcher, or JSON. With -, it is read from standard input."),
 ]
 
 app = typer.Typer(help="Show and change the settings of a running cluster.", no_args_is_help=True)

@@ -10,14 +10,16 @@ Invariants:
 
 import contextlib
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence import fleet
+from galewatch.evidence import fleet, sums
 from galewatch.evidence.changes import Changes, Watcher
+from galewatch.evidence.clusters import Clusters
 from galewatch.evidence.conditions import arrivals, edits, forerunners, labels
 from galewatch.evidence.conditions.conditions import Reading, State
 from galewatch.evidence.conditions.tables import Tables
@@ -74,6 +76,7 @@ class Observations(Readings):
         self._seen: Readings = weakref.proxy(self)  # A cycle would keep the tables until a full collection.
         self._exporters, self._surveyor = Exporters(), Surveyor(self.rations, stands_alone)
         self._changes = Changes(self._seen, watcher, self._exporters)
+        self.clusters = Clusters(self._seen)
         self._waiting, self._absent = WaitingRoom(self.rations), Absentees(self.rations)
         self._equip(FactBook(world, self._exporters))
         self._surveyor.go_by(FleetView(), self.tables)
@@ -95,6 +98,7 @@ class Observations(Readings):
     def _count_afresh(self) -> None:
         self.censuses = self._changes.censuses = Censuses(self._seen)
         self._exporters.watch_all_rows(self.tables)
+        self.clusters.review()
 
     # Conditions
 
@@ -192,12 +196,29 @@ class Observations(Readings):
         samples = resolver.samples
         fold = Fold(samples.columns, samples.optional_columns, samples.spans, self._exporters.watched)
         cursor, positions, numbers = fold.cursor, samples.positions, samples.series
+        contests = deque[tuple[int, list[int]]]()
 
         def fold_before(end: int) -> None:
             if cursor.next == len(positions) or positions.item(cursor.next) >= end:
                 return
             resolver.resolve_before(end, self.world)
-            self.deploys.strays(samples, cursor.next, int(positions.searchsorted(end)))
+            rows = slice(cursor.next, int(positions.searchsorted(end)))
+            self.deploys.strays(samples, rows.start, rows.stop)
+            contests.extend(self.clusters.hear(samples, rows).items())
+            for row in sums.rows_to_pass_over(self._seen, self._changes, samples, rows, fold_to):
+                cursor.next = row + 1
+            fold_to(rows.stop)
+
+        def fold_to(stop: int) -> None:
+            """Folds the rows before this one."""
+            while contests and contests[0][0] < stop:
+                row, contested = contests.popleft()
+                fold_until(positions.item(row) + 1)
+                self._changes.note_all(set(contested), positions.item(row))
+            if stop > cursor.next:
+                fold_until(positions.item(stop - 1) + 1)
+
+        def fold_until(end: int) -> None:
             fold.aim(self.tables.routes, end)
             while why := fold.go():
                 at = cursor.next
@@ -296,6 +317,7 @@ class Observations(Readings):
         gone = [name for name, one in old.policy.signals.items() if world.policy.signals.get(name) != one]
         for signal in gone:
             self.changed[old.series[signal]] = 0
+            self.clusters.forget(old.series[signal].tolist())
         queried = {name for name, one in world.policy.signals.items() if one.query}
         self.tables = edits.carry_tables(self.tables, world, position, self.time)
         self.set_answers({name: one for name, one in self.answers.items() if name in queried})
@@ -338,7 +360,8 @@ class Observations(Readings):
 
     def _forget(self, signal: str, slots: list[int], position: int) -> None:
         """Whatever leaves the inventory is new if it comes back."""
-        numbers = map(self.world.series[signal].item, slots)
+        numbers = list(map(self.world.series[signal].item, slots))
+        self.clusters.forget(numbers)
         if signal in self.tables.by_signal:
             self.tables.leave(signal, slots)
             for series in numbers:
@@ -357,6 +380,7 @@ class Observations(Readings):
         rest = Observed(
             facts=self.facts.copy(),
             labels=self._changes.labels.copy(),
+            clusters=self.clusters.marks.copy(),
             ledgers=histories.ledgers.copy(),
             time=self.time,
             answers=self.answers,
@@ -386,6 +410,7 @@ class Observations(Readings):
             for series, its in self._owned(saved.facts):
                 self._book.keep(series, its)
             self._changes.labels.update(self._owned(saved.labels))
+            self.clusters.marks.update(self._owned(saved.clusters))
             for series, history in self._owned(saved.notices):
                 self.histories.by_series.put_away(series, history)
             for series, ledger in self._owned(saved.ledgers):
@@ -415,6 +440,7 @@ class Observations(Readings):
         is_dropped[series], self.changed[series] = True, 0
         for signal, _, table in self.tables:
             table.forget(np.flatnonzero(is_dropped[self.world.series[signal]]).tolist())
+        self.clusters.forget(series.tolist())
         for one in series.tolist():
             self.facts.pop(one, None)
             self._changes.labels.pop(one, None)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from galewatch.evidence import clusters
 from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.census import Census, Instance
 from galewatch.evidence.deploys.look_back import error_dates
@@ -197,7 +198,7 @@ class Premises:
 
 
 def explaining_fact(need: Need, seen: Observations, believes_ends: bool = False) -> tuple[str | None, int]:
-    """Why a declared fact makes this a look-alike, if one does, and where those facts last changed.
+    """Why a declared fact or a second cluster makes this a look-alike, and where those facts last changed.
 
     A replica `believes_ends` of alerts once the gate has opened the slot, since its own next look at the
     alert's subject may come much later than the gate's did.
@@ -210,7 +211,7 @@ def explaining_fact(need: Need, seen: Observations, believes_ends: bool = False)
                 seen.fact_says(series, caution.equals) or seen.fact_in_doubt(series, believes_ends)
             ):
                 because = caution.because
-    return because, changed_at
+    return clusters.BECAUSE if seen.clusters.bear_on(need) else because, changed_at
 
 
 def notices_for(need: Need, seen: Observations) -> tuple[Notice, ...]:

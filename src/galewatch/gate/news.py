@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 
+from galewatch.evidence.clusters import Doubt, first_doubts
 from galewatch.evidence.deploys.losses import Loss
 from galewatch.gate.levels import Level
 from galewatch.gate.support import Mood, Tally
@@ -36,6 +37,7 @@ class Silence(msgspec.Struct, frozen=True):
     """The signal and subject of each series whose labels keep its bad samples from making a run."""
     outlived: list[tuple[str, str]]
     """Likewise of each fact that seems to be over, and still holds an action back."""
+    two_clusters: list[Doubt] = []
 
 
 class News(msgspec.Struct, array_like=True):
@@ -114,4 +116,5 @@ def _merged_silence(parts: list[Silence]) -> Silence:
         sorted(set(chain.from_iterable(one.while_firing for one in parts))),
         sorted(set(chain.from_iterable(one.crowded for one in parts))),
         sorted(set(chain.from_iterable(one.outlived for one in parts))),
+        two_clusters=first_doubts(chain.from_iterable(part.two_clusters for part in parts)),
     )

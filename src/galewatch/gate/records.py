@@ -34,7 +34,17 @@ RULES = 10
 Mode = Literal["live", "approve", "shadow"]
 Learnt = Literal["running", "started", "done", "failed", "overruled", "refused", "void", "unsent", "unknown"]
 """`running` says only that the claimant is still at work. `started` says that the target has begun."""
-SETTINGS = "actuator", "pager", "reasoner", "archive", "inventory", "console", "prometheus", "retention_s"
+SETTINGS = (
+    "actuator",
+    "pager",
+    "reasoner",
+    "archive",
+    "inventory",
+    "console",
+    "prometheus",
+    "match",
+    "retention_s",
+)
 SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver)\.{ACTUATOR_NAME})(?!\n)$"
 SettingName = Annotated[str, msgspec.Meta(pattern=SETTING_NAME)]
 

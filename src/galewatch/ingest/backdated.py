@@ -42,7 +42,7 @@ class Backdated:
         before = self._last if is_own and asked_at - follows < query.unknown_after_s else {}
         self._last, found = {}, list[Measurement]()
         for one in measured:
-            last = before.get(key := frozenset(one.labels.items())) or _Reading(one.ts, asked_at)
+            last = before.get(key := one.identity) or _Reading(one.ts, asked_at)
             if one.ts - one.span_s > last.ts:
                 is_late = one.ts < self._asked_at and (last.arrival or asked_at - last.ts > query.awaited_s)
                 span_s = max(0.0, asked_at - last.newest_at - _MARGIN_S)

@@ -6,6 +6,7 @@ The fold is given the labels:
   to keep none of a healthy one.
 - of a series that is `ALWAYS_LABELLED`, a fact or a deploy, when `SeriesReader.look_up` has just read them.
   It does so for a new series, and then every quarter of an hour or sooner.
+- of a query's element whose labels count the series under it. See `evidence/sums.py`.
 
 No gateway can tell when a rate will fire. So the fold keeps a counter's labels all along, and gets them again
 within the silence limit, in case it has forgotten the series. So it does for `always_labelled_signals`.
@@ -23,7 +24,7 @@ from msgspec.structs import replace
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Rows, zstd
 from galewatch.evidence.frames.label_table import IN_DETAIL, pack_table
-from galewatch.ingest.series import ALWAYS_LABELLED, PLACED, SAMPLED, Series, Traits, is_bad
+from galewatch.ingest.series import ALWAYS_LABELLED, COUNTED, PLACED, SAMPLED, Series, Traits, is_bad
 from galewatch.native.library import Floats
 
 
@@ -38,7 +39,8 @@ class Labelling:
         """The last row of each series that has just been read, which is the likeliest to count."""
         is_newest, is_wanted = np.zeros(len(traits), np.bool_), is_bad(traits, value) & self._is_placed
         is_newest[self._newest] = True
-        self._is_labelled = is_wanted | is_newest & (flags & ALWAYS_LABELLED != 0)
+        self._is_counted, self._marks = flags & COUNTED != 0, traits["cluster"]
+        self._is_labelled = is_wanted | self._is_counted | is_newest & (flags & ALWAYS_LABELLED != 0)
         self.is_detailed = self._is_labelled | is_newest & (flags & SAMPLED == 0)
         """For each row: whether its labels go in its `Detail`."""
 
@@ -53,6 +55,7 @@ class Labelling:
         table = zstd.compressor.compress(pack_table(packed, kinships))
         kinships[self._is_labelled] |= provenance.LABELLED
         kinships[self._is_placed] &= ~provenance.OF_LABELS | provenance.UNDATED  # The fold reads that one.
+        kinships |= provenance.of_marks(self._marks * self._is_placed) | provenance.COUNTED * self._is_counted
         details = _with_labels(rows.details, labels) if labels else rows.details
         return replace(rows, details=details, kinships=kinships, label_table=table)
 

@@ -14,11 +14,14 @@ Arithmetic under a sum is asked once whether any of its elements still has all i
 
 Two copies of the query may go with it: one that reads no series, which gives its constants, and one that
 leaves out the last scrape of each series that has ended.
+
+A query that aggregates is also asked what its answer no longer shows: how many series lie under each of a
+host's elements, for `evidence/sums.py`, and which clusters they come from, for `evidence/clusters.py`.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -26,20 +29,30 @@ import msgspec
 import promql_parser as ast
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.clusters import CLUSTER_LABELS, MIXED, OWN, mark_of
+from galewatch.evidence.sums import COUNT_LABELS, LIVE_SERIES, SERIES_IN_RANGE
+from galewatch.ingest.site_match import Match, names_cluster
+from galewatch.matchers import compiled
+from galewatch.policy.label_names import spelt
 from galewatch.policy.promql import LINGERS_S, Input, Needs, outline_of
-from galewatch.policy.promql_labels import ALL, Grouping
-from galewatch.policy.promql_text import NAME, instant, parsed, written
+from galewatch.policy.promql_labels import ALL, NONE, Grouping
+from galewatch.policy.promql_text import METADATA, NAME, instant, limited, parsed, union_of, written
 from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
 
 TAG, NOW, ROUND, CONSTANT, LIVE = "galewatch_date", "now", "round", "constant", "live"
-NO_LIVE = "no live"
+WHAT_TIME = f'label_replace(vector(time()),"{TAG}","{NOW}","","")'
+CLUSTERS, FROM = "clusters", "from"
+CLUSTERS_MAX = 16
+"""If a query's series come from more, it is not asked which of them lie under each element."""
+_DOTTED = "galewatch_cluster"
+"""Stands for the cluster label whose name has dots, which servers disagree on how to write in `by`."""
 _OF_THE_LAST_SCRAPE = "", "irate", "idelta", "last_over_time"
 """Other functions spread a scrape over their range, whether or not its series goes on."""
 DEFAULT_SCRAPE_S = 60.0
 """Prometheus's own default."""
 _UNTAGGED = ALL.without([TAG])
 _LAST = 1e10
-"""Added to a date, it puts that after all others."""
+"""It is greater than any date."""
 
 _Dates = defaultdict[str, dict[frozenset[tuple[str, str]], float]]
 """By tag and labels."""
@@ -69,6 +82,13 @@ class Measurement(msgspec.Struct, gc=False):
     """The query asks for this value to stand between rare samples."""
     is_stale: bool = False
     """Overdue series put it on another side of a threshold, so it is dated by those."""
+    mark: int = 0
+    """Its cluster's mark, if its labels no longer name that cluster."""
+
+    @property
+    def identity(self) -> frozenset[tuple[str, str]]:
+        """What stays the same from one answer to the next."""
+        return frozenset([label for label in self.labels.items() if label[0] not in COUNT_LABELS])
 
 
 class Query(NamedTuple):
@@ -80,20 +100,36 @@ class Query(NamedTuple):
     scrape_s: float | None
     thresholds: frozenset[Threshold] = frozenset()
     """Of all the conditions that read it."""
+    host_labels: frozenset[str] = frozenset()
+    """The labels that may name an element's host. It is empty unless the signal is a host's."""
+    match: Match = ()
 
     @classmethod
-    def all_of(cls, policy: Policy) -> "dict[str, Query]":
+    def all_of(cls, policy: Policy, match: Match = ()) -> "dict[str, Query]":
         """By signal."""
         thresholds = defaultdict[str, set[Threshold]](set)
         for condition in policy.conditions.values():
             for rule in condition.alternatives():
                 thresholds[condition.signal] |= {rule.fires, rule.clears}
         timing = policy.unknown_after_s, policy.scrape_interval_s
+        host_labels = frozenset(spelt([*policy.labels.host, *policy.labels.node, *policy.labels.address]))
         return {
-            name: cls(one.query, one.every_s or QUERY_EVERY_S, *timing, frozenset(thresholds[name]))
-            for name, one in policy.signals.items()
-            if one.query
+            name: cls(
+                signal.query,
+                signal.every_s or QUERY_EVERY_S,
+                *timing,
+                frozenset(thresholds[name]),
+                host_labels if signal.of == "host" else frozenset(),
+                match,
+            )
+            for name, signal in policy.signals.items()
+            if signal.query
         }
+
+    @property
+    def own_text(self) -> str:
+        """The query over the site's own series. Raises `InvalidInput` if it cannot be limited to those."""
+        return _limited(self.text, self.match) if self.match else self.text
 
     @property
     def awaited_s(self) -> float:
@@ -107,85 +143,167 @@ class Query(NamedTuple):
         return self.scrape_s or (DEFAULT_SCRAPE_S if fits else self.unknown_after_s / 2)
 
     def with_dates(self) -> str:
-        """What is sent."""
-        return " or ".join(self.parts())
+        """Returns all its `parts` as one query."""
+        return union_of(self.parts())
 
-    def parts(self, is_brief: bool = False) -> list[str]:
-        """The query, and then each question that goes with it.
-
-        The copy over live series is the longest, and brief parts only say that it was left out.
-        """
-        if not (inputs := outline_of(self.text).inputs):
-            return [self.text]
-        parts, reads = {NOW: "vector(time())"}, {one.reads for one in inputs}
+    def parts(self) -> list[str]:
+        """Returns the query, and then each question that goes with it."""
+        if not (inputs := outline_of(text := self.own_text).inputs):
+            return [text]
+        parts, reads = dict[str, str](), {one.reads for one in inputs}
         if "nothing" in reads:
-            parts[CONSTANT] = _on_no_series(self.text)
-        if live := _on_live_series(self.text, self.awaited_s):
-            parts |= {NO_LIVE: "vector(1)"} if is_brief else {LIVE: live}
+            parts[CONSTANT] = _on_no_series(text)
+        if live := _on_live_series(text, self.awaited_s):
+            parts[LIVE] = live
         if reads & {"nothing", "age", "date"}:
-            parts[ROUND] = "time()-min(timestamp(up))"
+            parts[ROUND] = f"time()-min(timestamp({self._replace(text='up').own_text}))"
         may_be_stale = bool(live) or "match" in reads
-        for number, one in enumerate(inputs):
-            parts |= {f"{tag} {number}": text for tag, text in self._dates_of(one, may_be_stale)}
-        tagged = (f'label_replace({part},"{TAG}","{tag}","","")' for tag, part in parts.items())
-        return [f"({self.text}\n)", *tagged]  # The text may end in a comment.
+        for number, source in enumerate(inputs):
+            questions = *self._dates_of(source, may_be_stale), *self._counts_of(source)
+            parts |= {f"{tag} {number}": question for tag, question in questions}
+        for number, source in self._dropping(CLUSTER_LABELS) if not names_cluster(self.match) else ():
+            named = f'label_replace({_series_of(source)},"{_DOTTED}","$1","{CLUSTER_LABELS[1]}","(.+)")'
+            parts[f"{CLUSTERS} {number}"] = (
+                f"group by({CLUSTER_LABELS[0]},{_DOTTED},{CLUSTER_LABELS[2]})({named})"
+            )
+        return [f"({text}\n)", WHAT_TIME, *_tagged(parts)]  # The text may end in a comment.
 
-    def _dates_of(self, one: Input, may_be_stale: bool) -> Iterator[tuple[str, str]]:
-        if one.reads == "match":
-            yield "newest", one.carried("max", _liveness(one, self.awaited_s))
+    def _dates_of(self, source: Input, may_be_stale: bool) -> Iterator[tuple[str, str]]:
+        if source.reads == "match":
+            yield "newest", source.carried("max", _liveness(source, self.awaited_s))
             return
-        offset, dates = _offset(one), _timestamps(one)
-        yield "newest", one.carried("max", dates)
-        if one.range_s and one.reads in ("age", "date"):
-            samples = f"count_over_time({one.selector}[{round(one.range_s * 1000)}ms]{offset})"
-            yield "in range", one.carried("max", samples)
-        if one.is_aggregated and one.reads != "nothing":
-            # A series that ends with no stale marker lingers for five minutes, and must not silence
-            # its sum. But where all are old, their exporter may be dating them back.
-            due = f"time()-{self.awaited_s}"
-            yield "oldest", one.carried("min", f"{dates}>{due} or {dates}+{_LAST:g}") + f"%{_LAST:g}"
+        dates, due = _timestamps(source), f"time()-{self.awaited_s}"
+        yield "newest", source.carried("max", dates)
+        if source.range_s and source.reads in ("age", "date"):
+            yield "in range", source.carried("max", _series_of(source))
+        if source.is_aggregated and source.reads != "nothing":
+            # A series that ends with no stale marker lingers for five minutes, and must not silence its sum.
+            # But where all are old, their exporter may be dating them back. So the remainder of a division
+            # puts overdue dates after the others, and a second one turns the least back into a date.
+            origin = f"({due}+0.0005)"
+            least = source.carried("min", f"({dates}-{origin}+{_LAST:g})%{_LAST:g}")
+            yield "oldest", f"({least}+{origin})%{_LAST:g}"
             for end in ("min", "max") if may_be_stale else ():
-                yield f"overdue {end}", one.carried(end, f"{dates}<={due}")
+                yield f"overdue {end}", source.carried(end, f"{_last_dates(source)}<={due}")
+
+    def _counts_of(self, source: Input) -> Iterator[tuple[str, str]]:
+        """Asks how many of a selector's series lie under each of a host's elements."""
+        if source.reads != "value" or not source.is_summed or source.grouping.by(self.host_labels) == NONE:
+            return
+        if source in outline_of(self.own_text).needs.required():
+            yield LIVE_SERIES, source.carried("sum", f"{_timestamps(source)}>bool time()-{self.awaited_s}")
+            if source.range_s:
+                yield SERIES_IN_RANGE, source.carried("sum", _series_of(source))
+
+    def _dropping(self, labels: Iterable[str]) -> list[tuple[int, Input]]:
+        """Returns the numbered selectors whose series may differ in these labels, and share an element."""
+        inputs, chosen = outline_of(self.own_text).inputs or (), ALL.by(labels)
+        return [
+            (n, source) for n, source in enumerate(inputs) if source.is_selector and not source.keeps(chosen)
+        ]
+
+    def questions_of_origin(self, elements: Iterable[Element]) -> list[str]:
+        """If an answer's elements may mix several clusters, returns the questions that show which do."""
+        clusters, parts = self._hidden_clusters(elements), {}
+        for place, (label, name) in enumerate(clusters) if 1 < len(clusters) <= CLUSTERS_MAX else ():
+            for number, source in self._dropping([label]):
+                within = source._replace(selector=limited(source.selector, [(label, "=", name)]) or "")
+                parts[f"{FROM} {place} {number}"] = source.carried("max", _series_of(within))
+        return _tagged(parts)
+
+    def _hidden_clusters(self, elements: Iterable[Element]) -> list[tuple[str, str]]:
+        """Returns each cluster that the query reads and does not name in its answer, with its label."""
+        found, spellings = set[tuple[str, str]](), (CLUSTER_LABELS[0], _DOTTED, CLUSTER_LABELS[2])
+        for element in elements:
+            if element.metric.get(TAG, "").startswith(CLUSTERS):
+                named = zip(CLUSTER_LABELS, map(element.metric.get, spellings), strict=True)
+                found.update([(label, name) for label, name in named if name][:1])
+        return sorted(cluster for cluster in found if self._dropping(cluster[:1]))
 
     def measurements(self, elements: Sequence[Element], asked_at: float) -> list[Measurement]:
-        """Of the answer to `with_dates`. Raises `InvalidInput` if it is of no use.
+        """Reads the answers to `parts` and `questions_of_origin`. Raises `InvalidInput` if they are no use.
 
         An element is left out if a series that it needs has ended, although a range still finds old samples.
         """
-        outline, own = outline_of(self.text), list[Measurement]()
-        dates = _Dates(dict)
+        outline, own = outline_of(self.own_text), list[Measurement]()
+        dates, mark = _Dates(dict), OWN * names_cluster(self.match)
+        ignored = (NAME, *METADATA) if outline.ignores_names else METADATA
         # With no dates, only a whole scrape interval shows that a value is new. A constant is always new.
         span_s = self.assumed_scrape_s if outline.inputs is None else self.every_s / 2
-        for one in elements:
-            labels, value = one.metric, float(one.value[1])
+        for element in elements:
+            labels, value = element.metric, float(element.value[1])
             if tag := labels.get(TAG):
                 dates[tag][_UNTAGGED.of(labels)] = value
-                continue
-            own.append(Measurement(labels := dict(labels), value, asked_at, span_s))
-            if outline.ignores_names:
-                labels.pop(NAME, None)
+            else:
+                labels = {name: text for name, text in labels.items() if name not in ignored}
+                own.append(Measurement(labels, value, asked_at, span_s, mark=mark))
         if not (outline.inputs and dates):
             return own
-        if (lag_s := asked_at - max(dates[NOW].values(), default=asked_at)) >= self.unknown_after_s:
+        answered_as_of = max(dates[NOW].values(), default=asked_at)
+        if (lag_s := asked_at - answered_as_of) >= self.unknown_after_s:
             raise InvalidInput(f"its answer is {lag_s:.0f} s old. Check Prometheus's clock, and any cache")
-        dating = _Dating(self, dates, asked_at)
-        dated = [one for one in own if dating.date(one)]
+        dating = _Dating(self, dates, answered_as_of)
+        dated = [measurement for measurement in own if dating.date(measurement)]
         if own and not dated:
             raise AllEnded("all of its answer rests on series that Prometheus no longer scrapes")
+        if clusters := self._hidden_clusters(elements):
+            _mark_origins(dated, outline.inputs, clusters, dates)
+        _add_counts(dated, outline.inputs, self.host_labels, dates)
         return dated
+
+
+def _mark_origins(
+    measured: list[Measurement], inputs: Sequence[Input], clusters: list[tuple[str, str]], dates: _Dates
+) -> None:
+    """Marks each element with the cluster behind it. One that mixes several is nobody's, and has no value."""
+    marks = [mark_of(name) for _, name in clusters]
+    origins = [
+        (mark, source.grouping, found)
+        for place, mark in enumerate(marks)
+        for number, source in enumerate(inputs)
+        if (found := dates.get(f"{FROM} {place} {number}"))
+    ]
+    for measurement in measured:
+        own = {mark for mark, grouping, found in origins if grouping.of(measurement.labels) in found}
+        if len(own := own if origins else set(marks)) > 1:
+            measurement.mark, measurement.value = MIXED, math.nan
+        elif own:
+            measurement.mark = own.pop()
+
+
+def _add_counts(
+    measured: list[Measurement], inputs: Sequence[Input], host_labels: frozenset[str], dates: _Dates
+) -> None:
+    """Labels each element with how many of its host's own series lie under it. A yardstick such as the
+    fleet's average does not count, since other hosts may leave that."""
+    counted = [
+        (source.grouping, live, dates.get(f"{SERIES_IN_RANGE} {number}", live))
+        for number, source in enumerate(inputs)
+        if (live := dates.get(f"{LIVE_SERIES} {number}"))
+    ]
+    for measurement in measured if counted else ():
+        counts = [
+            (live.get(key, 0.0), in_range.get(key, 0.0))
+            for grouping, live, in_range in counted
+            if not host_labels.isdisjoint(dict(key := grouping.of(measurement.labels)))
+        ]
+        for name, numbers in zip((LIVE_SERIES, SERIES_IN_RANGE), zip(*counts, strict=True), strict=False):
+            measurement.labels[name] = f"{sum(numbers):.0f}"
 
 
 class _Dating:
     """Dates the elements of one answer."""
 
-    def __init__(self, query: Query, dates: _Dates, asked_at: float) -> None:
-        self._query, self._dates, self._due = query, dates, asked_at - query.awaited_s
-        self._outline = outline_of(query.text)
+    def __init__(self, query: Query, dates: _Dates, answered_as_of: float) -> None:
+        """A server may answer as of a moment ago. Its own questions go by that time, so this must too."""
+        self._query, self._dates, self._due = query, dates, answered_as_of - query.awaited_s
+        self._text = query.own_text
+        self._outline = outline_of(self._text)
         inputs = self._outline.inputs or ()
         self._inputs = [(one, dates[f"newest {n}"], dates[f"oldest {n}"]) for n, one in enumerate(inputs)]
         self._groupings = {one.grouping for one in inputs}
         self._is_held = all(one.reads in ("held", "nothing") for one in inputs)
-        self._has_live = bool(_on_live_series(query.text, query.awaited_s))
+        self._has_live = bool(_on_live_series(self._text, query.awaited_s))
         # A recording rule's samples are dated when it is evaluated, which may be several times a scrape.
         has_rule = any(":" in one.selector.partition("{")[0] for one in inputs if one.is_selector)
         self._least_s = 0.9 * query.scrape_s if has_rule and query.scrape_s else 0.0
@@ -220,18 +338,16 @@ class _Dating:
                     found[number] = ()
                     ages.add(number)
             elif key in newest:
-                found[number] = (last, min(last, oldest.get(key, last))) if one.is_selector else ()
+                found[number] = (last, min(last, round(oldest.get(key, last), 3))) if one.is_selector else ()
                 if one.reads == "match" and not last:
                     overdue.add(number)
-        used = _used(self._query.text, tuple(found))
+        used = _used(self._text, tuple(found))
         scrapes = [date for number in used for date in found[number]]
         return scrapes, not ages.isdisjoint(used), overdue.isdisjoint(used)
 
     def _reads_alike_if_live(self, it: Measurement) -> bool:
         if not self._has_live:
             return True
-        if self._dates[NO_LIVE]:
-            return not self._overdue_behind(it)
         live = self._dates[LIVE].get(_UNTAGGED.of(it.labels))
         if live is None or live == it.value:
             return live is not None
@@ -258,8 +374,35 @@ def _offset(one: Input) -> str:
     return f" offset {round(one.offset_s * 1000)}ms" if one.offset_s else ""
 
 
-def _timestamps(one: Input) -> str:
-    return f"timestamp({one.selector}{_offset(one)})" + (f"+{one.offset_s}" if one.offset_s else "")
+def _last_dates(source: Input) -> str:
+    dates = f"timestamp({source.selector}{_offset(source)})"
+    return f"({dates}+{source.offset_s})" if source.offset_s else dates
+
+
+def _timestamps(source: Input) -> str:
+    """VictoriaMetrics's `timestamp` looks past a stale marker, so the selector itself must answer too."""
+    return f"({_last_dates(source)}and {ALL.matching}{source.selector}{_offset(source)})"
+
+
+def _series_of(source: Input) -> str:
+    """Returns PromQL with an element for each series that a selector reads. For a range, its value is 1."""
+    if not source.range_s:
+        return source.selector + _offset(source)
+    return f"present_over_time({source.selector}[{round(source.range_s * 1000)}ms]{_offset(source)})"
+
+
+def _tagged(parts: dict[str, str]) -> list[str]:
+    return [f'label_replace({part},"{TAG}","{tag}","","")' for tag, part in parts.items()]
+
+
+@lru_cache(maxsize=4096)
+def _limited(query: str, match: Match) -> str:
+    matchers = [(matcher.label, matcher.operator, matcher.value) for matcher in compiled(match).each]
+    if (text := limited(query, matchers)) is None:
+        raise InvalidInput(
+            "the `match` setting cannot be added to it. Write it in plain PromQL, or shorten it"
+        )
+    return text
 
 
 def _liveness(match: Input, awaited_s: float) -> str:
@@ -318,7 +461,7 @@ def _on_live_series(query: str, awaited_s: float) -> str:
         if function not in _OF_THE_LAST_SCRAPE:
             return text
         age_s = awaited_s + (node.offset.total_seconds() if node.offset else 0)
-        return f"({text} and timestamp({instant(node)})>time()-{age_s})"
+        return f"({text} and {ALL.matching}timestamp({instant(node)})>time()-{age_s})"
 
     live = written(tree, if_live)
     return live if live != written(tree) else ""

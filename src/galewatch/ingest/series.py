@@ -20,12 +20,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.evidence.clusters import cluster_of
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.subject_tables import HASHER
 from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS, TargetNumbers
 from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped, variant
-from galewatch.ingest import limits
+from galewatch.evidence.sums import COUNT_LABELS, LIVE_SERIES
+from galewatch.ingest import limits, site_match
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee
 from galewatch.ingest.subjects import NOBODY, Reading, Subjects, first
@@ -68,6 +70,8 @@ RESTS_ON_UP = 256
 """Its subject, or that of a copy, depends on its target's `up`."""
 DISPUTED = 512
 """It has a `dispute`."""
+COUNTED = 1 << 14
+"""It is a query's element whose labels count the series under it."""
 
 TRAITS = np.dtype(
     [
@@ -78,6 +82,7 @@ TRAITS = np.dtype(
         ("job", np.int64),  # A hash of its `job`, or 0 if how often that is scraped cannot matter.
         ("kinship", np.int64),  # With its `provenance`.
         ("stored_target", np.int64),  # See `evidence/frames/targets.py`.
+        ("cluster", np.int64),  # Its mark. See `evidence/clusters.py`.
         ("size", np.uint32),  # Of its names, labels and text.
         ("flags", np.uint16),
         ("copies", np.uint16),
@@ -92,7 +97,7 @@ TRAITS = np.dtype(
 )
 Traits = NDArray[np.void]
 _PACKS = [
-    struct.Struct(f"=7qI2H2dqd{count}I{4 * (NAMES_MAX - count) + 8 * (NAMES + 1)}x").pack
+    struct.Struct(f"=8qI2H2dqd{count}I{4 * (NAMES_MAX - count) + 8 * (NAMES + 1)}x").pack
     for count in range(NAMES_MAX + 1)
 ]
 """For each number of buckets."""
@@ -110,6 +115,7 @@ class _Fields(msgspec.Struct, gc=False):
     job: int = 0
     kinship: int = 0
     stored_target: int = 0
+    cluster: int = 0
     size: int = 0
     flags: int = 0
     copies: int = 0
@@ -269,8 +275,15 @@ def wrong(name: str, cause: str) -> Series:
 class SeriesReader:
     """For one policy's signals and labels, and one directory. Several threads may use it at once."""
 
-    def __init__(self, policy: Policy, directory: Directory, intervals_s: Mapping[str, float] = {}) -> None:
+    def __init__(
+        self,
+        policy: Policy,
+        directory: Directory,
+        intervals_s: Mapping[str, float] = {},
+        match: site_match.Match = (),
+    ) -> None:
         """`intervals_s` says how often Prometheus scrapes each job."""
+        self._match = match
         self._policy, self._intervals = policy, provenance.Intervals(intervals_s)
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
         self._subjects, self.referee = Subjects(policy.labels, directory), Referee(policy.labels, directory)
@@ -282,9 +295,17 @@ class SeriesReader:
         """That the others take, and the placed series."""
         self._turned_away = 0
 
-    def follow(self, policy: Policy, directory: Directory, intervals_s: Mapping[str, float]) -> bool:
+    def follow(
+        self,
+        policy: Policy,
+        directory: Directory,
+        intervals_s: Mapping[str, float],
+        match: site_match.Match = (),
+    ) -> bool:
         """Takes up a newer policy and intervals. False if only a new reader can."""
-        if directory is not self._directory or (policy is not self._policy and not self._reads_alike(policy)):
+        if directory is not self._directory or match != self._match:
+            return False
+        if policy is not self._policy and not self._reads_alike(policy):
             return False
         if intervals_s is not self._intervals.by_job:
             self._intervals = provenance.Intervals(intervals_s)
@@ -293,7 +314,7 @@ class SeriesReader:
 
     def inherit(self, earlier: "SeriesReader") -> None:
         """Keeps what the reader that it replaces had learnt of scrape targets."""
-        if earlier._names == self._names:
+        if (earlier._names, earlier._match) == (self._names, self._match):
             self.referee.inherit(earlier.referee)
 
     def _reads_alike(self, policy: Policy) -> bool:
@@ -336,7 +357,12 @@ class SeriesReader:
 
     def matching(self, name: str, labels: Mapping[str, str], text: str | None) -> list[str]:
         """The signals that ask for one series, whether or not it is of the sort that they can read."""
+        if self._is_foreign(labels):
+            return []
         return self._readers.of(self._names.signals.get(name, name), labels, text)
+
+    def _is_foreign(self, labels: Mapping[str, str]) -> bool:
+        return bool(self._match) and site_match.is_foreign(self._match, labels)
 
     def takes_undated(self, name: str, value: float | None) -> bool:
         """Whether a record with no time may be dated at its arrival, so that a resent copy would seem new.
@@ -406,7 +432,8 @@ class SeriesReader:
         """
         if not name or len(labels) > limits.LABELS_MAX:
             return wrong(name, f"has over {limits.LABELS_MAX} labels" if name else "has no name")
-        labels_of_up = without_name(labels) if name == "up" else None
+        is_foreign = not signals and self._is_foreign(labels)
+        labels_of_up = without_name(labels) if name == "up" and not is_foreign else None
         if signals is None:
             signals = self.readers_of(name, labels, origin, text, known)
         record = _Record(
@@ -416,6 +443,8 @@ class SeriesReader:
             series, buckets, fields = self._unplaced(
                 record, labels, self._names.signals.get(name, name), None
             )
+            if is_foreign:  # Another cluster's `up` says nothing of this one's exporters.
+                fields.flags, fields.stored_target = fields.flags & ~UP, 0
         else:
             # The signal that goes first is a sampled one if any is, since decoders ask that of it alone.
             each = [self._read_as(one, record, dict(labels)) for one in signals]
@@ -442,7 +471,13 @@ class SeriesReader:
     def _read_as(self, signal: str, record: _Record, sent: dict[str, str]) -> _Meaning:
         """For one of the signals that read it."""
         declared, (name, origin, text, of_point, scope, known, version, ts) = self._signals[signal], record
-        named, reading = NOBODY, self._subjects.reading(dict(sent), of_point)
+        is_counted = bool(declared.query) and LIVE_SERIES in sent
+        naming = (
+            {key: value for key, value in sent.items() if key not in COUNT_LABELS}
+            if is_counted
+            else dict(sent)
+        )
+        named, reading = NOBODY, self._subjects.reading(naming, of_point)
         reading.ts = ts
         dispute = self.referee.judge(declared.of, reading, of_point)
         flags, version = RESTS_ON_UP * reading.rests_on_up, version if reading.lasts else _NEVER
@@ -454,11 +489,13 @@ class SeriesReader:
             series, _, fields = self._unplaced(record, sent, signal, declared)
             # These were found not to be its subject, and the gate would take them for it.
             series.service, series.host, series.tenant = None if dispute else series.service, None, None
+            series.instance = reading.pod_name() if declared.of == "instance" and not dispute else None
             series.dispute, fields.version = dispute, version
             fields.flags |= flags
             return series, buckets_of(reading.consulted), fields
         fields = _fields_of(record, sent, declared, self._targets)
-        fields.flags, fields.version = fields.flags | flags, version
+        fields.flags, fields.version = fields.flags | flags | COUNTED * is_counted, version
+        fields.cluster = site_match.mark_under(self._match, cluster_of(sent))
         if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
             fields.flags |= 0 if is_match else NO_MATCH

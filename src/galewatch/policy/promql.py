@@ -1,6 +1,5 @@
 """Which stored series a PromQL query reads, and how far back. Only Prometheus evaluates it."""
 
-import re
 from collections.abc import Callable, Container, Iterator
 from datetime import timedelta
 from functools import lru_cache
@@ -22,8 +21,10 @@ from galewatch.policy.promql_labels import (
 )
 from galewatch.policy.promql_text import (
     NAME,
+    PLAIN_NAME,
     TOKEN,
     bare,
+    has_escaped_bytes,
     metric_of,
     parsed,
     quoted,
@@ -71,6 +72,8 @@ class Input(NamedTuple):
     A *match* has the elements of a join for a selector. It has no dates, but ends when all of those have."""
     operands: "Needs | None" = None
     """Of a match: what each element of its join needs."""
+    is_summed: bool = False
+    """It lies under an aggregation such as `sum` or `max`, which hides it when one of its series ends."""
     is_in_match: bool = False
     """While the query is read: a match around it speaks for its joins too."""
 
@@ -82,6 +85,10 @@ class Input(NamedTuple):
     def is_aggregated(self) -> bool:
         """Whether one element may rest on several of its series."""
         return self.grouping != ALL or bool(self.steps)
+
+    def keeps(self, labels: Grouping) -> bool:
+        """Whether series that differ in one of these labels always lie under different elements."""
+        return all(step.grouping.covers(labels) for step in self.steps) and self.grouping.covers(labels)
 
     def carried(self, aggregation: str, dates: str) -> str:
         """PromQL that takes a number for each of its series to the elements that rest on that series."""
@@ -105,6 +112,14 @@ class Needs(NamedTuple):
     def changed(self, change: Callable[[Input], Input]) -> "Needs":
         parts = [one.changed(change) if isinstance(one, Needs) else change(one) for one in self.parts]
         return Needs(tuple(parts), self.is_any)
+
+    def required(self) -> Iterator[Input]:
+        """Yields the inputs whose series are not meant to come and go.
+
+        The left of an `or` may end, since the right then stands in. So may the right of an `unless`.
+        """
+        for part in self.parts[-1:] if self.is_any else self.parts:
+            yield from part.required() if isinstance(part, Needs) else [part]
 
     def met_by(self, present: Container[Input]) -> set[Input] | None:
         """Those of the inputs that an element can rest on. None if they are not enough."""
@@ -145,8 +160,7 @@ def outline_of(query: str) -> Outline:
     reaches = [one.offset_s + one.range_s for one in inputs if one.offset_s < least_s + BASELINE_S]
     selectors = {(one.selector, one.offset_s) for one in inputs}
     is_known = len(selectors) <= INPUTS_MAX and all(one.selector for one in inputs)
-    # The parser reads an escaped byte as a whole letter, so such a selector would pick other series.
-    is_known &= not re.search(r"(?<!\\)(\\\\)*\\(x[89a-fA-F]|[23])", query)
+    is_known &= not has_escaped_bytes(query)
     distinct = tuple(dict.fromkeys(needs.inputs())) if inputs else ()
     return Outline(distinct if is_known else None, max([0.0, *reaches]), ignores_names, needs)
 
@@ -166,7 +180,13 @@ def _needs(node: ast.Expr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
             needs = _needs(node.expr, _shifted(outer, node.offset, node.range), (steps_of(node), *subqueries))
             return needs.changed(_undated) if node.at else needs
         case ast.AggregateExpr():
-            return _needs(node.expr, outer._replace(grouping=outer.grouping & kept_by(node)), subqueries)
+            return _needs(
+                node.expr,
+                outer._replace(
+                    grouping=outer.grouping & kept_by(node), is_summed=kept_by(node) != ALL or outer.is_summed
+                ),
+                subqueries,
+            )
         case ast.Call():
             return (_of_relabelling if node.func.name in RELABELS else _of_call)(node, outer, subqueries)
         case ast.BinaryExpr():
@@ -207,17 +227,19 @@ def _of_relabelling(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -
     if not kept.covers(made) or NAME in texts:  # Dates have no metric's name.
         return _needs(operand, outer._replace(grouping=kept & ~made), subqueries)
     read = (made | sources) & possible_labels(operand)
+    # Servers disagree on how to write a name such as `host.name` in `by`, so all labels are kept instead.
+    wide = kept | sources if all(map(PLAIN_NAME.fullmatch, sources.names)) else ALL
 
     def relabelled(one: Input) -> Input:
         if not one.grouping.covers(read):
-            one = _spread(one, operand, kept | sources, subqueries)
+            one = _spread(one, operand, wide, subqueries)
         # The old value is kept, since Prometheus fails if two elements end up with the same labels.
         old = ",".join(map(quoted, [_OLD_VALUE, "", texts[0]]))
         step = Step(one.grouping, f"{name}(label_join(", f",{old}),{','.join(map(quoted, texts))})")
         grouping = (one.grouping | made).without([_OLD_VALUE]) & kept
         return one._replace(steps=(*one.steps, step), grouping=grouping)
 
-    return _needs(operand, outer._replace(grouping=kept | sources), subqueries).changed(relabelled)
+    return _needs(operand, outer._replace(grouping=wide), subqueries).changed(relabelled)
 
 
 def _of_union(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> Needs:

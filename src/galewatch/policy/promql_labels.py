@@ -5,12 +5,13 @@ from typing import NamedTuple
 
 import promql_parser as ast
 
-from galewatch.policy.promql_text import NAME, bare, label_list
+from galewatch.policy.promql_text import METADATA, NAME, bare, label_list
 
 RELABELS = "label_replace", "label_join"
 OF_BUCKETS = "histogram_quantile", "histogram_fraction"
 _PICKERS = "topk", "bottomk", "limitk", "limit_ratio"
 """Aggregations whose results keep all their labels."""
+_OF_THE_METRIC = frozenset([NAME, *METADATA])
 
 
 class Grouping(NamedTuple):
@@ -39,15 +40,20 @@ class Grouping(NamedTuple):
 
     def of(self, labels: Mapping[str, str]) -> frozenset[tuple[str, str]]:
         names, is_by = self
-        return frozenset([one for one in labels.items() if (one[0] in names) == is_by and one[0] != NAME])
+        chosen = [label for label in labels.items() if (label[0] in names) == is_by]
+        return frozenset([label for label in chosen if label[0] not in _OF_THE_METRIC])
 
     @property
     def matching(self) -> str:
         """For a join on these labels."""
-        return ("on" if self.is_by else "ignoring") + label_list(self.names)
+        return "on" + label_list(self.names) if self.is_by else "ignoring" + self._ignored
 
     def __str__(self) -> str:
-        return ("by" if self.is_by else "without") + label_list(self.names)
+        return "by" + label_list(self.names) if self.is_by else "without" + self._ignored
+
+    @property
+    def _ignored(self) -> str:
+        return label_list(self.names.union(METADATA))
 
 
 ALL, NONE = Grouping(), ~Grouping()

@@ -2,12 +2,14 @@
 
 import json
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from datetime import timedelta
 
 import promql_parser as ast
 
 NAME = "__name__"
+METADATA = "__type__", "__unit__"
+"""Prometheus can add these labels. Like the name, they are dropped by some functions and kept by others."""
 TOKENS_MAX = 1000
 """The parser takes quadratic time, and a few thousand nested operators overflow its stack."""
 
@@ -20,6 +22,11 @@ _RESERVED = "inf", "nan", "without"
 
 Change = Callable[[str, str, ast.VectorSelector], str]
 """Takes the text of a selector, or of the call that reads its range, that function's name, and the node."""
+
+
+def has_escaped_bytes(query: str) -> bool:
+    """The parser reads an escaped byte as a whole letter, so its selectors would pick other series."""
+    return bool(re.search(r"(?<!\\)(\\\\)*\\(x[89a-fA-F]|[23])", query))
 
 
 def parsed(query: str) -> ast.Expr | None:
@@ -35,13 +42,21 @@ def parsed(query: str) -> ast.Expr | None:
         raise
 
 
+def union_of(parts: Sequence[str]) -> str:
+    """Joins expressions with `or`, as a balanced tree. In a chain, each `or` would go over all before it."""
+    if len(parts) == 1:
+        return parts[0]
+    middle = len(parts) // 2
+    return f"({union_of(parts[:middle])} or {union_of(parts[middle:])})"
+
+
 def _without_backticks(token: re.Match[str]) -> str:
     """The parser would look for escapes in a raw string."""
     return quoted(token[0][1:-1]) if token[0].startswith("`") else token[0]
 
 
 def written(node: ast.Expr, change: Change = lambda text, *_: text) -> str:
-    """Of a tree with no `@`. The parser's own printer drops milliseconds and escapes."""
+    """Returns the tree as text. The parser's own printer drops milliseconds and escapes."""
     match node:
         case ast.NumberLiteral():
             return repr(node.val)
@@ -54,9 +69,7 @@ def written(node: ast.Expr, change: Change = lambda text, *_: text) -> str:
         case ast.VectorSelector():
             return change(instant(node), "", node)
         case ast.MatrixSelector():
-            return (
-                f"{selector(node.vector_selector)}[{_ms(node.range)}]{_offset(node.vector_selector.offset)}"
-            )
+            return f"{selector(node.vector_selector)}[{_ms(node.range)}]{_shift(node.vector_selector)}"
         case ast.SubqueryExpr():
             return written(node.expr, change) + steps_of(node)
         case ast.Call():
@@ -108,15 +121,41 @@ def selector(node: ast.VectorSelector) -> str:
 
 
 def instant(node: ast.VectorSelector) -> str:
-    return selector(node) + _offset(node.offset)
+    return selector(node) + _shift(node)
 
 
 def steps_of(node: ast.SubqueryExpr) -> str:
-    return f"[{_ms(node.range)}:{_ms(node.step)}]{_offset(node.offset)}"
+    return f"[{_ms(node.range)}:{_ms(node.step)}]{_shift(node)}"
 
 
-def _offset(offset: timedelta | None) -> str:
-    return f" offset {_ms(offset)}" if offset else ""
+def _shift(node: ast.VectorSelector | ast.SubqueryExpr) -> str:
+    """Returns the node's `offset` and `@` modifiers."""
+    offset = f" offset {_ms(node.offset)}" if node.offset else ""
+    if not node.at:
+        return offset
+    if node.at.at:
+        return f"{offset} @ {node.at.at.timestamp():.3f}"
+    return offset + (" @ start()" if node.at.type == ast.AtModifierType.Start else " @ end()")
+
+
+def limited(query: str, matchers: Iterable[tuple[str, str, str]]) -> str | None:
+    """Adds matchers, each a label, an operator and a value, to every selector of a query.
+
+    Returns None if the query cannot be parsed and written out again with the same meaning.
+    """
+    added = ",".join(_label(label) + operator + quoted(value) for label, operator, value in matchers)
+    has_alternatives = False
+
+    def limit(text: str, _function: str, node: ast.VectorSelector) -> str:
+        nonlocal has_alternatives
+        has_alternatives |= bool(node.matchers.or_matchers)
+        before, plain, after = text.partition(selector(node))
+        return f"{before}{plain[:-1]}{',' * bool(node.matchers.matchers)}{added}}}{after}"
+
+    if has_escaped_bytes(query) or (tree := parsed(query)) is None:
+        return None
+    text = written(tree, limit)
+    return None if has_alternatives else text
 
 
 def _ms(span: timedelta | None) -> str:

@@ -16,6 +16,11 @@
     bit 51      `DELTA`
     bits 52-59  a hash of its OTLP scope, or 0
     bit 60      `COPY`
+
+A placed row has bits 43 to 59 in its batch's label table. In the row itself, the fold's Python reads these:
+
+    bits 43-58  the mark of its cluster. See `evidence/clusters.py`
+    bit 59      `COUNTED`
 """
 
 from collections import Counter
@@ -43,6 +48,8 @@ MAY_BE_RULE = 1 << 42
 """Its sender evaluates recording rules."""
 DELTA = 1 << 51
 """It is OTLP's count or change in one interval, and so no counter."""
+COUNTED = 1 << 59
+"""Its labels say how many series lie under it. See `evidence/sums.py`."""
 COPY = 1 << 60
 """It repeats an earlier row of its batch, for another signal that reads the same event."""
 METERED = 1 << 61
@@ -82,6 +89,14 @@ def otlp_of(provenance: int, labels: dict[str, str]) -> tuple[tuple[str, ...], b
         provenance >> _SCOPE_SHIFT & _SCOPE_MAX,
     )
     return tuple(labels)[len(labels) - count :], scope_hash.to_bytes(2) if scope_hash else b""
+
+
+def of_marks(marks: Integers) -> Integers:
+    return marks << _POINT_SHIFT
+
+
+def marks_in(known: Integers) -> Integers:
+    return known >> _POINT_SHIFT & 0xFFFF
 
 
 def of_spans(spans_s: Floats) -> Integers:

@@ -70,6 +70,7 @@ class Capture:
             records=records,
             facts=self._among(rest.facts, series),
             labels=self._among(rest.labels, series),
+            clusters=self._among(rest.clusters, series),
             notices=self._among(self._timelines, series, self._timelines.peek),
             ledgers=self._among(rest.ledgers, series),
             changes=memoryview(changes.tobytes()),

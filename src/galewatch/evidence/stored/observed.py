@@ -32,6 +32,8 @@ class Observed(msgspec.Struct, frozen=True):
     """Pairs of a series that has changed, and the position where it last did."""
     time: float = 0.0
     labels: dict[int, Kept] = {}
+    clusters: dict[int, tuple[int, ...]] = {}
+    """The marks of the clusters that each series has come from."""
 
     # What belongs to no series.
     awaited: list[Awaited] = []
@@ -75,5 +77,6 @@ OBSERVED_BULK = (
     "changes",
     "newcomers",
     "labels",
+    "clusters",
 )
 """The fields that a capture may encode later."""

@@ -36,6 +36,10 @@ from galewatch.gate.timers import NEVER, soonest
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need, split_key, target_key
 
+TWO_CLUSTERS = (
+    "The series of {} come from two clusters, so no action is taken on it. Name this one, as in"
+    " `galewatch settings set match cluster=prod`, and retract any fault or deploy that the other has sent"
+)
 BLIND_SHARE = 0.1
 """A person is paged when more than this share of a signal's series that ever reported have gone silent."""
 
@@ -201,6 +205,13 @@ class Arbiter:
             causes[f"silence outlived {signal}\n{subject}"] = Cause(
                 f"outlived {signal}", summary, {"target": subject}
             )
+        has_match = self._controls.setting("match") is not None
+        for is_quiet, subject in silence.two_clusters:
+            if not (is_quiet and has_match):  # The site's own cluster may say nothing until there is a fault.
+                summary = TWO_CLUSTERS.format(subject)
+                causes[f"silence two clusters\n{subject}"] = Cause(
+                    "two_clusters", summary, {"target": subject}
+                )
         for source in dict.fromkeys([*self.pages.sources("silence "), *causes]):
             self.pages.give(source, [causes[source]] if source in causes else [])
 

@@ -585,4 +585,10 @@ class Shard:
             if Premises(need, seen, time).symptoms()
         ]
         counts = seen.silence(time)
-        return Silence(counts, sorted(set(losses(seen, time))), sorted(set(crowded)), sorted(set(outlived)))
+        return Silence(
+            counts,
+            sorted(set(losses(seen, time))),
+            sorted(set(crowded)),
+            sorted(set(outlived)),
+            two_clusters=seen.clusters.targets_in_doubt(self.owns),
+        )

@@ -15,15 +15,16 @@ from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.prometheus import TooLong, in_pieces, send_query
+from galewatch.actuators.prometheus import in_pieces, send_query
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.answers import LATEST, Answered
 from galewatch.gateway.api.telemetry import reader_of, store
 from galewatch.gateway.backend.backend import REFRESH_EVERY_S, Backend, next_beat
 from galewatch.gateway.intake.intake import Intake
+from galewatch.ingest import site_match
 from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, decode_answer, elements_of
-from galewatch.ingest.scrape_dates import LIVE, TAG, AllEnded, Element, Measurement, Query
+from galewatch.ingest.scrape_dates import LIVE, NOW, TAG, WHAT_TIME, AllEnded, Element, Measurement, Query
 
 log = logging.getLogger(__name__)
 
@@ -78,9 +79,9 @@ class SlowScrapes:
                 continue
             oldest = one.ts - one.span_s
             if overdue:
-                gap_s = max(gap_s, oldest - overdue.get(frozenset(one.labels.items()), oldest))
+                gap_s = max(gap_s, oldest - overdue.get(one.identity, oldest))
             if asked_at + 2 * query.every_s - oldest > query.unknown_after_s:
-                self._overdue[frozenset(one.labels.items())] = oldest
+                self._overdue[one.identity] = oldest
         return gap_s if gap_s >= query.unknown_after_s else 0.0
 
 
@@ -101,11 +102,8 @@ class Queries:
                 await next_beat(REFRESH_EVERY_S)
         raise AssertionError("the queries have stopped")
 
-    def _queries(self) -> dict[str, Query]:
-        return Query.all_of(self._backend.settings.policy)
-
     async def _start_due(self, tasks: asyncio.TaskGroup) -> None:
-        backend, queries, clock = self._backend, self._queries(), asyncio.get_running_loop().time
+        backend, queries, clock = self._backend, queries_of(self._backend), asyncio.get_running_loop().time
         self._asking = {name: task for name, task in self._asking.items() if not task.done()}
         self._signals = {name: self._signals.get(name) or (Turn(clock()), SlowScrapes()) for name in queries}
         if not (queries and backend.site.machine.holds_log):
@@ -157,12 +155,17 @@ class Queries:
             slow.gap_s(query, [], ts)  # An outage of Prometheus is no scrape interval.
             collected = decode_answer(name, [], reader_of(backend), ts, failure, query)
         answers = await backend.gates.ask_any(LATEST, await backend.head_index())
-        if self._queries().get(name) != query or answers.get(name, Answered()).ts != follows:
+        if queries_of(backend).get(name) != query or answers.get(name, Answered()).ts != follows:
             return ""  # Meanwhile the query was edited, or another member has answered.
         if not failure:
             turn.own_ts = (follows, ts) if follows in turn.own_ts else (ts,)
         await store(backend, self._intake, SENDER, collected)
         return failure
+
+
+def queries_of(backend: Backend) -> dict[str, Query]:
+    settings = backend.settings
+    return Query.all_of(settings.policy, site_match.parsed(settings.controls.setting(site_match.SETTING)))
 
 
 async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float) -> list[Measurement]:
@@ -175,31 +178,37 @@ async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float)
 
 
 async def fetch(caller: Caller, base: URL, query: Query) -> list[Element]:
-    """The query's answer with its dates, in several requests if a proxy takes only short ones."""
-    with contextlib.suppress(TooLong):
-        return await send_query(caller, base, query.with_dates(), elements_of)
-    for now in await send_query(caller, base, "vector(time())", elements_of):
-        base = base.update_query(time=now.value[1])
-    with contextlib.suppress(TooLong):
-        return await _fetch_pieces(caller, base, query.parts())
-    return await _fetch_pieces(caller, base, query.parts(is_brief=True))
+    """Returns the answers to the query and to its questions. Most queries take one request."""
+    text, *questions = parts = query.parts()
+    if len(pieces := in_pieces(parts)) == 1:
+        elements = await _fetch_all(caller, base, pieces)
+    else:
+        elements = await _fetch_in_pieces(caller, base, text, in_pieces(questions))
+    origins = in_pieces(query.questions_of_origin(elements))
+    return elements + await _fetch_all(caller, _as_of(base, elements), origins) if origins else elements
 
 
-async def _fetch_pieces(caller: Caller, base: URL, parts: list[str]) -> list[Element]:
-    """They ask about one moment, but a scrape that began before it may be stored between them. So the values
-    count only if the dates were the same before and after they were read."""
-    (text, *questions), before = parts, None
-    values = list[Element]()
+async def _fetch_all(caller: Caller, base: URL, texts: list[str]) -> list[Element]:
+    return [element for text in texts for element in await send_query(caller, base, text, elements_of)]
+
+
+def _as_of(base: URL, elements: list[Element]) -> URL:
+    """Returns the server's address for further questions about the moment that these elements are of."""
+    times = [element.value[1] for element in elements if element.metric.get(TAG) == NOW]
+    return base.update_query(time=times[0]) if times else base
+
+
+async def _fetch_in_pieces(caller: Caller, base: URL, text: str, pieces: list[str]) -> list[Element]:
+    """The pieces ask about one moment, but a scrape that began before it may be stored between them. So the
+    values count only if the dates were the same before and after they were read."""
+    base = _as_of(base, await _fetch_all(caller, base, [WHAT_TIME]))
+    before, values = None, list[Element]()
     for _ in range(ROUNDS_MAX):
-        dates = [
-            one
-            for piece in in_pieces(questions)
-            for one in await send_query(caller, base, piece, elements_of)
-        ]
+        dates = await _fetch_all(caller, base, pieces)
         after = {
-            (frozenset(one.metric.items()), one.value[1]) for one in dates if one.metric.get(TAG) != LIVE
+            (frozenset(date.metric.items()), date.value[1]) for date in dates if date.metric.get(TAG) != LIVE
         }
         if after == before:
             return values + dates
-        values, before = await send_query(caller, base, text, elements_of), after
-    raise InvalidInput("it is too long for a GET, and its pieces' answers disagree. Let your proxy pass POST")
+        values, before = await _fetch_all(caller, base, [text]), after
+    raise InvalidInput("it is too long for one request, and its pieces' answers disagree. Shorten it")

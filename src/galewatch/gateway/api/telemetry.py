@@ -33,6 +33,7 @@ from galewatch.gateway.http.http import (
     current_names,
 )
 from galewatch.gateway.intake.intake import Intake
+from galewatch.ingest import site_match
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
@@ -134,7 +135,9 @@ async def _otlp(
 
 
 def reader_of(backend: Backend) -> SeriesReader:
-    known = backend.settings.policy, backend.names.directory, backend.settings.controls.scrape_intervals_s
+    controls = backend.settings.controls
+    match = site_match.parsed(controls.setting(site_match.SETTING))
+    known = backend.settings.policy, backend.names.directory, controls.scrape_intervals_s, match
     if not (earlier := _readers.get(backend)) or not earlier.follow(*known):
         _readers[backend] = SeriesReader(*known)
         if earlier:

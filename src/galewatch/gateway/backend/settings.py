@@ -17,6 +17,7 @@ from galewatch.discovery.open import check_source
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.controls import Controls, check_tenants
+from galewatch.ingest import site_match
 from galewatch.log.archive.archive import check_address
 from galewatch.log.ledger import retention
 from galewatch.policy.schema import Policy
@@ -31,7 +32,11 @@ _ONCE_THE_DEFAULT = ReasonerSettings(error=0.05)
 
 def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, Credentials | None]:
     """The text to log, and any credentials that were taken out of it. `tag` goes into their file's name."""
-    if role_of(name) in ("reasoner", "receiver"):  # JSON, which may come from a file with several lines.
+    if role_of(name) in (
+        "reasoner",
+        "receiver",
+        "match",
+    ):  # JSON, which may come from a file with several lines.
         value = re.sub(r"[\r\n\t]+", " ", value.removeprefix("\ufeff"))
     if not 0 < len(value) <= VALUE_MAX or not value.isprintable():
         raise InvalidInput(f"the {name} must be 1 to {VALUE_MAX} printable characters")
@@ -39,6 +44,8 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
         return reasoner.check(value, f"{name}-{tag}")
     if role_of(name) == "receiver":
         return receiver.check(value, f"{name}-{tag}")
+    if name == site_match.SETTING:
+        return site_match.checked(value), None
     if name == "console":
         return receiver.check_console(value), None
     if name == retention.SETTING:

@@ -16,6 +16,7 @@ from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import SOURCE, collect_samples
 from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import NAME, PLACED, SeriesReader
+from galewatch.ingest.site_match import Match
 from galewatch.lab.replay.prometheus import UP, Labels, QueryAnswer, Samples, read_history
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.lab.replay.reread import directory_of
@@ -30,12 +31,12 @@ from galewatch.policy.world import World
 class Backtest(Rehearsal):
     """A rehearsal with a gateway, which reads history as if remote write and its own queries brought it."""
 
-    def __init__(self, policy: Policy, inventory: Inventory, start: float) -> None:
+    def __init__(self, policy: Policy, inventory: Inventory, start: float, match: Match = ()) -> None:
         super().__init__(policy, inventory, start)
         self._directory = directory_of(self._gate.world.topology)
-        self._reader, self._rules = SeriesReader(policy, self._directory), RuleDetector()
+        self._reader, self._rules = SeriesReader(policy, self._directory, match=match), RuleDetector()
         self._askers = defaultdict[Query, list[str]](list)
-        for name, query in Query.all_of(policy).items():
+        for name, query in Query.all_of(policy, match).items():
             self._askers[query].append(name)
         self._answered = set[Query]()
         """Those whose last answer had series."""
@@ -111,11 +112,12 @@ async def backtest(
     since: float,
     until: float,
     progress: Callable[[float], None] = lambda _: None,
+    match: Match = (),
 ) -> Findings:
     """`progress` is told how many seconds have been played. Raises `Unavailable` if Prometheus fails."""
     policies, events = [world.policy, candidate], 0
-    current, new = (Backtest(policy, world.topology.inventory(), since) for policy in policies)
-    async for one in read_history(base, policies, since, until):
+    current, new = (Backtest(policy, world.topology.inventory(), since, match) for policy in policies)
+    async for one in read_history(base, policies, since, until, match):
         events += int(np.count_nonzero(current.play(one) | new.play(one)))
         progress(one.time - since)
     no_samples = new.no_samples()

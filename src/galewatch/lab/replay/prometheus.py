@@ -9,7 +9,7 @@ Invariant: what is given out does not depend on where the pieces join.
 import re
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from functools import partial
 from heapq import merge
 from operator import attrgetter
@@ -21,10 +21,11 @@ import numpy as np
 from yarl import URL
 
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.prometheus import TooLong, in_pieces, read_answer, request
+from galewatch.actuators.prometheus import in_pieces, read_answer, request
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, result_of
 from galewatch.ingest.scrape_dates import Element, Measurement, Query
+from galewatch.ingest.site_match import Match
 from galewatch.matchers import compiled
 from galewatch.native.library import Integers
 from galewatch.native.protobuf import Points
@@ -82,10 +83,6 @@ class _TooMuch(Unavailable):
     """A shorter piece may succeed."""
 
 
-class _Refused(Unavailable):
-    """A shorter query may succeed."""
-
-
 def base_url(text: str) -> URL:
     """The error does not repeat the text, which may hold a password."""
     try:
@@ -139,11 +136,11 @@ def _selector(name: str, matchers: list[str]) -> str:
 
 
 async def read_history(
-    base: URL, policies: Iterable[Policy], since: float, until: float
+    base: URL, policies: Iterable[Policy], since: float, until: float, match: Match = ()
 ) -> AsyncIterator[Samples | QueryAnswer]:
     """All that the policies read, from `since` to `until` inclusive. Raises `Unavailable`."""
     selectors = selectors_of(policies := list(policies))
-    queries = list(dict.fromkeys(one for policy in policies for one in Query.all_of(policy).values()))
+    queries = list(dict.fromkeys(one for policy in policies for one in Query.all_of(policy, match).values()))
     after, last = round(since * 1000) - 1, round(until * 1000)
     length, longest, scrapes = FIRST_PIECE_MS, PIECE_MS_MAX, _Scrapes()
     async with aclosing(_Server(base)) as server:
@@ -191,7 +188,7 @@ class _Server:
                 step = f"{times.step}ms" if times.step % 1000 else str(times.step // 1000)
                 span = {"start": _seconds(times[0]), "end": _seconds(times[-1]), "step": step}
                 ask = partial(fetch, "query_range", query.text, **span)
-                answers[query] = await _in_any_form(query, ask)
+                answers[query] = await _with_questions(query, ask, labels)
         return _joined(raw), answers, labels
 
     async def _matrix(
@@ -201,8 +198,8 @@ class _Server:
         base, failed = self._base, f"no verdict, because the query {text!r} failed"
         try:
             answer = await request(self._caller, base, f"api/v1/{path}", parameters)
-        except TooLong as error:
-            raise _Refused(f"{failed}: {error}") from None
+        except InvalidInput as error:
+            raise Unavailable(f"{failed}: {error}") from None
         except NoAnswer as error:
             may_be_too_long = isinstance(error.__cause__, aiohttp.ClientPayloadError)
             raise (_TooMuch if may_be_too_long else Unavailable)(f"{failed}: {error}") from None
@@ -244,12 +241,19 @@ def _runs(points: Points, by: Integers) -> list[Points]:
     return np.split(points, np.flatnonzero(np.diff(by)) + 1) if len(points) else []
 
 
-async def _in_any_form(query: Query, ask: Callable[..., Awaitable[Points]]) -> Points:
-    """With its dates, in the first form that a proxy passes, as a gateway asks."""
-    for texts in [query.with_dates()], in_pieces(query.parts()):
-        with suppress(_Refused):
-            return _joined([await ask(query=one) for one in texts])
-    return _joined([await ask(query=one) for one in in_pieces(query.parts(is_brief=True))])
+async def _with_questions(
+    query: Query, ask: Callable[..., Awaitable[Points]], labels: dict[int, Labels]
+) -> Points:
+    """Returns the answers to a query and to its questions, which are asked as a gateway asks them."""
+    try:
+        pieces = in_pieces(query.parts())
+    except InvalidInput as error:
+        raise Unavailable(f"no verdict, because the query {query.text!r} failed: {error}") from None
+    points = _joined([await ask(query=piece) for piece in pieces])
+    elements = [Element(labels[key]) for key in np.unique(points["key"]).tolist()]
+    return _joined(
+        [points, *[await ask(query=piece) for piece in in_pieces(query.questions_of_origin(elements))]]
+    )
 
 
 def _answers(

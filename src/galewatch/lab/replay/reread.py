@@ -26,6 +26,7 @@ from galewatch.ingest.queries import DIGEST, EVERY, labels_of
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import NAME, SAMPLED, SeriesReader, traits_of, without_name
+from galewatch.ingest.site_match import Match
 from galewatch.log.entries import Entry
 from galewatch.native.library import Integers
 from galewatch.policy.schema import Policy, Signal
@@ -79,12 +80,18 @@ class _Stored:
 
 class Rereader:
     def __init__(
-        self, world: World, directory: Directory, policy: Policy, index: SeriesIndex, book: LabelBook
+        self,
+        world: World,
+        directory: Directory,
+        policy: Policy,
+        index: SeriesIndex,
+        book: LabelBook,
+        match: Match = (),
     ) -> None:
         """`world` is the cluster's, and `index` numbers series under `policy`."""
         self._catalog, self._directory, self._policy, self._index = world.catalog, directory, policy, index
         self._queries = Query.all_of(policy)
-        self._reader, self._rules = SeriesReader(policy, directory), RuleDetector()
+        self._reader, self._rules = SeriesReader(policy, directory, match=match), RuleDetector()
         self.notices: dict[str, str] = {}
         """What a gateway would page for, by key."""
         self.doubts: dict[str, str] = {}

@@ -59,7 +59,7 @@ async def get_doctor(request: web.Request) -> web.Response:
         heard = await backend.gates.ask_any(api.HEARD, index)
     policy, listed, grants = backend.settings.policy, backend.settings.machines, backend.tokens.listed()
     values = {name: one.value for name, one in backend.settings.controls.settings.items() if one.value}
-    barren = [(name, one) for name, one in Query.all_of(policy).items() if not heard.get(name)]
+    barren = [(name, one) for name, one in promql.queries_of(backend).items() if not heard.get(name)]
     statuses, probes, queried = await asyncio.gather(
         asyncio.gather(*(_status(request, machine) for machine in listed)),
         asyncio.gather(*(_probe(backend, machine, values) for machine in listed)),

@@ -1,0 +1,175 @@
+"""Which clusters each subject's series have come from.
+
+A name such as `shop/db-0` or `node-1` is unique only within its cluster. So a gateway gives each row a
+*mark*, which is a hash of its cluster's name, and the fold keeps each series' marks until its subject leaves.
+A subject with the marks of two clusters is *contested*. The `match` setting settles that: gateways then leave
+out other clusters' series, and add `OWN` to the marks of the rest.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import lru_cache
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from galewatch.evidence.conditions.conditions import State
+from galewatch.evidence.conditions.labels import variants_of
+from galewatch.evidence.frames.provenance import marks_in
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.readings import Readings
+from galewatch.policy.catalog import STRAY, lengthened
+from galewatch.policy.world import Need
+
+CLUSTER_LABELS = "cluster", "k8s.cluster.name", "k8s_cluster_name"
+OWN = 1 << 15
+"""The `match` setting names the row's cluster. Alone, it marks a query's element with no such label."""
+MIXED = OWN - 1
+"""The mark of a query's element that rests on the series of several clusters."""
+BECAUSE = "its series come from two clusters, and one of them may be another's: see the page `two_clusters`"
+
+Marks = tuple[int, ...]
+"""The marks of one series, in order."""
+
+DOUBTS_MAX = 20
+
+
+class Doubt(NamedTuple):
+    """A target with a series that is in doubt. Those that are firing sort first."""
+
+    is_quiet: bool
+    target: str
+
+
+def first_doubts(doubts: Iterable[Doubt]) -> list[Doubt]:
+    return sorted(set(doubts))[:DOUBTS_MAX]
+
+
+def cluster_of(labels: Mapping[str, str]) -> str:
+    """Returns the name of a series' cluster, or "" if it names none."""
+    return next(filter(None, map(labels.get, CLUSTER_LABELS)), "")
+
+
+def mark_of(cluster: str) -> int:
+    return xxhash.xxh32_intdigest(cluster.encode(errors="replace")) % (MIXED - 1) + 1
+
+
+@lru_cache(maxsize=4096)
+def _with_mark(marks: Marks, mark: int) -> Marks:
+    """The cache lets the many series that have the same marks share one tuple."""
+    return tuple(sorted({*marks, mark}))
+
+
+class Clusters:
+    def __init__(self, seen: Readings) -> None:
+        self._seen = seen
+        self.marks: dict[int, Marks] = {}
+        """By series. This is all that is stored."""
+        self.contested = set[int]()
+        """The series of contested subjects."""
+        self._latest = np.zeros(0, np.uint16)
+        """Each series' latest mark, by which most rows are known at once to bring nothing new."""
+
+    def hear(self, samples: Samples, rows: slice) -> dict[int, list[int]]:
+        """Keeps these rows' marks. Returns each row that is news of a contested subject, with its series."""
+        news: dict[int, list[int]] = {}
+        if samples.kinships is None or not (marks := marks_in(samples.kinships[rows])).any():
+            return news
+        world, numbers = self._seen.world, samples.series[rows]
+        self._latest = lengthened(self._latest, world.catalog.size, 0)
+        may_be_new = np.flatnonzero((marks != 0) & (marks != self._latest[numbers]) & world.present[numbers])
+        numbers, marks = numbers[may_be_new], marks[may_be_new]
+        self._latest[numbers] = marks
+        for row, series, mark in zip(may_be_new.tolist(), numbers.tolist(), marks.tolist(), strict=True):
+            if mark not in (known := self.marks.get(series, ())):
+                self.marks[series] = _with_mark(known, mark)
+                if self._is_contested(siblings := self._series_of_subject(series)):
+                    self.contested.update(siblings)
+                    news[rows.start + row] = self._without_facts(siblings)
+        return news
+
+    def forget(self, series: Iterable[int]) -> None:
+        for number in series if self.marks else ():
+            self.contested.discard(number)
+            if self.marks.pop(number, None) and number < len(self._latest):
+                self._latest[number] = 0
+
+    def review(self) -> None:
+        """Finds the contested subjects afresh, after `marks` have been restored or signals have changed."""
+        self.contested, self._latest = set(), np.zeros(0, np.uint16)
+        if _are_of_two_clusters(set[int]().union(*set(self.marks.values()))):
+            for series in self.marks:
+                if series not in self.contested and self._is_contested(
+                    found := self._series_of_subject(series)
+                ):
+                    self.contested.update(found)
+
+    def is_in_doubt(self, series: int) -> bool:
+        """Whether a series may speak of another cluster's subject.
+
+        A contested subject's does until the site's own cluster has reported on it. After that, a variant that
+        another cluster sent earlier may still be firing.
+        """
+        if series not in self.contested:
+            return False
+        own = {mark & ~OWN for mark in self._marks_of(self._series_of_subject(series)) if mark & OWN}
+        marks = self.marks.get(series, ())
+        is_vouched_for = not marks or marks[-1] >= OWN
+        return not own or any(
+            mark_of(cluster) not in own if cluster else not is_vouched_for
+            for cluster in self._firing_clusters(series)
+        )
+
+    def bear_on(self, need: Need) -> bool:
+        """Whether the need reads a series that is in doubt. An undo waits for every cluster's series that
+        has fired to recover, so it is right whichever cluster is the site's own."""
+        world = self._seen.world
+        if not self.contested or (action := world.policy.actions[need.kind]).undoes:
+            return False
+        read = (
+            world.series_about(signal, action.target, need.target) for signal in world.signals_of(need.kind)
+        )
+        return any(map(self.is_in_doubt, chain.from_iterable(read)))
+
+    def targets_in_doubt(self, owns: Callable[[Need], bool]) -> list[Doubt]:
+        """Returns the first few, among those whose needs the caller `owns`."""
+        seen, doubts = self._seen, set[Doubt]()
+        for series in filter(self.is_in_doubt, self.contested):
+            is_quiet = not any(True for _ in self._firing_clusters(series))
+            doubts.update(
+                Doubt(is_quiet, need.target) for need in seen.world.needs_reading(series) if owns(need)
+            )
+        return first_doubts(doubts)
+
+    def _firing_clusters(self, series: int) -> Iterator[str]:
+        seen = self._seen
+        for table in seen.tables.of_series(series).values():
+            for variant in variants_of(
+                seen.labels.get(series, ()), table, seen.tables.slots.item(series), seen.time
+            ):
+                if variant.reading.state is State.FIRING:
+                    yield cluster_of(variant.labels or {})
+
+    def _series_of_subject(self, series: int) -> list[int]:
+        world = self._seen.world
+        signals, slot = world.policy.signals, world.subject_of(series)
+        of = signals[world.signal_of(series) or ""].of
+        found = (world.series[name].item(slot) for name, signal in signals.items() if signal.of == of)
+        return [number for number in found if number != STRAY]
+
+    def _without_facts(self, series: list[int]) -> list[int]:
+        """Every shard keeps a host's facts, and must keep the same, though only one sees its samples."""
+        world = self._seen.world
+        return [n for n in series if world.policy.signals[world.signal_of(n) or ""].role != "fact"]
+
+    def _marks_of(self, series: list[int]) -> set[int]:
+        return {mark for number in series for mark in self.marks.get(number, ())}
+
+    def _is_contested(self, series: list[int]) -> bool:
+        return _are_of_two_clusters(self._marks_of(series))
+
+
+def _are_of_two_clusters(marks: set[int]) -> bool:
+    clusters = {mark & ~OWN for mark in marks} - {0}
+    return MIXED in clusters or (len(clusters) > 1 and min(marks) < OWN)

@@ -1,0 +1,190 @@
+"""No action rests on another cluster's series, however they come. Each cluster here has a host `h0`."""
+
+import json
+import math
+import random
+from datetime import UTC, datetime
+
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.clusters import MIXED, OWN, mark_of
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.ingest import otlp, site_match
+from galewatch.ingest.alertmanager import decode_alerts
+from galewatch.ingest.directory import Directory
+from galewatch.ingest.queries import decode_answer
+from galewatch.ingest.recording_rules import RuleDetector
+from galewatch.ingest.remote_write import decode_remote_write
+from galewatch.ingest.scrape_dates import Measurement, Query
+from galewatch.ingest.series import SeriesReader
+from galewatch.policy.promql_text import limited
+from tests.ingest.decoding import metrics, write_request
+from tests.runbooks.asking import START, measure, serving
+from tests.runbooks.site import DRAINS, Site
+
+POLICY = """
+scrape_interval_s: 5
+unknown_after_s: 30
+signals: {errors: {of: host%s}, load: {of: host}}
+conditions: {bad: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}}
+"""
+ROUTES = "remote write", "otlp", "alerts", "query"
+
+
+class TwoClusters(Site):
+    def __init__(self, route):
+        super().__init__(POLICY % (", query: errors" * (route == "query")) + DRAINS)
+        self.route, self.match = route, ()
+
+    def name_own(self, text):
+        self.order(records.Setting("match", logged := site_match.checked(text)))
+        self.match = site_match.parsed(logged)
+
+    def scrape(self, times, *series, signal="errors"):
+        """Each series is its labels and its value. Each request goes to a gateway that has just started."""
+        for _ in range(times):
+            self.wait(5)
+            reader = SeriesReader(self.policy_in_force, Directory(), match=self.match)
+            for collected in self._decoded(reader, signal, series):
+                self.send_rows(collected.rows(self.series, Directory()))
+
+    def _decoded(self, reader, signal, series):
+        if self.route == "query" and signal == "errors":
+            own = [pair for pair in series if not site_match.is_foreign(self.match, pair[0])]
+            yield decode_answer(signal, [Measurement(*pair, self.time, 0) for pair in own], reader, self.time)
+            return
+        for labels, value in series:
+            if self.route == "otlp":
+                point = {"timeUnixNano": round(self.time * 1e9), "asDouble": value}
+                resource = {key.replace("cluster", "k8s.cluster.name"): text for key, text in labels.items()}
+                body = metrics({"name": signal, "gauge": {"dataPoints": [point]}}, **resource)
+                yield otlp.decode_metrics(json.dumps(body).encode(), reader, as_json=True)
+            elif self.route == "alerts" and signal == "errors":
+                now = datetime.fromtimestamp(self.time, UTC).isoformat()
+                alert = {"status": "firing" if value else "resolved", "startsAt": now, "endsAt": now}
+                body = {"version": "4", "alerts": [alert | {"labels": labels | {"alertname": signal}}]}
+                yield decode_alerts(json.dumps(body).encode(), reader)
+            else:
+                body = write_request((signal, labels, [value]), start=self.time)
+                yield decode_remote_write(body, reader, RuleDetector())
+
+    @property
+    def is_paging(self):
+        page = self._gate.memory.pages.listed.get("two_clusters")
+        return page is not None and not page.resolved
+
+
+def of(cluster, host="h0", **more):
+    return {"host": host, "cluster": cluster, **more}
+
+
+@pytest.mark.parametrize("route", ROUTES)
+@pytest.mark.parametrize("seed", range(6))
+def test_only_the_own_clusters_faults_are_acted_on_and_only_once_it_is_named(route, seed):
+    rng, site = random.Random(seed), TwoClusters(route)
+    faulty = {
+        cluster: rng.sample(["h0", "h1", "h2", "h3"], 1 + (cluster == "staging"))
+        for cluster in ("prod", "staging")
+    }
+    healthy = [(of(cluster, f"h{number}"), 0) for cluster in faulty for number in range(4)]
+    rng.shuffle(healthy)
+    now = [(labels, int(labels["host"] in faulty[labels["cluster"]])) for labels, _ in healthy]
+    site.scrape(rng.randint(1, 3), *healthy)
+    site.scrape(rng.randint(6, 12), *now)
+    assert not site.acted() and site.is_paging
+    site.name_own("cluster=prod")
+    site.scrape(16, *now)
+    assert list(site.acted()) == [f"drain {faulty['prod'][0]}"] and not site.is_paging
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_an_ha_pair_a_sender_with_no_cluster_and_another_hosts_cluster_hold_nothing_back(route):
+    site = TwoClusters(route)
+    pair = [(of("prod", prometheus_replica=name), 1) for name in "ab"]
+    site.scrape(8, *pair, ({"host": "h0"}, 1), (of("staging", "h1"), 0))
+    assert list(site.acted()) == ["drain h0"] and not site.is_paging
+
+
+def test_one_clusters_alert_is_held_against_the_others_metrics():
+    site = TwoClusters("alerts")
+    site.scrape(1, (of("prod"), 3), signal="load")
+    site.scrape(8, (of("staging"), 1))
+    assert not site.acted() and site.is_paging
+
+
+def test_a_match_that_names_both_makes_both_the_sites_own():
+    site = TwoClusters("remote write")
+    site.scrape(8, (of("a"), 1), (of("b"), 0))
+    site.name_own("cluster=~a|b")
+    site.scrape(8, (of("a"), 1), (of("b"), 0))
+    assert list(site.acted()) == ["drain h0"] and not site.is_paging
+
+
+def test_a_gate_that_restarts_remembers_a_cluster_that_has_fallen_silent():
+    site = TwoClusters("remote write")
+    site.scrape(1, (of("prod"), 0))
+    site.wait(600)
+    site.scrape(1, (of("staging"), 0))
+    site.wait(20)
+    restored = Gate(saved := site._gate.checkpoint())
+    assert restored.checkpoint() == saved
+    assert restored.shard.seen.clusters.contested == site._gate.shard.seen.clusters.contested != set()
+
+
+@pytest.fixture(scope="module")
+def ask(tmp_path_factory):
+    history = {}
+    for cluster, hosts in ("prod", ["h0", "h1"]), ("staging", ["h0", "h2"]):
+        for host in hosts:
+            value = 1 + 6 * (cluster == "staging")
+            history[f'errors{{host="{host}",cluster="{cluster}"}}'] = [value] * 9
+            history[f'of_pod{{pod="{cluster}-{host}",cluster="{cluster}"}}'] = [value] * 9
+            history[f'about{{pod="{cluster}-{host}",host="{host}",cluster="{cluster}"}}'] = [1] * 9
+    with serving(tmp_path_factory.mktemp("prometheus"), history) as ask:
+        yield ask
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "sum by (host) (errors)",
+        "max without (cluster) (avg_over_time(errors[1m] offset 15s))",
+        "sum by (host) (of_pod * on (pod) group_left (host) about)",
+        'max by (host) (label_replace(errors, "host", "$1", "exported_host", "(.+)") or 0 * about)',
+    ],
+)
+def test_an_element_that_mixes_clusters_has_no_value_until_the_match_limits_its_query(ask, text):
+    def answer(*match):
+        measured = measure(ask, Query(text, 15, 120, None, match=match), START + 100)
+        return {m.labels["host"]: (None if math.isnan(m.value) else m.value, m.mark) for m in measured}
+
+    assert answer() == {"h0": (None, MIXED), "h1": (1, mark_of("prod")), "h2": (7, mark_of("staging"))}
+    assert answer("cluster=prod") == {"h0": (1, OWN), "h1": (1, OWN)}
+
+
+def test_a_query_that_keeps_the_label_is_asked_nothing_more(ask):
+    query = Query("sum by (cluster, host) (errors)", 15, 120, None)
+    assert query.questions_of_origin(ask(query.with_dates(), START + 100)) == []
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ('a + rate(b{x="1"}[1m] offset 1s)', 'a{c="p"} + rate(b{x="1",c="p"}[60000ms] offset 1000ms)'),
+        ("timestamp(a) - a @ 5 - a @ end()", 'timestamp(a{c="p"}) - a{c="p"} @ 5.000 - a{c="p"} @ end()'),
+        ('absent({__name__=~"a|b"})', 'absent({__name__=~"a|b",c="p"})'),
+        ("quantile_over_time(scalar(a), a[1s])", 'quantile_over_time(scalar(a{c="p"}),a{c="p"}[1000ms])'),
+        ('a{x="1" or y="2"}', None),
+        ("a default 0", None),
+    ],
+)
+def test_the_match_goes_into_every_selector_or_the_query_is_not_sent(text, expected):
+    assert limited(text, [("c", "=", "p")]) == expected
+
+
+@pytest.mark.parametrize("text", ["prod", "cluster=a,env=b", "[]", '["cluster=a", 1]', "__name__=up"])
+def test_a_match_that_is_unclear_is_refused(text):
+    with pytest.raises(InvalidInput, match="match"):
+        site_match.checked(text)
