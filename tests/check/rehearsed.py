@@ -10,12 +10,14 @@ from itertools import groupby
 from random import Random
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.provenance import UNDATED
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.lab.check import api, record
@@ -44,6 +46,8 @@ encode = msgspec.json.encode
 
 class Recorded(Rehearsal):
     lifts_bare = False
+    undated_share = 0.0
+    """Of the deploy notices. Those come as OTLP log records with no time do."""
 
     def __init__(self, policy, inventory, random):
         self.run = record.Run(1, inventory, "settles", [], pager=True, policy=policy)
@@ -56,8 +60,22 @@ class Recorded(Rehearsal):
         self.lines[position] = encode({"position": position, "time": self.time, **fields}) + b"\n"
 
     def send(self, events):
-        first = self.position + 1
-        super().send([Event(**msgspec.structs.asdict(event)) for event in events])
+        first, signals = self.position + 1, self.policy.signals
+        undated = [
+            row
+            for row, event in enumerate(events if self.undated_share else ())
+            if signals[event.signal].role == "deploy" and self.random.random() < self.undated_share
+        ]
+        events = [
+            replace(event, ts=self.time) if row in undated else event for row, event in enumerate(events)
+        ]
+        rows = self.series.rows([Event(**msgspec.structs.asdict(event)) for event in events])
+        if undated:
+            kinships = np.zeros(len(rows.series), np.int64) if rows.kinships is None else rows.kinships.copy()
+            kinships[undated] |= UNDATED
+            rows = replace(rows, kinships=kinships)
+            self.seen += [record.Undated(first + row) for row in undated]
+        self.send_rows(rows)
         for position, event in enumerate(events, first):
             self._show(position, type="event", event=event)
         if self.position >= first + len(events):
@@ -221,6 +239,23 @@ def hold_for_a_while(cluster, random):
         cluster._after(random.uniform(1, 40), partial(cluster.lift, release))
 
 
+def restrain_together(cluster, random):
+    """One of three people stops or holds. Their resume names what they saw, and may come much later."""
+    author, seen = random.choice(["ada", "bob", "cy"]), cluster.position
+    if random.random() < 0.5:
+        cluster.order(records.Stop(stopped=True, author=author))
+        resume = records.Stop(stopped=False, author=author, prefix=cluster.position)
+        cluster._after(random.uniform(1, 25), partial(cluster.order, resume))
+    elif cluster.decisions:
+        decision = random.choice(cluster.decisions[-3:])
+        hold = records.Hold(
+            cluster.policy.actions[decision.kind].target, decision.subject, True, author=author
+        )
+        cluster.order(replace(hold, expires_s=random.choice([10.0, 40.0]), prefix=seen))
+        late = replace(hold, expires_s=random.choice([2.0, 20.0]), prefix=random.choice([seen, seen + 1]))
+        cluster._after(random.uniform(0, 5), partial(cluster.order, late))
+
+
 class Rollouts:
     """Moves listed instances towards the version that was last deployed or restored, and speaks for them."""
 
@@ -342,6 +377,11 @@ def rehearse(
     silences=False,
     holds=False,
     undos=False,
+    caps=False,
+    racks=False,
+    people=False,
+    shadows=False,
+    undated=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -351,16 +391,21 @@ def rehearse(
     With `holes`, some deploy notices name no version. With `blinks`, hosts leave the inventory and return.
     With `bare`, people lift their orders without a prefix at first.
     With `redundant`, some services need keep no host. With `holds`, holds have selectors and expire.
+    With `caps`, the implied budgets are not lifted. With `racks`, racks are larger, and each has a brake.
+    With `people`, several stop, resume and hold, and their orders come late. With `shadows`, a kind is in
+    shadow from the start. With `undated`, some deploy notices come with no time.
     The other options each add what `runbooks.py` has under that name.
     """
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
-    if (instances or holes) and seed % 7 < 4:
+    if (instances or holes or undated) and seed % 7 < 4:
         policy = with_short_windows(random)
     if rivals or blinks:
         policy = with_rival_causes(random, policy)
     if blinks:
         inventory = replace(inventory, hosts=inventory.hosts + [api.Host(f"idle{n}", "r0") for n in range(4)])
+    if racks:
+        inventory = runbooks.with_large_racks(random, inventory)
     for is_wanted, add in (
         (meters, runbooks.with_meters),
         (readers, runbooks.with_readers),
@@ -371,11 +416,15 @@ def rehearse(
         (selects, runbooks.with_selects),
         (unions, runbooks.with_unions),
         (brakes, runbooks.with_brakes),
+        (racks, runbooks.with_rack_brakes),
         (silences, runbooks.with_silences),
         (windows, partial(runbooks.with_windows, start=START)),
     ):
         policy = add(random, policy) if is_wanted else policy
-    inventory = runbooks.with_roles(random, inventory) if selects or windows or brakes or holds else inventory
+    declared = (lambda policy: policy) if caps else runbooks.without_caps
+    policy = declared(policy)
+    if selects or windows or brakes or holds or racks:
+        inventory = runbooks.with_roles(random, inventory)
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
     if holes:
         arrivals = with_holes(random, arrivals)
@@ -396,7 +445,9 @@ def rehearse(
     inventory = with_instances(random, inventory) if instances else inventory
     inventory = with_redundant_services(random, inventory) if redundant else inventory
     cluster = Recorded(policy, inventory, random)
-    cluster.lifts_bare = bare
+    cluster.lifts_bare, cluster.undated_share = bare, 0.25 * undated
+    if shadows:
+        cluster.order(records.SetMode(random.choice(list(policy.actions)), "shadow"))
     rollouts, vetoes, absence = Rollouts(cluster, drawn_for, random), [], None
     for half_second, batch in groupby(arrivals, lambda arrival: int(2 * arrival.time) + 1):
         cluster.run_until(half_second / 2)
@@ -409,6 +460,8 @@ def rehearse(
             rollouts.step()
         if rivals and random.random() < 0.05:
             overrule(cluster, random, vetoes)
+        if people and random.random() < 0.03:
+            restrain_together(cluster, random)
         if holds and random.random() < 0.05:
             hold_for_a_while(cluster, random)
         if (selects and random.random() < 0.02) or (holds and random.random() < 0.1):
@@ -424,7 +477,7 @@ def rehearse(
             cluster.change(random_patch(random, cluster.fleet.inventory(), inventory))
         if seed % 3 == 2 and random.random() < 0.006:
             if random.random() < 0.5:
-                cluster.edit(policy=runbooks.edited(random, cluster.policy))
+                cluster.edit(policy=declared(runbooks.edited(random, cluster.policy)))
             else:
                 cluster.edit(inventory=part_of(random, inventory))
     cluster.run_until(cluster.time + 0.5)

@@ -7,9 +7,11 @@ from zoneinfo import ZoneInfo
 from msgspec.structs import replace
 
 from galewatch.lab.check import api
+from galewatch.lab.check.caps import with_caps
 from galewatch.lab.check.policy import (
     DAYS,
     Brake,
+    Budget,
     Condition,
     HoldDown,
     Kind,
@@ -51,6 +53,13 @@ def edited(random, policy):
     brakes = {name: rule for name, rule in policy.rules.items() if isinstance(rule, Brake)}
     new = random_policy.edited(random, replace(policy, conditions=others))
     return replace(new, conditions=new.conditions | kept, rules=new.rules | brakes)
+
+
+def without_caps(policy):
+    """Lifts the implied budgets, which would let so small a fleet have one action at a time."""
+    implied = (rule for name, rule in with_caps(policy).rules.items() if name not in policy.rules)
+    lifted = {f"any_{rule.action}": Budget(rule.action, "fleet", 1, at_least=1000) for rule in implied}
+    return replace(policy, rules=policy.rules | lifted)
 
 
 def with_runs(random, policy):
@@ -160,6 +169,26 @@ def with_brakes(random, policy):
         random.choice([0, 10, 30]),
     )
     return replace(policy, rules=policy.rules | {"storm": brake})
+
+
+def with_large_racks(random, inventory):
+    """Adds hosts, so that racks lie on both sides of the size from which they can be braked."""
+    added = [api.Host(f"more{number}", f"r{random.randrange(2)}") for number in range(8)]
+    return replace(inventory, hosts=inventory.hosts + added)
+
+
+def with_rack_brakes(random, policy):
+    kinds = tuple(name for name in policy.kinds_on("host") if not policy.actions[name].undoes)
+    of_hosts = [name for name, each in policy.conditions.items() if each.signal == "metric0"]
+    brake = Brake(
+        kinds,
+        random.choice(of_hosts),
+        random.choice([0.5, 0.7]),
+        random.choice([(), (), _select(random)]),
+        random.choice([0, 10, 30]),
+        per="rack",
+    )
+    return replace(policy, rules=policy.rules | {"rack_storm": brake})
 
 
 def with_silences(random, policy):

@@ -66,10 +66,8 @@ def after_a_return(healthy):
 
 
 @pytest.mark.parametrize("healthy", ["a neighbour", "another series", "the series that fired"])
-def test_only_the_series_that_fired_ends_a_returned_instances_veto(healthy):
-    assert after_a_return(healthy).taken()[:1] == [("drain_host", "h0")] * (
-        healthy == "the series that fired"
-    )
+def test_no_sample_ends_a_veto_once_its_failing_instance_has_left(healthy):
+    assert after_a_return(healthy).taken() == []
 
 
 def after_a_reboot(came_back):
@@ -98,9 +96,6 @@ def test_an_emptied_host_is_undrained_only_if_it_came_back_from_its_reboot(came_
 @pytest.mark.parametrize(
     ("rule", "answer", "tell", "how", "check"),
     [
-        ("shard.debtors.Debtor.has_paid", True, after_a_return, "another series", "ADMISSIBLE"),
-        ("shard.debtors.Debtors.absences", {}, after_a_return, "a neighbour", "ADMISSIBLE"),
-        ("shard.debtors.Debtor.has_paid", False, after_a_return, "the series that fired", "NEED_MET"),
         ("arbiter.effects.Effects._is_hidden_by", True, after_a_reboot, False, "OTHER_CAUSE"),
         ("arbiter.effects.Effects._is_hidden_by", False, after_a_reboot, True, "NEED_MET"),
     ],

@@ -366,6 +366,7 @@ class ControlsView(msgspec.Struct, frozen=True):
     stop: Stop | None
     holds: list[Hold]
     modes: dict[str, KindMode]
+    stops: list[Stop] | None = None
 
 
 class GateHash(msgspec.Struct, frozen=True):

@@ -4,7 +4,7 @@ from collections import Counter
 
 from galewatch.lab.check.checks.fresh import check_fresh, prefix_age
 from galewatch.lab.check.checks.live import check_live
-from galewatch.lab.check.checks.misses import check_misses, pages_for_misses
+from galewatch.lab.check.checks.misses import Answers, check_misses, pages_for_misses
 from galewatch.lab.check.checks.obeyed import check_obeyed
 from galewatch.lab.check.checks.once import check_once, check_scripted
 from galewatch.lab.check.checks.one_history import check_one_history
@@ -39,8 +39,11 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     check_fresh(log, history, stamps, outages, findings)
     check_votes(log, history, found.episodes, findings)
     check_one_history(record, log, history, outages, findings)
+    answers = Answers(log, history)
+    for need in found.needs:
+        need.declined |= answers.was_dismissed_beforehand(need)
     check_live(record, log, history, found.needs, outages, findings)
-    check_misses(log, history, found.needs, outages, findings)
+    check_misses(log, history, found.needs, answers, outages, findings)
     check_obeyed(record, log, history, outages, findings)
     check_scripted(record, history, findings)
     owed = [*found.owed, *pages_for_misses(log, found.needs)]

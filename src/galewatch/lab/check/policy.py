@@ -281,6 +281,7 @@ class Brake(_Declared, frozen=True, tag="brake"):
     min_healthy: float
     select: tuple[str, ...] = ()
     lifts_after_s: float = 60
+    per: Literal["rack", "fleet"] = "fleet"
 
 
 Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window

@@ -86,6 +86,7 @@ class Check(enum.Enum):
     RETURN_PAGES = "P5", "The return of a subject that left with an action in force pages a person"
     APPROVAL_PAGES = "P5", "An action that waits for approval pages a person"
     OUTCOME_PAGES = "P5", "An action that failed, or whose outcome is unknown, pages a person"
+    QUIET_SHADOW = "P5", "A kind that has only ever been in shadow pages nobody"
 
     RETURNS_CURRENT = "P6", "A machine that is hurt or just back gives no stale answer"
     READY_IS_CAUGHT_UP = "P6", "A machine that says it is ready holds all it held before its fault"

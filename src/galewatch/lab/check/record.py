@@ -211,6 +211,12 @@ class SetAside(msgspec.Struct, frozen=True, tag="set_aside"):
     stops: bool
 
 
+class Undated(msgspec.Struct, frozen=True, tag="undated"):
+    """A deploy notice was sent with no time. The log shows only the date of its arrival."""
+
+    position: int
+
+
 class Restore(msgspec.Struct, frozen=True, tag="restore"):
     """The cluster was started on a log that had lost its end. No request was under way."""
 
@@ -255,6 +261,7 @@ Observation = (
     | Excuse
     | Scripted
     | SetAside
+    | Undated
     | Restore
 )
 Kind = TypeVar("Kind", bound=Observation)

@@ -28,7 +28,9 @@ class _Answer(NamedTuple):
     proposal: Proposal
 
 
-class _Answers:
+class Answers:
+    """The replicas' logged votes on each need."""
+
     def __init__(self, log: Log, history: History) -> None:
         self._log = log
         self._closed: dict[tuple[str | None, str | None], list[int]] = defaultdict(list)
@@ -69,12 +71,20 @@ class _Answers:
             self._log.time_at(at) <= deadline and self._is_voted_down(need, at + 1) for at in closed
         )
 
+    def was_dismissed_beforehand(self, need: Need) -> bool:
+        """Whether a decision that the votes bear out closed its episode before the action was right."""
+        closed = (at for at in self._closed[need.kind, need.target] if need.onset <= at < need.position)
+        return any(self._is_voted_down(need, at + 1) for at in closed)
+
     def _is_voted_down(self, need: Need, before: int) -> bool:
-        """By each replica's last answer in the episode."""
+        """Goes by each replica's last answer about this item in the episode."""
+        policy = self._log.edits.policy_at(need.position)
+        remedies = {policy.remedy(need.kind, params) for params in need.params}
         last = {
             (machine_of(each.report.worker), each.proposal.second): each.proposal.act
             for each in self._on[need.kind, need.target]
             if need.onset <= each.proposal.reasoned_at and each.position < before
+            if policy.remedy(need.kind, each.proposal.params) in remedies
         }
         noes = len(last) - sum(last.values())
         return noes >= NOES_THAT_DISMISS and 2 * noes > len(last)
@@ -110,9 +120,10 @@ class _Answers:
         return self._log.time_at(reports[last][1]) - self._log.time_at(reports[first][0])
 
 
-def check_misses(log: Log, history: History, needs: list[Need], outages: Outages, findings: Findings) -> None:
+def check_misses(
+    log: Log, history: History, needs: list[Need], answers: Answers, outages: Outages, findings: Findings
+) -> None:
     """Notes on each need why the reasoner is to blame, if it is."""
-    answers = _Answers(log, history)
     first_act = {action.target: decision.position for decision, action in reversed(history.acts.values())}
     for need in needs:
         start = log.time_at(need.position)
@@ -137,7 +148,12 @@ def check_misses(log: Log, history: History, needs: list[Need], outages: Outages
 def pages_for_misses(log: Log, needs: list[Need]) -> Iterator[OwedPage]:
     """What the reasoner holds back for a minute is for a person. A rollback has a page of its own."""
     for need in needs:
+        if not need.excuse:
+            continue
         due = log.time_at(need.position) + BLOCKED_PAGES_AFTER_S
         is_rollback = log.edits.policy_at(need.position).actions[need.kind].reverts_deploy_within_s
-        if need.excuse and need.ended - due >= PAGE_S and not is_rollback:
+        is_shadow = any(
+            c.mode(need.kind) == "shadow" for c in log.orders.during(need.position, log.first_at(due))
+        )
+        if need.ended - due >= PAGE_S and not is_shadow and not is_rollback:
             yield OwedPage(Check.MISS_PAGES, due, [{word, need.kind} for word in ("escalated", "dismissed")])

@@ -101,7 +101,8 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
 
         def as_shown(controls: Controls) -> bool:
             return (
-                controls.stopped == (view.stop is not None)
+                bool(controls.stops) == (view.stop is not None)
+                and (view.stops is None or controls.stops == {stop.author for stop in view.stops})
                 and {hold for hold in controls.holds if hold.kind is None}
                 == {switch_of(hold) for hold in view.holds if hold.kind is None}
                 and all(controls.mode(kind) == shown.mode for kind, shown in view.modes.items())

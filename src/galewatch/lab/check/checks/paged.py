@@ -9,7 +9,7 @@ from math import inf
 
 from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.reading.history import History
-from galewatch.lab.check.reading.log import Log
+from galewatch.lab.check.reading.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.reading.outages import Outages
 from galewatch.lab.check.record import ActionRead, PagerCall, Record
 
@@ -24,7 +24,8 @@ def check_paged(
     if not record.run.pager:
         return
     taken = [(call.time, set(call.key.split())) for call in record.all(PagerCall) if call.taken]
-    for check, since, about in (*owed, *_for_decisions(history), *_for_actions(record, log, history)):
+    _check_shadows(record, log, outages, findings)
+    for check, since, about in (*owed, *_for_decisions(log, history), *_for_actions(record, log, history)):
         deadline = outages.deadline(since, PAGE_S) if since < outages.log_time_right_until else inf
         times = [time for time, words in taken if any(wanted <= words for wanted in about)]
         paged = any(since - STANDS_S <= time <= deadline for time in times)
@@ -36,12 +37,33 @@ def check_paged(
             )
 
 
-def _for_decisions(history: History) -> Iterator[OwedPage]:
+def _check_shadows(record: Record, log: Log, outages: Outages, findings: Findings) -> None:
+    """Goes by the kind that a page's key names, from the log's first event until that kind leaves shadow."""
+    first = int(log.is_event.argmax())
+    in_shadow: set[str] = set()
+    real_from: dict[str, float] = {}
+    for controls in log.orders.during(first, log.head):
+        policy = log.edits.policy_at(position := max(first, controls.position))
+        for kind in policy.actions.keys() - policy.signals.keys() - policy.conditions.keys():
+            if controls.mode(kind) == "shadow":
+                in_shadow.add(kind)
+            else:
+                real_from.setdefault(
+                    kind, log.time_at(position) - LOG_TIME_ERROR_S - record.run.clock_error_s
+                )
+    for kind in sorted(in_shadow):
+        until = min(real_from.get(kind, inf), outages.log_time_right_until)
+        keys = [call.key for call in record.all(PagerCall) if call.time < until and kind in call.key.split()]
+        findings.expect(Check.QUIET_SHADOW, not keys, lambda: f"{kind} was in shadow, and paged as {keys}")
+
+
+def _for_decisions(log: Log, history: History) -> Iterator[OwedPage]:
     decided = {decision.about for decision in history.decisions}
     for decision in history.decisions:
         if decision.cause and decision.cause.name not in decided:  # Otherwise an action may fit the cause.
             yield OwedPage(Check.OUTAGE_PAGES, history.first_seen[decision.number], [{"outage"}])
-        if decision.outcome == "escalated" and decision.number not in history.requests:
+        is_shadow = log.orders.at(decision.position).mode(decision.kind or "") == "shadow"
+        if decision.outcome == "escalated" and decision.number not in history.requests and not is_shadow:
             about = [{"escalated", decision.kind or ""}]
             yield OwedPage(Check.ESCALATION_PAGES, history.first_seen[decision.number], about)
 

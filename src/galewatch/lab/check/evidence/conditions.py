@@ -94,6 +94,11 @@ class Fold:
         return self._readings[-1].state
 
     @property
+    def remembered_state(self) -> State:
+        """Without the labelled series that fell silent while clear."""
+        return self.state
+
+    @property
     def possible(self) -> int:
         return self._readings[-1].state | self._doubts
 
@@ -159,6 +164,12 @@ class Fold:
         )
         return self._readings[known].state is State.CLEAR or bool(self._doubts) or was_reset
 
+    @property
+    def _was_clear(self) -> bool:
+        """Whether its last known state is clear."""
+        known = (each.state for each in reversed(self._readings) if each.state is not State.UNKNOWN)
+        return next(known, None) is State.CLEAR
+
     def is_unwell(self, surely: bool) -> bool:
         """Whether it fires, or is unknown and has had no whole healthy run since it fired."""
         if surely:
@@ -200,8 +211,18 @@ class Fold:
             if surely and reading.onset != self.onset:
                 break
             if reading.says is self.state and reading.is_whole:
-                return self._run_to(at)[-1].date >= date
-        return False
+                if self._run_to(at)[-1].date >= date:
+                    return True
+                break
+        return not surely and self._has_run_across_notices(date)
+
+    def _has_run_across_notices(self, date: float) -> bool:
+        """If those that may only have repeated the version that ran reset nothing."""
+        if not self._unsure_resets:
+            return False
+        unreset = Fold(self.condition, [e for e in self._happened if e.position not in self._unsure_resets])
+        unreset.refold(0)
+        return unreset.state is self.state and unreset.has_run_since(date, surely=False)
 
     def has_run_since_a_reset(self) -> bool:
         """Whether samples show its present state, and not only a deploy."""
@@ -383,6 +404,11 @@ class _AnyOf(Fold):
     @property
     def state(self) -> State:
         return State(_of_all([fold.state for fold in self._folds]))
+
+    @property
+    def remembered_state(self) -> State:
+        kept = [each.state for each in self._folds if each.state is not State.UNKNOWN or not each._was_clear]
+        return State(_of_all([*kept])) if kept else self.state
 
     @property
     def possible(self) -> int:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Retract
 from galewatch.lab.check.evidence.conditions import Fired, Fold, State
-from galewatch.lab.check.evidence.doubts import LATE_S, Tells, tells
+from galewatch.lab.check.evidence.doubts import LATE_S, MOMENT_S, Tells, tells
 from galewatch.lab.check.evidence.instances import (
     EITHER,
     LONG_AGO,
@@ -103,6 +103,11 @@ def _newcomers(members: list[Member], versions: Versions, release: Release) -> l
     deploy = versions.origin(release)
     may_be_rollout = deploy.by == "notice" and not any(each.is_named for each in members)
     return [each for each in members if may_be_rollout and each.joined.date >= deploy.date]
+
+
+def _may_have_come_with(deploy: Release, member: Member) -> bool:
+    """Whether an entry of `hosts` joined so shortly before a notice that it may run the new version."""
+    return not member.is_named and member.joined.date > deploy.date - MOMENT_S
 
 
 class Deploys:
@@ -336,7 +341,7 @@ class Deploys:
     def _surely_ran(self, service: str, hole: Release) -> bool:
         """Whether a version that nobody named runs, or was heard from. No rollback may then cross it."""
         versions = self.versions(service)
-        if (end := versions.end_of(hole)) is None:
+        if (end := versions.end_of(hole)) is None or versions.is_impassable(hole):
             return True
         return not versions.may_be_named(hole) and any(
             count_between(
@@ -508,6 +513,8 @@ class Deploys:
             if not (is_unanimous and all(said[each].has_spoken for each in new)):
                 return {Tells.NOTHING, *(said[each].word for each in at_end)} - {Tells.WELL, Tells.FIRING}
         there = Counter(said[each].word for each in at_end if said[each].has_spoken)
+        if successor.by == "notice" and all(_may_have_come_with(successor, each) for each in at_end):
+            there.clear()
         if there[Tells.FIRING] > max(share_of(premise.on_more_than, len(listed)), len(listed) > 1):
             return set()
         # Others speak only in the places of those that are listed at the end, and have not spoken.

@@ -6,12 +6,12 @@ Questions take `surely`. With it they ask what holds in spite of all doubts, and
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator
 
 import numpy as np
 
 from galewatch.lab.check.api import Retract, Service
-from galewatch.lab.check.evidence.absences import Absences, Debt
+from galewatch.lab.check.evidence.absences import Absences, Departure
 from galewatch.lab.check.evidence.conditions import Fold, Members, State, Unseen
 from galewatch.lab.check.evidence.deploys import STATES, Deploys, backing
 from galewatch.lab.check.evidence.facts import Fact, Statement
@@ -21,7 +21,7 @@ from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.silences import Silences
 from galewatch.lab.check.evidence.stretch import Reset
 from galewatch.lab.check.evidence.versions import Release, Versions
-from galewatch.lab.check.fleet import Epoch, Fleet, InstanceName, Subject, Touched, instances_of
+from galewatch.lab.check.fleet import Epoch, Fleet, InstanceName, Subject, Touched
 from galewatch.lab.check.policy import Condition, Item, Kind, Narrowed, Params, Policy, Premise, share_of
 from galewatch.lab.check.reading.log import Log
 from galewatch.lab.check.reading.scan import Notice, variant_of
@@ -50,7 +50,9 @@ def _has_shown_it(fold: Fold) -> bool:
 
 
 class Evidence:
-    def __init__(self, log: Log) -> None:
+    def __init__(self, log: Log, undated: Container[int]) -> None:
+        """`undated` has the positions of the deploy notices that were sent with no time."""
+        self._undated = undated
         self.epoch = Epoch(Fleet(log.inventory), log.edits.policy_at(0))
         self._log, self._series = log, log.series
         self._listed = log.series.within(self.epoch)
@@ -133,6 +135,9 @@ class Evidence:
                 fact.state(Statement(date, notice.position, event.ts, event.value)) and is_listed
             )
         release = Release(date, notice.position, event.text or "", "notice")
+        if notice.position in self._undated:
+            self.versions(subject.id).note_undated(release._replace(version=""))
+            return [subject]
         if not event.text:
             return [subject] * self.versions(subject.id).note_hole(release, event.ts)
         is_news, redated = self.versions(subject.id).notice(release, event.ts)
@@ -179,34 +184,22 @@ class Evidence:
             self.deploys.relabelled_at[subject.id] = position
         return touched
 
-    def follow(self, touched: Touched, before: Mapping[str, Service], position: int) -> list[Notice]:
-        """What has left is forgotten. Returns the notices that were waiting for what has joined.
-
-        `before` has the services that the patch names, as they were.
-        """
+    def follow(self, touched: Touched, position: int) -> list[Notice]:
+        """Forgets what has left. Returns the notices that were waiting for what has joined."""
         policy, time = self.epoch.policy, self._log.time_at(position)
         left = self._series.named(touched.left, policy)
         joined = self._series.named(touched.joined, policy)
         self._listed[left] = self._always_listed[left] = False
         self._listed[joined] = True
         for number in filter(self._histories.__contains__, left):
-            series, signal = self.history(number), self._series.name_of(number)[0]
-            declared = (name for name, each in policy.conditions.items() if each.signal == signal)
-            conditions = [
-                each
-                for name in declared
-                for each in policy.conditions[name].alternatives()
-                if each in series[0]
-            ]
-            self.absences.leave(number, self._version(number, before), series, conditions, position, time)
+            signal = self._series.name_of(number)[0]
+            conditions = {name: each for name, each in policy.conditions.items() if each.signal == signal}
+            self.absences.leave(number, self.history(number), conditions, position, time)
         for old in touched.replaced.values():
             self._follow_service(old, Moment(time, position))
         for number in left:
             self._histories.pop(number, None)
             self.silences.forget(number)
-        for number in joined if self.absences.left_time else ():
-            version = self._version(number, self.epoch.fleet.services)
-            self.absences.join(number, version, self.history(number), position)
         for service in (self.epoch.fleet.services[str(name)] for name in touched.joined["service"]):
             self.deploys.rosters[service.id] = Roster(service, Moment(time, position))
             self._follow_rollout(service, Moment(time, position))
@@ -221,12 +214,6 @@ class Evidence:
                 if time - self._left_at.pop(subject, time) > RETURNS_WITHIN_S:
                     del self._facts[subject]
         return [notice for notice in waiting if time - self._log.time_at(notice.position) <= JOINS_WITHIN_S]
-
-    def _version(self, number: int, services: Mapping[str, Service]) -> str | None:
-        """That the inventory lists for an instance's series."""
-        if not isinstance(name := self._series.name_of(number)[1], InstanceName):
-            return None
-        return instances_of(services[name.service])[name].version or services[name.service].version
 
     def _keep_look_alikes(self, leaver: Subject, time: float) -> None:
         """It keeps the facts of each signal that may be holding an action back, and loses the rest."""
@@ -566,27 +553,49 @@ class Evidence:
     def is_gone_but_for_doubts(self, kind: Kind, subject: Subject) -> bool:
         """As `is_gone`, by the whole history, of which the product may know less."""
         ended = sum(
-            all(fold.state is _opposite(premise) for fold in self._folds(kind, premise.condition, subject))
+            all(
+                fold.remembered_state is _opposite(premise)
+                for fold in self._folds(kind, premise.condition, subject)
+            )
             for premise in self.without_guards(kind)
         )
         return ended >= self._ends_needed(kind, subject, surely=True)
 
-    def debts(self, kind: Kind, subject: Subject) -> list[Debt]:
-        """Of the series that showed its symptom, and left."""
-        if not (debts := self.absences.debts.get(subject)) or kind.undoes or kind.reverts_deploy_within_s:
+    def departures(self, kind: Kind, subject: Subject) -> list[Departure]:
+        """Lists the series that left while they were unwell on a signal of the kind's symptom."""
+        found = self.absences.departures.get(subject)
+        if not found or kind.undoes or kind.reverts_deploy_within_s:
             return []
         declared = self.epoch.policy.conditions_of(*(each for each in kind.when if each.state == "firing"))
         signals = {condition.signal for condition in declared}
-        return [each for each in debts if each.condition.signal in signals]
+        return [each for each in found if each.condition.signal in signals]
 
-    def is_own(self, debt: Debt, kind: Kind) -> bool:
+    def is_own(self, departure: Departure, kind: Kind) -> bool:
         """Whether it is surely for this kind's item, under a condition that no edit has changed."""
-        name, labels = self._series.name_of(debt.number)[1], self._log.labels[debt.variant]
+        name, labels = self._series.name_of(departure.number)[1], self._log.labels[departure.variant]
         is_of_item = not isinstance(kind, Narrowed) or (
             kind.own_labels.items() <= labels.items() and kind.own_instance in (None, name[1:])
         )
-        declared = self.epoch.policy.conditions_of(*kind.symptom)
-        return is_of_item and any(each == debt.condition and not each.overrides for each in declared)
+        return is_of_item and departure.condition in self.epoch.policy.conditions_of(*kind.symptom)
+
+    def lost_a_failing_instance(self, kind: Kind, subject: Subject, since: int, surely: bool) -> bool:
+        """Whether an instance that showed the kind's symptom has left from that position on.
+
+        Any item counts, except that a kind which is aimed at an instance goes by that instance alone.
+        """
+        policy, aimed_at = self.epoch.policy, kind.own_instance if isinstance(kind, Narrowed) else None
+        read = {name for premise in kind.symptom for name in policy.members(premise.condition)}
+        for departure in self.departures(kind, subject):
+            name = self._series.name_of(departure.number)[1]
+            if (
+                departure.position >= since
+                and departure.condition_name in read
+                and isinstance(name, InstanceName)
+                and aimed_at in (None, name[1:])
+                and (departure.is_sure or not surely)
+            ):
+                return True
+        return False
 
     def has_recovered(self, kind: Kind, subject: Subject, since: float = -math.inf) -> bool:
         """Whether samples from that date on show that it is gone. A deploy's reset shows nothing."""

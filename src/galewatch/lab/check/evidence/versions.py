@@ -44,6 +44,8 @@ class Versions:
         self.ever_shown = {version}
         self._holes: dict[float, Release] = {}
         """Notices that name no version, by their `ts`. One with a version and that `ts` fills the hole."""
+        self._undated: list[Release] = []
+        """The holes of notices that came with no time. Nothing fills those, or shows them to be empty."""
 
     @property
     def latest(self) -> Release:
@@ -52,10 +54,21 @@ class Versions:
     @property
     def newest(self) -> Release:
         """The latest release, or a later hole, or a notice that has put the same version back since that."""
-        return max([self.latest, *self._holes.values(), *filter(self.ends_a_hole, self._further)])
+        return max([self.latest, *self._all_holes, *filter(self.ends_a_hole, self._further)])
+
+    @property
+    def _all_holes(self) -> list[Release]:
+        return [*self._holes.values(), *self._undated]
+
+    def note_undated(self, hole: Release) -> None:
+        self._undated.append(hole)
+
+    def is_impassable(self, hole: Release) -> bool:
+        """Whether it is an undated notice's, and no later notice has named the version from before it."""
+        return hole in self._undated and not any(each > hole for each in self._further)
 
     def ends_a_hole(self, release: Release) -> bool:
-        return any(self.end_of(hole) == release for hole in self._holes.values())
+        return any(self.end_of(hole) == release for hole in self._all_holes)
 
     def note_hole(self, hole: Release, sent_ts: float) -> bool:
         """An unknown version ran from its date. Returns whether that is news."""
@@ -65,7 +78,7 @@ class Versions:
         return True
 
     def holes_after(self, release: Release) -> list[Release]:
-        return [hole for hole in self._holes.values() if hole > release]
+        return [hole for hole in self._all_holes if hole > release]
 
     def end_of(self, hole: Release) -> Release | None:
         """The next word of what runs, even if it names the version from before the hole."""

@@ -32,6 +32,7 @@ from galewatch.lab.check.reading.coverage import Coverage, Held, Selector
 from galewatch.lab.check.reading.edits import Edits
 
 FRESH_S = 2.0
+AGENT = "agent"
 
 
 class Ordered(NamedTuple):
@@ -44,7 +45,8 @@ class Controls:
     """The stop switch, the holds and the modes, from one position on."""
 
     position: int = 0
-    stopped: bool = False
+    stops: frozenset[str] = frozenset()
+    """The authors of the stops that stand."""
     holds: frozenset[Held | Selector] = frozenset()
     covered: frozenset[Held] = frozenset()
     """What the selectors among them match."""
@@ -60,14 +62,12 @@ class Controls:
         """`host` is that of the instance which the action is aimed at. A hold on one kind binds no person."""
         if host and (why := self.forbids(kind, Subject("host", host))):
             return why
-        if self.stopped:
+        if self.stops:
             return "all actions are stopped"
         binding = {Held(None, subject), Held(None if by_operator else kind, subject)}
         return f"{subject.id} is on hold" if binding & self.holds or binding & self.covered else None
 
-    def after(self, position: int, order: Stop | Hold | SetMode) -> "Controls":
-        if isinstance(order, Stop):
-            return replace(self, position=position, stopped=order.stopped)
+    def after(self, position: int, order: Hold | SetMode) -> "Controls":
         if isinstance(order, SetMode):
             return replace(self, position=position, modes=self.modes | {order.kind: (position, order)})
         target = {switch_of(order)}
@@ -115,11 +115,10 @@ class Orders:
         """What executors reported of each action at each position."""
         self.refused_at: dict[str, int] = {}
         """Where the target first refused each action. One ends later if another executor was settling it."""
-        self._reused: set[object] = set()
-        """Whatever has borne more than one hold. A release must then say which it means."""
+        self._stops: dict[str, Ordered] = {}
+        """The stops that stand, by author."""
         self.generation_at = 0
         """Where the last generation began."""
-        """Nobody has resumed since then, though some may have stopped again."""
         self.unordered: list[tuple[int, set[Subject]]] = []
         """Where holds expired or a patch changed what they cover, with the subjects that this bears on."""
         self._holders: dict[Held | Selector, dict[str, set[str]]] = defaultdict(dict)
@@ -129,6 +128,8 @@ class Orders:
         self.cancellers: dict[str, str] = {}
         """Who first cancelled each action."""
         self._expires_at: dict[tuple[Held | Selector, str], int] = {}
+        self._placed: dict[tuple[Held | Selector, str], tuple[int, float | None]] = {}
+        """Where each author's standing hold was placed, and for how long."""
         self._coverage, self._jumps = Coverage(edits), jumps
         self._edits, self._time_at, self._round_end_at = edits, time_at, round_end_at
         keys: set[str] = set()
@@ -151,8 +152,10 @@ class Orders:
                     self._switch(position, SetMode(kind, "shadow"))
             elif isinstance(note, NewGeneration) and note.generation > generation:
                 generation, self.generation_at = note.generation, position
-                self._switch(position, Stop(True))
-            elif isinstance(note, Stop | Hold | SetMode):
+                self._stop_or_resume(position, Stop(True, author=AGENT))
+            elif isinstance(note, Stop):
+                self._stop_or_resume(position, note)
+            elif isinstance(note, Hold | SetMode):
                 self._switch(position, note)
             elif isinstance(note, Approve | Resolve):
                 self.all.append(Ordered(position, msgspec.structs.replace(note, key="", author="")))
@@ -175,7 +178,6 @@ class Orders:
         due = [hold for hold, position in self._expires_at.items() if position <= until]
         for switch, author in sorted(due, key=self._expires_at.__getitem__):
             position, before = self._expires_at[switch, author], self._controls[-1]
-            self._reused.add(switch)
             if self._let_go(switch, {author}, position):
                 continue
             del self._in_force[switch]
@@ -189,6 +191,7 @@ class Orders:
         for author in authors:
             holders.pop(author, None)
             self._expires_at.pop((switch, author), None)
+            self._placed.pop((switch, author), None)
         for former in holders.values():
             former |= authors
         if holders:
@@ -217,13 +220,34 @@ class Orders:
             return True
         return isinstance(switch, Held) and not self._edits.knows(switch.subject, position)
 
-    def _switch(self, position: int, logged: Stop | Hold | SetMode) -> None:
+    def _stop_or_resume(self, position: int, logged: Stop) -> None:
+        """Each author's stop stands by itself. A resume lifts those that its sender can have seen."""
+        order = Ordered(position, msgspec.structs.replace(logged, prefix=None, saw=None, key="", author=""))
+        if logged.stopped:
+            self._stops[logged.author] = order
+        else:
+            shown = {name: max(self.generation_at, stop.position) for name, stop in self._stops.items()}
+            if self._is_stale(position, logged, [*shown.values()] or [self.generation_at], bool(shown)):
+                return
+            for author, prefix in shown.items():
+                if logged.prefix is None or prefix <= logged.prefix:
+                    self.lifts.append((self._stops.pop(author).order, order.order))
+        self.all.append(order)
+        self._put_in_force(replace(self._controls[-1], position=position, stops=frozenset(self._stops)))
+
+    def _cuts_a_newer_hold_short(self, position: int, hold: Hold) -> bool:
+        """Whether a timed hold was sent before its author's standing one was placed, and would end sooner."""
+        placed_at, seconds = self._placed.get((switch_of(hold), hold.author), (0, None))
+        if hold.prefix is None or hold.prefix >= placed_at or not hold.expires_s:
+            return False
+        ends = clock_steps.end_of_wait(placed_at, seconds or math.inf, self._jumps, self._time_at)
+        return clock_steps.end_of_wait(position, hold.expires_s, self._jumps, self._time_at) < ends
+
+    def _switch(self, position: int, logged: Hold | SetMode) -> None:
         """An order that was refused is in the log too."""
         order = msgspec.structs.replace(logged, prefix=None, saw=None, key="", author="")
         switch: object
         match order:
-            case Stop():
-                switch, loosens, ends = "stop", not order.stopped, not order.stopped
             case Hold():
                 switch, loosens, ends = switch_of(order), not order.held, not order.held
                 if self._is_refused(position, msgspec.structs.replace(order, author=logged.author)):
@@ -231,18 +255,21 @@ class Orders:
             case SetMode():
                 switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False
         before = self._in_force.get(switch)
-        if loosens and self._is_stale(position, logged, switch):
+        restrains = isinstance(order, Hold) or bool(
+            before and _restricts(before.order) and not _keeps_mode(before.order, order)
+        )
+        shown = max(self.generation_at, before.position if before else 0)
+        if loosens and self._is_stale(position, logged, [shown], restrains):
+            return
+        if isinstance(logged, Hold) and logged.held and self._cuts_a_newer_hold_short(position, logged):
             return
         if loosens and before:
             self.lifts.append((before.order, order))
-        if before and isinstance(order, Hold):
-            is_by_two_people = before.order.reason and order.reason not in ("", before.order.reason)
-            if is_by_two_people or loosens:
-                self._reused.add(switch)
         self.all.append(Ordered(position, order))
         if isinstance(logged, Hold) and logged.held:
             self._holders[held := switch_of(logged)].setdefault(logged.author, set())
             self._expires_at.pop((held, logged.author), None)
+            self._placed[held, logged.author] = position, logged.expires_s
             if logged.expires_s:
                 expires = clock_steps.end_of_wait(position, logged.expires_s, self._jumps, self._time_at)
                 self._expires_at[held, logged.author] = self._round_end_at(expires)
@@ -256,24 +283,21 @@ class Orders:
         if ends:
             del self._in_force[switch]
 
-    def _is_stale(self, position: int, lift: Stop | Hold | SetMode, switch: object) -> bool:
-        """Whether its sender may not have seen what it would lift."""
-        before = self._in_force.get(switch)
+    def _is_stale(
+        self, position: int, lift: Stop | Hold | SetMode, shown: list[int], restrains: bool
+    ) -> bool:
+        """Whether its sender may have seen none of what it would lift, which is `shown` at these prefixes."""
         if lift.prefix is None:
             return False
-        if lift.prefix < max(self.generation_at, before.position if before else 0):
+        if lift.prefix < min(shown):
             return True
         if lift.saw == "nothing":
-            if before is None or not _restricts(before.order):
-                return False
-            if isinstance(lift, Hold):
-                return switch in self._reused or set(self._holders[switch_of(lift)]) != {lift.author}
-            return not _keeps_mode(before.order, lift)
+            return restrains
         # An earlier generation's position can pass for one of this, but hardly for a recent one.
         return (
             lift.saw == "prefix"
             and self.generation_at > 0
-            and lift.prefix != max(self.generation_at, before.position if before else 0)
+            and lift.prefix not in shown
             and self._time_at(position) - self._time_at(lift.prefix + 1) >= FRESH_S
         )
 

@@ -5,6 +5,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from galewatch.lab.check.api import Change, Configure, Follow, Patch
+from galewatch.lab.check.caps import with_caps
 from galewatch.lab.check.fleet import Fleet, Subject, Touched, as_patch
 from galewatch.lab.check.policy import Policy
 from galewatch.lab.check.record import Patched, Reconfigured, Record
@@ -36,7 +37,7 @@ class Edits:
         self.patches += [sent.patch for sent in record.all(Patched)]
         self.fleet = Fleet(record.run.inventory)
         """As of the last edit that was read."""
-        self._in_force = [(0, record.run.policy)]
+        self._in_force = [(0, with_caps(record.run.policy))]
         self._last_seq: dict[str, int] = defaultdict(int)
         self._came_or_went: dict[Subject, list[int]] = defaultdict(list)
         self._following: str | None = None
@@ -66,7 +67,7 @@ class Edits:
             return None
         return Edit(
             position,
-            put.policy,
+            put.policy and with_caps(put.policy),
             Patch.between(self.fleet.inventory(), put.inventory) if put.inventory else None,
         )
 

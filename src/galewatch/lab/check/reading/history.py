@@ -19,6 +19,7 @@ from galewatch.lab.check.record import (
     Patched,
     Reconfigured,
     Record,
+    Undated,
 )
 
 ENDED = ("done", "failed", "cancelled", "shadow")
@@ -31,6 +32,8 @@ def acknowledgements(batch: Batch | Patched) -> list[Answer]:
 
 class History:
     def __init__(self, record: Record, log: Log, findings: Findings) -> None:
+        self.undated = {notice.position for notice in record.all(Undated)}
+        """The positions of the deploy notices that were sent with no time."""
         self._skew = record.run.clock_error_s
         self.acknowledged = sorted(
             ((answers[0], batch) for batch in record.all(Batch) if (answers := acknowledgements(batch))),

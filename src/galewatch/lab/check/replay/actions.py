@@ -51,6 +51,7 @@ class ActionChecks:
             objection = None if by_operator else world.evidence.lacking(kind, subject, surely=False)
         elif by_operator:
             objection = world.pointless(self._remedy(action), subject, by_operator)
+            objection = objection or world.misplaced(self._remedy(action), subject)
         else:
             remedy = self._remedy(action)
             objection = world.objection(remedy, subject, self._time, False, check is Check.ADMISSIBLE)

@@ -215,7 +215,7 @@ class Needs:
             and kind.labels
             and kind.target == subject.type
             and world.epoch.fleet.knows(subject)
-            if not (kind.after or controls.forbids(name, subject))
+            if not (kind.after or controls.forbids(name, subject) or controls.mode(name) == "shadow")
             and world.epoch.selects(kind.select, subject)
             if world.evidence.fires_unlabelled(kind, subject)
             and not world.look_alike(name, subject, time, surely=False)
@@ -304,7 +304,7 @@ class Needs:
         limited = bool(rules) and all(
             isinstance(r, Brake | Rate | Protection) or (isinstance(r, Budget) and r.page) for r in rules
         )
-        about = [{name} for name in sorted(case.blockers)]
+        about = [set(name.split()) for name in sorted(case.blockers)]
         if not limited and case.limited_since is not None and time - case.limited_since >= REQUIRED_AFTER_S:
             self.owed.append(OwedPage(Check.LIMIT_PAGES, case.limited_since, about))
         if not blocked and case.blocked_since is not None:
@@ -343,7 +343,10 @@ class Needs:
                 for each in self._excuses.get(service.id, ())
             )
             and Remedy(name) not in self._world.ledger.of[service].vetoed
-            and not any(each.forbids(name, service) for each in self._log.orders.during(since, position))
+            and not any(
+                controls.forbids(name, service) or controls.mode(name) == "shadow"
+                for controls in self._log.orders.during(since, position)
+            )
         ):
             rollbacks = (
                 each for each, kind in self._world.policy.actions.items() if kind.reverts_deploy_within_s

@@ -22,6 +22,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, Retract, SetMode, Stop
+from galewatch.lab.check.evidence.evidence import Evidence
 from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.silences import TICK_S
 from galewatch.lab.check.fleet import InstanceName, Subject, subjects_in
@@ -96,7 +97,9 @@ class Replay:
         self._excuses, self._share, self._findings = excuses, WHOLE, Findings()
         self._log, self._history, self._shadow = log, history, shadow
         self._position = 0
-        self._world = World(log, lambda: self._position, partial(noticed_by, log, outages))
+        self._world = World(
+            Evidence(log, history.undated), lambda: self._position, partial(noticed_by, log, outages)
+        )
         self._trials = Trials(log, history, outages, self._world, self._findings, self._look_at)
         self.needs = Needs(log, self._world, self._trials, excuses)
         self.checks = ActionChecks(
@@ -233,7 +236,7 @@ class Replay:
                 self._sampled_at.pop(Subject("service", name.service), None)
             return
         history, subjects = evidence.history(number)
-        if self._world.brakes.gauges:
+        if self._world.brakes.rules:
             self._recount(subjects)
         if evidence.silences.are_declared:
             self._hear(sample, subjects)
@@ -286,7 +289,7 @@ class Replay:
                 self._at(position, _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
 
         self._world.brakes.touch(subjects)
-        if self._world.brakes.gauges and not self._counts_at:
+        if self._world.brakes.rules and not self._counts_at:
             self._counts_at = self._log.round_end(max(1, self._position))
             self._at(self._counts_at, _Step.COUNT, count)
 
@@ -379,16 +382,13 @@ class Replay:
         racks = {one: fleet.hosts[one.id].rack for one in named if one.type == "host" and fleet.knows(one)}
         has_overrides = any(condition.overrides for condition in world.policy.conditions.values())
         labels = {one: fleet.labels_of(one) for one in named if has_overrides and fleet.knows(one)}
-        before = {
-            one.id: fleet.services[one.id] for one in named if one.type == "service" and fleet.knows(one)
-        }
         touched = fleet.apply(patch)
         self._recount(named)
         self._turned_at.update(dict.fromkeys(named, self._time))
         near.update(each for subject in named for each in world.ledger.near(subject))
         for subject in named:
             if not fleet.knows(subject):
-                world.ledger.forget(subject, self._time, racks.get(subject))
+                world.ledger.forget(subject, self._position, self._time, racks.get(subject))
                 self._at(
                     self._log.first_at(self._time + DEPARTED_COUNTS_S), _Step.REVIEW, self._review_around
                 )
@@ -400,14 +400,13 @@ class Replay:
                         OwedPage(Check.RETURN_PAGES, self._time, [{"returned", taken.action.kind}])
                     )
         own = {id_: old for id_, old in touched.replaced.items() if self._share.has(id_)}
-        for notice in world.evidence.follow(touched._replace(replaced=own), before, self._position):
+        for notice in world.evidence.follow(touched._replace(replaced=own), self._position):
             self._notice(notice)
         for subject in filter(fleet.knows, labels):
             self._review_soon(world.evidence.relabel(subject, labels[subject], self._position))
         # A change of a silent host's instances can put it back in service, or take it out.
         hosts = {Subject("host", host) for host in touched.hosts}
         for subject in sorted(filter(fleet.knows, {*named, *hosts} & world.ledger.of.keys())):
-            world.follow_returns(subject)
             if world.ledger.of[subject].vetoed:
                 self._review_soon([subject])
         for host in sorted(hosts):
@@ -462,7 +461,7 @@ class Replay:
         if request and is_granted and (subject := epoch.subject_of(request.kind, request.target)):
             self._trials.requested(epoch.policy.remedy(request.kind, request.params), subject)
         if decision.outcome == "blocked":
-            self._world.brakes.blocked(decision.rule, self._time)
+            self._world.brakes.blocked(decision.rule, decision.about, self._time)
         if request is None:
             subject = epoch.subject_of(decision.kind or "", decision.about or "")
             if subject and self._share.has(subject.id):
@@ -594,7 +593,7 @@ class Replay:
         if not self._share.has(subject.id):
             return
         self._recount([subject])
-        freed = self._world.expire(subject, self._time)
+        freed = self._world.expire(subject)
         self._trials.follow(subject, self._position)
         self.needs.review(subject, self._position, self._controls, cause, since)
         if freed:

@@ -8,12 +8,14 @@ from itertools import islice
 from typing import Literal, NamedTuple
 
 from galewatch.lab.check.api import Action, Retract
+from galewatch.lab.check.caps import HostCap
 from galewatch.lab.check.fleet import Epoch, Subject, ready_hosts
 from galewatch.lab.check.policy import (
     Brake,
     Budget,
     Exclusive,
     HoldDown,
+    Item,
     Keep,
     Params,
     Rate,
@@ -89,6 +91,11 @@ class Standing:
     """Those whose symptom has gone since the veto, though no samples have shown that yet."""
     vetoed_at: dict[Remedy, int] = field(default_factory=dict)
     """Where each veto began."""
+    departures_from: dict[Remedy, int] = field(default_factory=dict)
+    """For each veto, the commit of the action that it went against. After a later departure, only a person
+    can end it."""
+    left_at: int = -1
+    """Where the subject last left the inventory."""
     vetoed_by: dict[Remedy, set[str]] = field(default_factory=dict)
     """The people who cast each. There are none for one that was overruled or left unapproved."""
     recovered: dict[Remedy, Recovery] = field(default_factory=dict)
@@ -144,13 +151,16 @@ class Ledger:
         """Call it when an action of that kind commits or ends."""
         self._recents.pop(kind, None)
 
-    def forget(self, subject: Subject, time: float, rack: str | None = None) -> None:
+    def forget(self, subject: Subject, position: int, time: float, rack: str | None = None) -> None:
         """One that leaves takes its past with it, but for what is unfinished, a person's wish, and its place
         in the budgets."""
         if standing := self.of.get(subject):
             self.of[subject] = Standing(
                 standing.unfinished,
                 vetoed=standing.vetoed - standing.unapproved,
+                maybe_lifted=standing.maybe_lifted,
+                departures_from=standing.departures_from,
+                left_at=position,
                 vetoed_by=standing.vetoed_by,
             )
             for taken in standing.counted:
@@ -183,14 +193,11 @@ class Ledger:
                     why = self._rate(rule, kind, subject, params, time)
                 case Exclusive():
                     why = self._exclusive(rule, kind, subject)
+                case Budget() if kind not in self._sharing_budget(rule):
+                    continue
                 case Budget():
-                    run = subject, kind, params
-                    again = run in self._runs(rule, time) and not (by_operator and self._last_failed(*run))
-                    if (
-                        why := self._budget(rule, subject, time, again)
-                        if kind in self._sharing_budget(rule)
-                        else None
-                    ):
+                    again = self._takes_another_place(rule, kind, subject, params, time, by_operator)
+                    if why := self._budget(rule, subject, time, again):
                         # A target that counts against the budget already takes no more of it.
                         binding = again or subject.id not in self._users(rule, time, surely=False)
                         binding &= self._budget(rule, subject, time, again, surely=True) is not None
@@ -272,29 +279,55 @@ class Ledger:
             left = {each.subject.id for each, end in departed if each.action.kind in kinds and time < end}
             used += sum(host not in users and host != candidate for host in left)
         again = candidate in users and (rule.within_s or self._holds(rule.action, candidate or "", False))
-        runs = [run for run in self._runs(rule, time) if run[0].id in users]
-        used += len(runs) - len(
-            {(subject, kind, frozenset(params.items())) for subject, kind, params in runs}
-        )
+        places = self._places(rule, surely).items()
+        used += sum(len(held) - 1 for target, held in places if rack is None or target in pool)
+        used += self._repeats(rule, time, users)
         return used - bool(again and not is_repeat) < limit
 
-    def _runs(self, rule: Budget, time: float) -> list[tuple[Subject, str, Params]]:
-        """What a budget with `within_s` counts. Each repeat of an earlier one takes another place.
-        A rollback is of another deploy, and so repeats none."""
+    def _takes_another_place(
+        self, rule: Budget, kind: str, subject: Subject, params: Params, time: float, by_operator: bool
+    ) -> bool:
+        """Whether the target has a place in the budget, and this action would give it one more."""
+        if rule.within_s:
+            is_retry = by_operator and self._last_failed(subject, kind, params)
+            return (subject, kind) in self._runs(rule, time) and not is_retry
+        held = self._places(rule, surely=False).get(subject.id)
+        return held is not None and self._place_of(rule, self.epoch.policy.remedy(kind, params)) not in held
+
+    def _place_of(self, rule: Budget, remedy: Remedy) -> Item:
+        """Each item takes a place, unless the target counts once whatever is done to it."""
+        counts_once = isinstance(rule, HostCap) or self.epoch.policy.has_one_effect(remedy.kind)
+        return () if counts_once else remedy.item
+
+    def _places(self, rule: Budget, surely: bool) -> dict[str, set[Item]]:
+        """Gives each target's places in a budget with no `within_s`, if its kinds have items."""
+        kinds, places = self._sharing_budget(rule), defaultdict[str, set[Item]](set)
+        if not rule.within_s and any(map(self.epoch.policy.item_names, kinds)):
+            for remedy, holders in self.holding.items():
+                for target, taken in holders.items() if remedy.kind in kinds else ():
+                    if self._counts(taken, surely):
+                        places[target].add(self._place_of(rule, remedy))
+        return places
+
+    def _repeats(self, rule: Budget, time: float, users: Collection[str]) -> int:
+        """Counts the actions within a budget's time that followed one of their kind on the same target."""
+        runs = [run for run in self._runs(rule, time) if run[0].id in users]
+        return len(runs) - len(set(runs))
+
+    def _runs(self, rule: Budget, time: float) -> list[tuple[Subject, str]]:
+        """Lists what a budget with `within_s` counts. A rollback is of another deploy, so it repeats none."""
         alike: dict[object, list[Taken]] = defaultdict(list)
         names = self._sharing_budget(rule) if rule.within_s else ()
         kinds = (name for name in names if not self.epoch.policy.actions[name].reverts_deploy_within_s)
         for taken in (each for kind in kinds for each in self._recent_of(kind, rule, time).actions):
             if taken.effect != "none":
-                its = alike[
+                tries = alike[
                     taken.subject, taken.orphaned, taken.action.kind, frozenset(taken.action.params.items())
                 ]
-                if taken.is_requested and its and its[-1].effect == "some":
-                    its.pop()  # A person's retry stands in for the failure.
-                its.append(taken)
-        return [
-            (each.subject, each.action.kind, each.action.params) for its in alike.values() for each in its
-        ]
+                if taken.is_requested and tries and tries[-1].effect == "some":
+                    tries.pop()  # A person's retry stands in for the failure.
+                tries.append(taken)
+        return [(taken.subject, taken.action.kind) for tries in alike.values() for taken in tries]
 
     def _last_failed(self, subject: Subject, kind: str, params: Params) -> bool:
         alike = (t for t in self.of[subject].counted if (t.action.kind, t.action.params) == (kind, params))

@@ -211,7 +211,7 @@ class Trials:
             return True
         if not world.policy.undo_of(name) or taken.orphaned:
             return False
-        kind = world.policy.actions[name]
+        kind = world.policy.kind_of(taken.remedy)
         is_lacking = fails and world.evidence.lacking(kind, taken.subject, surely=True)
         return bool(is_lacking) or world.look_alike(name, taken.subject, time, surely=False)
 

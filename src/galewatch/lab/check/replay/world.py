@@ -7,23 +7,20 @@ from galewatch.lab.check.api import Action, Retract
 from galewatch.lab.check.evidence.conditions import State
 from galewatch.lab.check.evidence.evidence import Evidence
 from galewatch.lab.check.evidence.versions import Release
-from galewatch.lab.check.fleet import Epoch, Subject
-from galewatch.lab.check.policy import Kind, Params, Policy, Remedy
+from galewatch.lab.check.fleet import Epoch, InstanceName, Subject
+from galewatch.lab.check.policy import Kind, Narrowed, Params, Policy, Remedy
 from galewatch.lab.check.reading.controls import Controls
-from galewatch.lab.check.reading.log import Log
 from galewatch.lab.check.replay.brakes import Brakes
 from galewatch.lab.check.replay.rules import Conflict, Ledger, OtherCause, Recovery, Taken
 
 
 class World:
     def __init__(
-        self, log: Log, position: Callable[[], int], noticed_by: Callable[[float, float], int]
+        self, evidence: Evidence, position: Callable[[], int], noticed_by: Callable[[float, float], int]
     ) -> None:
-        self.evidence, self._position = Evidence(log), position
+        self.evidence, self._position = evidence, position
         self.ledger = Ledger(self.evidence.epoch, lambda host: self.evidence.is_silent(host, position()))
         self.brakes = Brakes(self.evidence, noticed_by)
-        self._stood_until: dict[tuple[Remedy, Subject], int] = {}
-        """The position up to which each veto surely stood, if its symptom has seemed to go."""
 
     @property
     def epoch(self) -> Epoch:
@@ -45,7 +42,8 @@ class World:
         self.ledger.holding[taken.remedy].setdefault(subject.id, taken)
         if taken.by_operator:
             taken.is_requested = True
-            self.release(taken.remedy, subject)
+            for remedy in taken.remedy, *self._other_undos(taken.remedy, subject):
+                self.release(remedy, subject)
             self.adopt(taken.remedy, subject)
         else:
             self.evidence.note_acted_on(self.policy.kind_of(taken.remedy), subject)
@@ -55,7 +53,7 @@ class World:
         if (undone := remedy.of_kind(self.policy.actions[remedy.kind].undoes)).kind:
             if undone not in (standing := self.ledger.of[subject]).vetoed:
                 standing.unapproved.discard(undone)
-            self._set_veto(undone, subject)
+            self._set_veto(undone, subject, self.ledger.holding[undone].get(subject.id))
         elif taken := self.ledger.holding[remedy].get(subject.id):
             taken.by_operator = True
 
@@ -159,7 +157,7 @@ class World:
             standing, remedy = self.ledger.of[taken.subject], taken.remedy
             if remedy not in standing.vetoed:
                 (standing.unapproved.discard if is_wished else standing.unapproved.add)(remedy)
-            self._set_veto(remedy, taken.subject)
+            self._set_veto(remedy, taken.subject, taken)
 
     def cancel(self, taken: Taken, time: float) -> None:
         """A person cancelled it. If a silence had just ended its premises, the gate may have done so first,
@@ -174,22 +172,42 @@ class World:
         if may_be_refused and taken.remedy in standing.vetoed:
             standing.maybe_lifted.add(taken.remedy)
 
-    def _set_veto(self, remedy: Remedy, subject: Subject) -> None:
-        """The product casts none if the symptom has already gone, which a doubt can leave open."""
+    def _set_veto(self, remedy: Remedy, subject: Subject, vetoed: Taken | None) -> None:
+        """Casts a veto against an action. The product casts none if the symptom has already gone by a
+        recovery, which a doubt can leave open."""
         standing, kind = self.ledger.of[subject], self.policy.kind_of(remedy)
+        since = self._latest_commit(vetoed) if vetoed else self._position()
+        if remedy in standing.vetoed - standing.maybe_lifted:
+            since = min(since, standing.departures_from[remedy])
+        standing.departures_from[remedy] = since
         is_open = (
             not kind.reverts_deploy_within_s
             and self.epoch.fleet.knows(subject)
             and self.evidence.lacking(kind, subject, surely=False)
             and self.evidence.is_gone(kind, subject, surely=False)
+            and not self._needs_a_person(remedy, subject, surely=True)
         )
         if remedy not in standing.vetoed:
             standing.vetoed_by[remedy] = set()
         standing.vetoed.add(remedy)
         (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         standing.vetoed_at[remedy] = self._position()
-        self._stood_until.pop((remedy, subject), None)
         standing.recovered.pop(remedy, None)
+
+    def _latest_commit(self, taken: Taken) -> int:
+        """Gives the position of an action, or of a later one that repeated it."""
+        repeats = (each for each in self.ledger.of[taken.subject].counted if each.remedy == taken.remedy)
+        return max([taken.position, *(each.position for each in repeats if each.effect != "none")])
+
+    def _needs_a_person(self, remedy: Remedy, subject: Subject, surely: bool) -> bool:
+        """Whether no recovery can end a veto, since its target or a failing instance has left."""
+        standing = self.ledger.of[subject]
+        if remedy in standing.unapproved:
+            return False
+        since = standing.departures_from[remedy]
+        return standing.left_at >= since or self.evidence.lost_a_failing_instance(
+            self.policy.kind_of(remedy), subject, since, surely
+        )
 
     def sign(self, remedy: Remedy, subject: Subject, author: str) -> None:
         """Says who has just cast its veto, if it has one."""
@@ -230,51 +248,34 @@ class World:
                     is_open = len(kind.when) > 1 or self.evidence.was_well_since(kind, subject, since)
                     if remedy in standing.vetoed and self.evidence.has_fired_since(kind, subject, since):
                         is_open = False  # That recovery was in doubt, and there can have been no other.
+                    if since == recovery.position and self._is_well_since_taken(remedy, subject):
+                        is_open, standing.recovered[remedy] = True, recovery  # It came before the veto.
                     standing.vetoed.add(remedy)
                     (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         return subjects
+
+    def _is_well_since_taken(self, remedy: Remedy, subject: Subject) -> bool:
+        """Whether its symptom is gone, with a whole healthy run since that action was last committed."""
+        kind, counted = self.policy.kind_of(remedy), self.ledger.of[subject].counted
+        taken_at = max((each.position for each in counted if each.remedy == remedy), default=self._position())
+        is_gone = self.evidence.is_gone_but_for_doubts(kind, subject)
+        return is_gone and self.evidence.was_well_since(kind, subject, taken_at)
 
     def deployed(self, service: Subject) -> None:
         self.ledger.of[service].vetoed -= {
             Remedy(name) for name, kind in self.policy.actions.items() if kind.reverts_deploy_within_s
         }
 
-    def follow_returns(self, subject: Subject) -> None:
-        """An unwell instance that is back was not replaced, so no recovery in its absence counts."""
-        standing = self.ledger.of[subject]
-        for remedy in (
-            each for each in {*standing.vetoed, *standing.recovered} if each.kind in self.policy.actions
-        ):
-            kind, recovery = self.policy.kind_of(remedy), standing.recovered.get(remedy)
-            for debt in self.evidence.debts(kind, subject):
-                if debt.back_at != self._position() or (recovery and recovery.position < debt.left_at):
-                    continue
-                if standing.recovered.pop(remedy, None):
-                    standing.vetoed.add(remedy)
-                    standing.maybe_lifted.add(remedy)
-                stood = self._stood_until.get((remedy, subject), 0) >= debt.left_at
-                if stood and debt.is_sure and self.evidence.is_own(debt, kind):
-                    standing.maybe_lifted.discard(remedy)
-
-    def _awaits_a_debtor(self, remedy: Remedy, subject: Subject, time: float, surely: bool) -> bool:
-        """Whether a series is back that left unwell, and has had no healthy run. Later vetoes do not wait."""
-        kind, vetoed_at = self.policy.kind_of(remedy), self.ledger.of[subject].vetoed_at.get(remedy, 0)
-        back = [debt for debt in self.evidence.debts(kind, subject) if debt.history]
-        if surely:
-            back = [debt for debt in back if vetoed_at < debt.back_at and self.evidence.is_own(debt, kind)]
-        unpaid = [debt for debt in back if debt.is_unpaid(time, surely)]
-        return bool(unpaid) and any(vetoed_at < debt.back_at for debt in back)
-
-    def _see_symptom_go(self, remedy: Remedy, subject: Subject, time: float, is_observed: bool) -> None:
-        """Under a veto. An unwell series' departure is no recovery, so the others need a run after it."""
+    def _see_symptom_go(self, remedy: Remedy, subject: Subject, is_observed: bool) -> None:
+        """Ends a veto if samples show a recovery. An unwell series' earlier departure shows none."""
         standing, kind = self.ledger.of[subject], self.policy.kind_of(remedy)
-        if self._awaits_a_debtor(remedy, subject, time, surely=True):
-            return
-        if remedy not in standing.maybe_lifted:
-            self._stood_until[remedy, subject] = self._position()
-        may_wait = self._awaits_a_debtor(remedy, subject, time, surely=False)
-        since = self.evidence.absences.left_time[subject] if self.evidence.debts(kind, subject) else -math.inf
-        if is_observed and not may_wait and self.evidence.has_recovered(kind, subject, since):
+        has_lost_one = self.evidence.departures(kind, subject)
+        since = self.evidence.absences.left_time[subject] if has_lost_one else -math.inf
+        if (
+            is_observed
+            and not self._needs_a_person(remedy, subject, surely=False)
+            and self.evidence.has_recovered(kind, subject, since)
+        ):
             standing.vetoed.remove(remedy)
             standing.recovered[remedy] = self._recovery(remedy, subject)
         else:
@@ -284,7 +285,7 @@ class World:
         signals = {each.signal for each in self.policy.conditions_of(*self.policy.kind_of(remedy).when)}
         return Recovery(signals, self.ledger.of[subject].vetoed_at.get(remedy, 0), self._position())
 
-    def _see_doubted_recovery(self, remedy: Remedy, subject: Subject, time: float) -> None:
+    def _see_doubted_recovery(self, remedy: Remedy, subject: Subject) -> None:
         """Under a veto. The samples that a retraction left show a recovery, but the product may have kept
         too few of them to know. Retracting these too makes the veto stand."""
         standing, kind = self.ledger.of[subject], self.policy.kind_of(remedy)
@@ -294,12 +295,11 @@ class World:
             and any(order.signal in recovery.signals for order in standing.retractions)
             and self.evidence.is_gone_but_for_doubts(kind, subject)
             and self.evidence.was_well_since(kind, subject, recovery.vetoed_at)
-            and not self._awaits_a_debtor(remedy, subject, time, surely=True)
         ):
             standing.maybe_lifted.add(remedy)
             standing.recovered[remedy] = recovery
 
-    def expire(self, subject: Subject, time: float) -> bool:
+    def expire(self, subject: Subject) -> bool:
         """Ends what lasts only as long as a symptom. Returns whether that freed any budget."""
         standing, freed = self.ledger.of[subject], False
         for remedy in self.remedies(subject):
@@ -308,23 +308,24 @@ class World:
             holds = subject.id in holders and not running and not self.policy.undo_of(remedy.kind)
             holds = holds and not self._outlasts_its_symptom(holders[subject.id])
             vetoed = remedy in standing.vetoed and not kind.reverts_deploy_within_s
+            vetoed = vetoed and not self._needs_a_person(remedy, subject, surely=True)
             if holds and self.evidence.is_gone(kind, subject, surely=False):
                 self.ledger.maybe_over.add(holders[subject.id])
             if (holds or vetoed) and self.evidence.is_gone(kind, subject, surely=True):
                 is_observed = self.evidence.is_observed(kind, subject, self._position())
                 if vetoed:
-                    self._see_symptom_go(remedy, subject, time, is_observed)
+                    self._see_symptom_go(remedy, subject, is_observed)
                 if holds and is_observed and not self._may_be_down(holders[subject.id]):
                     self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
             elif vetoed:
-                self._see_doubted_recovery(remedy, subject, time)
+                self._see_doubted_recovery(remedy, subject)
         return freed
 
     def _may_be_down(self, taken: Taken) -> bool:
         """Whether a drained host's symptom went with its failing instances, and the rest show nothing."""
         policy, kind, host = self.policy, self.policy.kind_of(taken.remedy), taken.subject
-        if not (policy.takes_out(taken.action.kind) and self.evidence.debts(kind, host)):
+        if not (policy.takes_out(taken.action.kind) and self.evidence.departures(kind, host)):
             return False
         drains = (name for name in policy.kinds_on("host") if policy.takes_out(name) and policy.undo_of(name))
         is_drained = any(self.ledger.holders_of(name, host.id) for name in drains)
@@ -356,9 +357,17 @@ class World:
         """Whether a symptom seems to have gone, and healthy samples have yet to show that."""
         ledger, standing = self.ledger, self.ledger.of[subject]
         holders = (ledger.holding[taken.remedy].get(subject.id) for taken in standing.counted)
-        if standing.vetoed and any(debt.history for debt in self.evidence.absences.debts.get(subject, ())):
-            return True
         return bool(standing.vetoed & standing.maybe_lifted) or not ledger.maybe_over.isdisjoint(holders)
+
+    def misplaced(self, remedy: Remedy, subject: Subject) -> str | None:
+        """Says why an action on an instance names none that the inventory has on that host, if so."""
+        kind = self.policy.kind_of(remedy)
+        if kind.undoes or not (isinstance(kind, Narrowed) and kind.own_instance):
+            return None
+        is_listed = InstanceName(subject.id, *kind.own_instance) in self.epoch.fleet.names_under(
+            subject, "instance"
+        )
+        return None if is_listed else "the inventory has no such instance on that host"
 
     def pointless(self, remedy: Remedy, subject: Subject, by_operator: bool = False) -> str | None:
         """Why there is no such action to take, if so. A person may repeat a failed or bypassed one."""
@@ -417,7 +426,7 @@ class World:
     def restraints(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
         """Windows and brakes. They bind only the agent, and do so again when its action is claimed."""
         yield from self.ledger.closed_windows(kind, subject, time)
-        yield from self.brakes.conflicts(kind, self._position(), time)
+        yield from self.brakes.conflicts(kind, subject, self._position(), time)
 
     def other_causes(
         self, remedy: Remedy, subject: Subject, time: float, controls: Controls
@@ -432,6 +441,8 @@ class World:
             modes = {controls.mode(each.kind) for each in self._other_undos(remedy, subject)}
             if controls.mode(remedy.kind) == "live" and "approve" in modes:
                 yield Conflict("other_cause", None, "another action's undo needs approval")
+            if controls.mode(remedy.kind) != "shadow" and "shadow" in modes:
+                yield Conflict("other_cause", OtherCause(), "another action's undo is in shadow")
             if remedy.item and self.policy.has_one_effect(undone):
                 yield from self._other_items(remedy.of_kind(undone), subject)
 
@@ -484,8 +495,8 @@ class World:
     def _has_lost_a_failing_series(self, taken: Taken) -> bool:
         """Surely, and since that action."""
         kind = self.policy.kind_of(taken.remedy)
-        debts = (each for each in self.evidence.debts(kind, taken.subject) if each.left_at > taken.position)
-        return any(each.is_sure and self.evidence.is_own(each, kind) for each in debts)
+        later = (e for e in self.evidence.departures(kind, taken.subject) if e.position > taken.position)
+        return any(each.is_sure and self.evidence.is_own(each, kind) for each in later)
 
     def _is_unheard_since(self, taken: Taken, undone: Remedy) -> bool:
         """Of an action on a drained host: a failing instance has left, and none has shown any health."""
@@ -556,7 +567,7 @@ class World:
         If its last series left unwell, none has shown a recovery.
         """
         kind = self.policy.kind_of(taken.remedy)
-        left_unwell = self.evidence.debts(kind, subject) and self.evidence.has_no_series(kind, subject)
+        left_unwell = self.evidence.departures(kind, subject) and self.evidence.has_no_series(kind, subject)
 
         def is_over(surely: bool) -> bool:
             return self.evidence.is_gone(kind, subject, surely) and (

@@ -7,16 +7,12 @@ from galewatch.lab.check.evidence.conditions import Fold, Happened, Reset
 from galewatch.lab.check.policy import REFERENCE
 from tests.check.scene import Scene
 
-MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2751: a missed recovery")
-
 
 def disk(scene, name, *values):
     scene.send(*({"signal": "hw_errors", "value": v, "host": "h7", "labels": {"disk": name}} for v in values))
 
 
-@pytest.mark.parametrize(
-    ("kept", "is_allowed"), [pytest.param(3, True, marks=MISSED), (2, False), (0, False)]
-)
+@pytest.mark.parametrize(("kept", "is_allowed"), [(3, True), (2, False), (0, False)])
 def test_a_recovery_before_an_undo_counts_if_retractions_leave_a_run_of_it(kept, is_allowed):
     scene = Scene(policy=replace(REFERENCE, rules={}))
     scene.hardware("h7", 20, 20, 20)
@@ -33,8 +29,7 @@ def test_a_recovery_before_an_undo_counts_if_retractions_leave_a_run_of_it(kept,
 
 
 @pytest.mark.parametrize(
-    ("is_sure", "healthy", "is_run"),
-    [pytest.param(False, 3, True, marks=MISSED), (False, 2, False), (True, 3, False)],
+    ("is_sure", "healthy", "is_run"), [(False, 3, True), (False, 2, False), (True, 3, False)]
 )
 def test_a_run_may_span_a_notice_that_may_have_reset_nothing(is_sure, healthy, is_run):
     condition = replace(REFERENCE.conditions["service_slow"], reset_by_deploy=True, samples=3)
@@ -47,7 +42,7 @@ def test_a_run_may_span_a_notice_that_may_have_reset_nothing(is_sure, healthy, i
     assert not fold.has_run_since(0.0, surely=True)
 
 
-@pytest.mark.parametrize(("silent", "is_allowed"), [pytest.param(0, True, marks=MISSED), (20, False)])
+@pytest.mark.parametrize(("silent", "is_allowed"), [(0, True), (20, False)])
 def test_a_silent_series_keeps_a_veto_only_if_it_had_fired(silent, is_allowed):
     scene = Scene(policy=replace(REFERENCE, rules={}))
     disk(scene, "b", 20, 20, 20)

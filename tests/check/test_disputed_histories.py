@@ -1,0 +1,65 @@
+"""The stories of random histories in which the checker once faulted a right gate."""
+
+import pytest
+from msgspec.structs import replace
+
+from galewatch.lab.check import api
+from galewatch.lab.check.policy import REFERENCE, Param
+from galewatch.lab.check.record import ActionRead
+from tests.check.scene import INVENTORY, MACHINES, Scene, edited
+from tests.check.test_stories import Story
+
+BY_DISK = edited("actions", "drain_host", replace(REFERENCE, rules={}), params={"disk": Param(label="disk")})
+
+
+def read_disk(scene, disk, value):
+    scene.send(*[{"signal": "hw_errors", "host": "h7", "value": value, "labels": {"disk": disk}}] * 3)
+
+
+@pytest.mark.parametrize("recovers", ["a", "b", None])
+def test_an_action_may_be_aborted_once_its_own_item_has_recovered(recovers):
+    scene = Scene(policy=BY_DISK)
+    for disk in "abc":
+        read_disk(scene, disk, 20)
+    scene.claim(drain := scene.decide("drain_host", "h7", {"disk": "a"}))
+    if recovers:
+        read_disk(scene, recovers, 0)
+    scene.finish(drain, "failed", claim=False)
+    scene.change(ActionRead, view=replace(scene.last(ActionRead).view, outcome="unknown"))
+    assert ("OUTCOME" in scene.judge().broken) == (recovers != "a")
+
+
+@pytest.mark.parametrize(
+    ("noes", "disk", "is_closed", "is_dismissed"),
+    [(4, "a", True, True), (3, "a", True, False), (4, "b", True, False), (4, "a", False, False)],
+)
+def test_a_need_that_was_dismissed_while_it_was_held_is_owed_no_decision(noes, disk, is_closed, is_dismissed):
+    """The decision lists no votes, but the log has them."""
+    scene = Scene(policy=BY_DISK)
+    scene.order(api.Hold("host", "h7", True))
+    read_disk(scene, "a", 20)
+    for machine in MACHINES[:noes]:
+        scene.vote(machine, "drain_host", "h7", act=False, params={"disk": disk})
+    if is_closed:
+        scene.decide("drain_host", "h7", outcome="no_action")
+    scene.order(api.Hold("host", "h7", False))
+    scene.wait(20)
+    assert ("NEED_DECIDED" in scene.judge().broken) != is_dismissed
+
+
+@pytest.mark.parametrize(("moved_s", "taken"), [(2, []), (30, [("rollback_deploy", "v1")])])
+def test_a_host_that_came_a_moment_before_a_notice_does_not_vouch_for_the_old_version(moved_s, taken):
+    """The old host's only sample was bad, and the new host may have come with the deploy."""
+    story, web = Story(), INVENTORY.services[0]
+    story.change(api.Patch(services=[replace(web, hosts=["h1"])]))
+    story.wait(200)
+    story.errors(0.1, count=1, hosts=["h1"])
+    story.change(api.Patch(services=[replace(web, hosts=["h6"])]))
+    for _ in range(moved_s):
+        story.errors(0.0, count=1, hosts=["h6"])
+        story.wait(0.9)
+    story.deploy("v2")
+    for _ in range(200):
+        story.errors(0.1, count=1, hosts=["h6"])
+        story.wait(0.9)
+    assert story.taken()[:1] == taken
