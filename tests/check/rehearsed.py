@@ -76,14 +76,17 @@ class Recorded(Rehearsal):
             rows = replace(rows, kinships=kinships)
             self.seen += [record.Undated(first + row) for row in undated]
         self.send_rows(rows)
-        for position, event in enumerate(events, first):
-            self._show(position, type="event", event=event)
+        self._acknowledge(first, events)
         if self.position >= first + len(events):
             copies = Frame(self._unapplied[-1]).events(
                 self.series.catalog, len(events), self.position + 1 - first
             )
             for position, copy in enumerate(copies, first + len(events)):
                 self._show(position, type="event", event=copy)
+
+    def _acknowledge(self, first, events):
+        for position, event in enumerate(events, first):
+            self._show(position, type="event", event=event)
         digest = api.digest(api.event_hashes(events))
         answer = record.Answer("n1", self.time, self.time, 200, first, len(events))
         self.seen.append(record.Batch("p", first, self.time, len(events), digest, [answer]))
@@ -382,6 +385,7 @@ def rehearse(
     people=False,
     shadows=False,
     undated=False,
+    backlogs=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -440,6 +444,8 @@ def rehearse(
         arrivals = runbooks.of_probes(random, arrivals, others)
     if silences:
         arrivals = runbooks.with_gaps(random, arrivals)
+    if backlogs:
+        arrivals = runbooks.with_backlogs(random, arrivals, START)
     if readers or meters:
         arrivals = list(runbooks.as_sent(random, policy, arrivals))
     inventory = with_instances(random, inventory) if instances else inventory

@@ -218,6 +218,23 @@ def with_gaps(random, arrivals):
     ]
 
 
+def with_backlogs(random, arrivals, start):
+    """Some hosts' senders are always late. Others are cut off for a while, and then catch up in order."""
+
+    def sender():
+        cut_off, speed = start + random.uniform(0, 250), random.choice([2, 5, 50])
+        back = cut_off + random.choice([20, 50, 100])
+        late_s = random.choice([0, 0, 0, 22])
+        return lambda time: max(time + late_s, back + (time - cut_off) / speed if time >= cut_off else 0)
+
+    senders = defaultdict(sender)
+    delayed = [
+        Arrival(senders[event.host](time) if event.host and not event.text else time, event)
+        for time, event in arrivals
+    ]
+    return sorted((one for one in delayed if one.time <= arrivals[-1].time), key=lambda arrival: arrival.time)
+
+
 def with_ladders(random, policy):
     """Most kinds get a `settles_s`, and up to two further steps."""
     actions = dict(policy.actions)

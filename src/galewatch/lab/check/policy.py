@@ -24,6 +24,8 @@ Item = tuple[tuple[str, str], ...]
 """The parameters that tell a kind's needs on one target apart, sorted by name. Most kinds have none."""
 WINDOW = 4
 """The last few samples, among which a late one takes its place and a repeat is recognised."""
+LATE_S = 15.0
+"""A series whose newest sample arrived later than this may be behind."""
 DAYS = "mon", "tue", "wed", "thu", "fri", "sat", "sun"
 
 
@@ -298,6 +300,9 @@ class Policy(_Declared, frozen=True):
     actions: dict[str, Kind]
     rules: dict[str, Rule] = {}
     unknown_after_s: float = 120
+    scrape_interval_s: float | None = None
+    resolved_for_s: float = 300
+    follow_exporters: bool | Literal["always"] = True
 
     @property
     def hold_down_s(self) -> float:

@@ -217,6 +217,26 @@ class Undated(msgspec.Struct, frozen=True, tag="undated"):
     position: int
 
 
+class Up(msgspec.Struct, frozen=True):
+    """One sample of a scrape target's `up`. A stale marker has no value."""
+
+    job: str
+    instance: str
+    ts: float
+    value: float | None
+
+
+class Telemetry(msgspec.Struct, frozen=True, tag="telemetry"):
+    """A batch that came from Prometheus or Alertmanager. Its sender knows more of it than the log shows."""
+
+    protocol: Literal["remote_write", "alerts"]
+    first: int
+    count: int
+    stale: frozenset[int] = frozenset()
+    """The positions of its stale markers."""
+    ups: list[Up] = []
+
+
 class Restore(msgspec.Struct, frozen=True, tag="restore"):
     """The cluster was started on a log that had lost its end. No request was under way."""
 
@@ -262,6 +282,7 @@ Observation = (
     | Scripted
     | SetAside
     | Undated
+    | Telemetry
     | Restore
 )
 Kind = TypeVar("Kind", bound=Observation)

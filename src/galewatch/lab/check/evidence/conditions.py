@@ -16,6 +16,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.errors import InvalidInput
 from galewatch.lab.check.evidence.stretch import Happened, Interval, Place, Reset
 from galewatch.lab.check.policy import WINDOW, Condition, Run
 
@@ -29,6 +30,14 @@ class State(enum.IntEnum):
 
 
 _NO_DOUBT = 0
+
+
+class Veil(enum.IntEnum):
+    """Whether something hides a series' state, such as that its sender is behind."""
+
+    NONE = 0
+    POSSIBLE = 1
+    SURE = 2
 
 
 class Fired(NamedTuple):
@@ -70,8 +79,17 @@ def _terms(condition: Condition) -> tuple[Interval, Interval, dict[State, Run], 
     return condition.fires.interval, condition.clears.interval, runs, condition.is_plain
 
 
+def _least(span_s: float) -> float:
+    return span_s - max(0.01 * span_s, min(0.1 * span_s, 0.1))
+
+
 class Fold:
     """One condition over one history."""
+
+    veil = Veil.NONE
+    """Under a veil it reads unknown, though its samples go on counting."""
+    may_be_replaced = False
+    """Another exporter's series may have taken its place."""
 
     def __init__(self, condition: Condition, happened: list[Happened]) -> None:
         self.condition, self._happened = condition, happened
@@ -100,7 +118,20 @@ class Fold:
 
     @property
     def possible(self) -> int:
-        return self._readings[-1].state | self._doubts
+        states = self._readings[-1].state | self._doubts
+        if self.veil:
+            return State.UNKNOWN if self.veil is Veil.SURE else states | State.UNKNOWN
+        return states
+
+    def set_interval(self, interval_s: float) -> None:
+        """From now on a run must last as long as that many scrapes, give or take their jitter."""
+        if self.condition.out_of:
+            raise InvalidInput(f"the checker cannot judge `out_of` on a scraped series: {self.condition}")
+        self._runs = {
+            state: Run(run.samples, max(run.span_s, _least((run.samples - 1) * interval_s)))
+            for state, run in self._runs.items()
+        }
+        self._is_plain = False
 
     @property
     def onset(self) -> int:
@@ -156,6 +187,8 @@ class Fold:
     @property
     def may_be_forgotten(self) -> bool:
         """Whether it is unknown, and need not owe a healthy run."""
+        if self.may_be_replaced:
+            return True
         if self.state is not State.UNKNOWN:
             return False
         known = max(at for at, each in enumerate(self._readings) if each.state is not State.UNKNOWN)
@@ -172,11 +205,12 @@ class Fold:
 
     def is_unwell(self, surely: bool) -> bool:
         """Whether it fires, or is unknown and has had no whole healthy run since it fired."""
+        states = self.state | self._doubts
         if surely:
-            is_unknown = self.possible == State.UNKNOWN and not self.may_be_forgotten
-            return is_unknown or self.possible == State.FIRING
-        if self.possible & State.FIRING or not self.possible & State.UNKNOWN:
-            return bool(self.possible & State.FIRING)
+            is_unknown = states == State.UNKNOWN and not self.may_be_forgotten
+            return is_unknown or (states == State.FIRING and not self.may_be_replaced)
+        if states & State.FIRING or not states & State.UNKNOWN:
+            return bool(states & State.FIRING)
         for each in reversed(self._readings):
             if each.state is State.FIRING or self._doubts:
                 return True
@@ -204,7 +238,7 @@ class Fold:
         if self._is_blurred and not surely:
             return end - first >= min(run.samples for run in self._runs.values())
         if surely and self.state is State.CLEAR:
-            needed, span_s = self.condition.clearing_run
+            needed, span_s = self._runs[State.CLEAR]
             first = max(first, end - 1) if needed <= WINDOW and not span_s else end
         for at in reversed(range(first, end)):
             reading = self._readings[at + 1]

@@ -4,12 +4,19 @@ import math
 from bisect import bisect_left, insort
 from collections.abc import Iterable
 
-from galewatch.lab.check.evidence.conditions import Fold, State, of_variants
+from galewatch.lab.check.evidence.conditions import Fold, State, Veil, of_variants
+from galewatch.lab.check.evidence.lags import Lag
 from galewatch.lab.check.evidence.stretch import LOG_END, Happened, Place, Reset, Stretch
 from galewatch.lab.check.policy import WINDOW, Condition
 
 
 class SeriesHistory:
+    lag: Lag | None = None
+    """None until a sample has come late."""
+    replaced = Veil.NONE
+    """Whether another exporter's series has taken this variant's place."""
+    _behind = _ended = Veil.NONE
+
     def __init__(self, conditions: Iterable[Condition]) -> None:
         self.newest = -math.inf
         """The date of the newest sample with a value."""
@@ -52,7 +59,8 @@ class SeriesHistory:
     def __getitem__(self, condition: Condition) -> "Fold":
         if len(self._variants) <= 1:
             return self._folds[condition]
-        return of_variants(condition, [each._folds[condition] for each in self.variants])
+        kept = [each for each in self.variants if each.replaced is not Veil.SURE] or self.variants
+        return of_variants(condition, [each._folds[condition] for each in kept])
 
     def own(self, condition: Condition) -> "Fold":
         """Of this variant alone."""
@@ -186,6 +194,74 @@ class SeriesHistory:
         self._window.clear()
         self._silence = Happened(date, position - 1, "silence")
         self._insert(self._silence)
+
+    # Lag, stale markers and moves. These are about this variant alone.
+
+    @property
+    def veil(self) -> Veil:
+        return max(self._behind, self._ended)
+
+    def note_lag(self, time: float, lag_s: float) -> bool:
+        """Takes the lag of its newest sample. Returns whether it reads otherwise now."""
+        self.lag, before = self.lag or Lag(), self.veil
+        self._behind = self.lag.hear(time, lag_s)
+        self._veil_folds()
+        return self.veil is not before
+
+    def veil_end(self, veil: Veil) -> None:
+        self._ended = veil
+        self._veil_folds()
+
+    def _veil_folds(self) -> None:
+        for fold in self._folds.values():
+            fold.veil = self.veil
+
+    def set_interval(self, interval_s: float) -> None:
+        for fold in self._folds.values():
+            fold.set_interval(interval_s)
+
+    def replace(self, replaced: Veil) -> None:
+        self.replaced = replaced
+        for fold in self._folds.values():
+            fold.may_be_replaced = replaced is not Veil.NONE
+
+    def start_unknown(self, position: int) -> None:
+        for fold in self._folds.values():
+            fold.doubt(State.UNKNOWN, position)
+
+    def resume(self, position: int) -> None:
+        """It reports again after a stale marker. The product may have kept its run, or begun it afresh."""
+        for fold in self._folds.values():
+            fold.doubt(State.UNKNOWN | fold.state | State.CLEAR * fold.may_be_replaced, position - 1)
+        self.replace(Veil.NONE)
+        self.veil_end(Veil.NONE)
+
+    def is_bad(self, value: float) -> bool:
+        return any(fold.leads_to(value) is State.FIRING for fold in self._folds.values())
+
+    @property
+    def may_owe(self) -> bool:
+        """Whether it may have fired, and had no healthy run since."""
+        return any(fold.is_unwell(surely=False) for fold in self._folds.values())
+
+    @property
+    def surely_owes(self) -> bool:
+        return all(fold.is_unwell(surely=True) for fold in self._folds.values())
+
+    @property
+    def has_recovered(self) -> bool:
+        """Whether it is clear by a whole healthy run of its own."""
+        return all(fold.state is State.CLEAR and fold.was_well_since(0) for fold in self._folds.values())
+
+    @property
+    def last_bad(self) -> float:
+        """The date of its last sample that met `fires`."""
+        return next((each.date for each in reversed(self._happened) if self.is_bad(each.value)), -math.inf)
+
+    def was_well_before(self, date: float) -> bool:
+        """Whether it had samples before that date, and none of them was bad."""
+        earlier = [each for each in self._happened if each.what == "sample" and each.date < date]
+        return bool(earlier) and not any(self.is_bad(each.value) for each in earlier)
 
     def _insert(self, happened: Happened) -> bool:
         at = bisect_left(self._happened, happened)

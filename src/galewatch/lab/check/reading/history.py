@@ -19,6 +19,7 @@ from galewatch.lab.check.record import (
     Patched,
     Reconfigured,
     Record,
+    Telemetry,
     Undated,
 )
 
@@ -34,6 +35,7 @@ class History:
     def __init__(self, record: Record, log: Log, findings: Findings) -> None:
         self.undated = {notice.position for notice in record.all(Undated)}
         """The positions of the deploy notices that were sent with no time."""
+        self.telemetry = record.all(Telemetry)
         self._skew = record.run.clock_error_s
         self.acknowledged = sorted(
             ((answers[0], batch) for batch in record.all(Batch) if (answers := acknowledgements(batch))),

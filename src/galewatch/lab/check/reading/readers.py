@@ -20,6 +20,8 @@ from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.reading.scan import variant_of
 
 _ANYTHING = [-1e300, 1e300]
+LAG_CREEP = 0.05
+"""A sender's least lag may be forgotten at this rate, since its clock may be falling behind."""
 
 
 class Readers:
@@ -80,6 +82,8 @@ class _Counter:
         """The newest date when a sample last came late, or dated ahead. A rate across it is left open."""
         self._came_at = self._stepped_at = -math.inf
         """When the newest arrived, and the last date before the sender's clock may have stepped forwards."""
+        self._least_lag_s = math.inf
+        """No less than the least lag that the product remembers. A step of the clock must undercut that."""
 
     def rates(self, date: float, time: float, event: Event, rate_s: float, silence_s: float) -> list[float]:
         totals, value = self._totals, event.value
@@ -96,10 +100,14 @@ class _Counter:
         total = totals[-1][1] + (value - self._last if value >= self._last else value) if totals else 0.0
         if event.ts > date:
             self._late_at = date
-        if len(totals) > 1 and event.ts - totals[-1][0] > time - self._came_at + max(rate_s / 10, 1):
+        lag_s, slack_s = time - event.ts, max(rate_s / 10, 1)
+        least_lag_s = self._least_lag_s + LAG_CREEP * (event.ts - totals[-1][0]) if totals else math.inf
+        is_continuous = value >= self._last and self._late_at < date - 2 * rate_s
+        self._least_lag_s = min(least_lag_s, lag_s) if is_continuous else math.inf
+        if len(totals) > 1 and event.ts - totals[-1][0] > time - self._came_at + slack_s:
             usual_s = 0 if event.ts > date else totals[-1][0] - totals[-2][0]
-            if event.ts - totals[-1][0] > usual_s + 1:
-                self._stepped_at = totals[-1][0]
+            if event.ts - totals[-1][0] > usual_s + 1 and least_lag_s - lag_s > slack_s:
+                self._stepped_at, self._least_lag_s = totals[-1][0], math.inf
         self._came_at = time
         rates, base = list[float](), date - 1.25 * rate_s
         for then, before in reversed(totals):

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.lab.check.fleet import Series
-from galewatch.lab.check.policy import WINDOW, Condition, Kind, Policy, Premise
+from galewatch.lab.check.policy import LATE_S, WINDOW, Condition, Kind, Policy, Premise
 from galewatch.lab.check.reading.scan import SAMPLE, Samples
 
 _LONG_AGO = 2**40
@@ -102,7 +102,7 @@ class Sieve:
         last[firsts], last_ts[firsts], last_time[firsts] = before["position"], before["ts"], before["time"]
         follows = last > 0
         self._whole[own[(follows & (ts < last_ts)) | (samples["variant"] != 0)]] = True
-        irregular = self._whole[own] | ~has_value | (time - ts > self._silent_after_s)
+        irregular = self._whole[own] | ~has_value | (time - ts > min(LATE_S, self._silent_after_s))
         alike = np.flatnonzero(ts == last_ts)  # In a series that is in order, no other can be a repeat.
         for other in (earlier(alike, back) for back in range(1, WINDOW + 1)):
             irregular[alike] |= (ts[alike] == other["ts"]) & (value[alike] == other["value"])

@@ -22,11 +22,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, Retract, SetMode, Stop
+from galewatch.lab.check.evidence import scrapes
 from galewatch.lab.check.evidence.evidence import Evidence
+from galewatch.lab.check.evidence.scrapes import Scrapes
 from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.silences import TICK_S
 from galewatch.lab.check.fleet import InstanceName, Subject, subjects_in
-from galewatch.lab.check.policy import Budget, HoldDown, Kind, Policy, Rate, Window
+from galewatch.lab.check.policy import LATE_S, Budget, HoldDown, Kind, Policy, Rate, Window
 from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.reading.controls import Controls
 from galewatch.lab.check.reading.edits import Edit
@@ -113,6 +115,7 @@ class Replay:
             lambda: self._position,
         )
         self._controls = Controls()
+        self._scrapes = Scrapes(history.telemetry, log.labels, lambda: self._world.policy)
         self._agenda: list[tuple[int, _Step, int, Callable[[], object]]] = []
         self._order = itertools.count()
         self._lapsing: dict[tuple[int, int], float] = {}
@@ -153,6 +156,11 @@ class Replay:
         self._recount([])
         if self._world.evidence.silences.are_declared:
             self._at(1, _Step.SILENCE, self._listen)
+        for request in self._scrapes.requests:
+            for up in request.ups:
+                self._at(request.first, _Step.SILENCE, partial(self._scrapes.hear_up, up))
+        if self._scrapes.requests:
+            self._at(1, _Step.SILENCE, self._follow_scrapes)
         for edit in self._log.edits.all:
             self._at(edit.position, _Step.ORDER, partial(self._edit, edit))
         for position, order in self._log.orders.all:
@@ -241,6 +249,12 @@ class Replay:
         if evidence.silences.are_declared:
             self._hear(sample, subjects)
         series = history.variant(variant)
+        if self._scrapes.requests and (request := self._scrapes.request_at(position)):
+            taken = self._scrapes.hear(request, sample, series, subjects[0])
+            self._at(position, _Step.COUNT, lambda: self._review_soon(self._scrapes.review(number, time)))
+            if taken is None:
+                return
+            ts, may_lapse = taken[3], not self._scrapes.is_resolved(number, variant)
         was_live = series.is_live
         if time - ts > evidence.epoch.policy.unknown_after_s:
             # It counts for nothing, except to show that a series which was never heard from is behind.
@@ -253,6 +267,8 @@ class Replay:
         changed = not is_steady and series.sample(
             position, value, ts, time, evidence.epoch.policy.unknown_after_s
         )
+        if (series.lag or time - ts > LATE_S) and min(ts, time) >= series.newest:
+            changed |= series.note_lag(time, time - ts)
         if position in self._log.blurred:
             series.blur(position, self._log.blurred[position])
             changed = True
@@ -279,6 +295,10 @@ class Replay:
         for number in sorted(evidence.silences.tick(self._time, evidence.epoch.policy.unknown_after_s)):
             self._review_soon(evidence.history(number)[1])
         self._at(self._log.first_at(self._time + TICK_S), _Step.SILENCE, self._listen)
+
+    def _follow_scrapes(self) -> None:
+        self._review_soon(self._scrapes.review_all(self._time))
+        self._at(self._log.first_at(self._time + scrapes.TICK_S), _Step.SILENCE, self._follow_scrapes)
 
     def _recount(self, subjects: Iterable[Subject]) -> None:
         """For the brakes, at the end of this round."""

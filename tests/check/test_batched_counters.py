@@ -1,14 +1,14 @@
-"""Bug 2122: a miss that the checker lets pass."""
+"""The checker requires an action on a counter, however its samples are batched."""
 
+import pytest
 from msgspec.structs import replace
 
 from galewatch.lab.check.policy import REFERENCE
 from tests.check.scene import Scene
-from tests.known_bugs.staging import with_control
 
 
-@with_control("ages", [4, 3, 2, 1, 0], [4, 3.9, 0.2, 0.1, 0], "2122: any uneven gap may be a clock's step")
-def test_2122_a_counter_that_comes_in_batches_needs_its_action(ages):
+@pytest.mark.parametrize("ages", [[4, 3, 2, 1, 0], [4, 3.9, 0.2, 0.1, 0]])
+def test_a_counter_that_comes_in_batches_needs_its_action(ages):
     """It rises at twice its threshold for two minutes, and nothing is decided."""
     counter = replace(REFERENCE.signals["hw_errors"], rate_s=10)
     scene = Scene(policy=replace(REFERENCE, signals=REFERENCE.signals | {"hw_errors": counter}))
