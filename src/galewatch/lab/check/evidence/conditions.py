@@ -88,6 +88,10 @@ class Fold:
 
     veil = Veil.NONE
     """Under a veil it reads unknown, though its samples go on counting."""
+    undos_wait = Veil.NONE
+    """For an alert that has resolved: whether that is still no proof enough for an undo."""
+    is_resolved = False
+    """It is an alert that has resolved, and so sends nothing more."""
     may_be_replaced = False
     """Another exporter's series may have taken its place."""
 
@@ -140,6 +144,15 @@ class Fold:
     @property
     def fired(self) -> Fired:
         return self._fired(self._readings[-1])
+
+    def supports_an_undo(self, surely: bool) -> bool:
+        return self.undos_wait is Veil.NONE if surely else self.undos_wait is not Veil.SURE
+
+    def may_fire_by(self, dates: list[float], position: int) -> None:
+        """Bad samples of these dates, some from the address that its exporter has left, may make a run."""
+        needed, span_s = self._runs[State.FIRING]
+        if self.state is not State.FIRING and len(dates) >= needed and max(dates) - min(dates) >= span_s:
+            self.doubt(State.FIRING, position)
 
     def _fired(self, reading: _Reading) -> Fired:
         return Fired(reading.fired, is_sure=not self._doubted_at or self._doubted_at < reading.onset)
@@ -230,7 +243,7 @@ class Fold:
 
         The product need not keep track of a healthy series beyond its last few samples.
         """
-        if date == -math.inf:
+        if date == -math.inf or (self.is_resolved and not surely):
             return True
         first, end = bisect_left(self._happened, (date,)), len(self._happened)
         if self._readings[-1].borrowed and self._predecessor:
@@ -460,6 +473,10 @@ class _AnyOf(Fold):
     def before(self, date: float, position: int) -> tuple[int, Fired]:
         then = [fold.before(date, position) for fold in self._folds]
         return _of_all([possible for possible, _ in then]), Fired(max(f.date for _, f in then), is_sure=False)
+
+    def supports_an_undo(self, surely: bool) -> bool:
+        counted = [fold for fold in self._folds if surely or not fold.may_be_replaced]
+        return all(fold.supports_an_undo(surely) for fold in counted)
 
     def is_unwell(self, surely: bool) -> bool:
         return any(fold.is_unwell(surely) for fold in self._folds)

@@ -428,6 +428,8 @@ class Evidence:
             return backers, too_few
         folds, wanted = self._folds(kind, premise.condition, subject), STATES[premise.state]
         backers = [fold for fold in folds if _is(fold, wanted, surely) and fold.has_run_since(since, surely)]
+        if kind.undoes:
+            backers = [fold for fold in backers if fold.supports_an_undo(surely)]
         if isinstance(kind, Narrowed) and kind.undoes and not surely:
             folds = [one for one in folds if one in backers or (one.is_heard and not one.may_be_forgotten)]
         return backers, share_of(premise.on_more_than, len(folds))

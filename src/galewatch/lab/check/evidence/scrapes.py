@@ -48,6 +48,10 @@ class _Stream:
     resolved: tuple[float, float] | None = None
     """If it is an alert that has resolved: when it says that it ended, and when that news came."""
 
+    @property
+    def has_stopped(self) -> bool:
+        return self.has_ended or self.series.silent
+
 
 @dataclass
 class _Scrapes:
@@ -133,6 +137,16 @@ class Scrapes:
         stream = self._streams.get(number, {}).get(variant)
         return bool(stream and stream.resolved)
 
+    def after_sample(self, sample: Sample) -> Iterator[Subject]:
+        """Yields the hosts that read otherwise, now that the conditions have taken this sample."""
+        position, number, _, _, time, variant = sample
+        streams, stream = self._streams[number].values(), self._streams[number][variant]
+        others = [each.series for each in streams if each.family == stream.family and each is not stream]
+        if others and not (stream.is_alert or stream.has_ended):
+            stream.series.continue_runs(others, position)
+            yield stream.host
+        yield from self.review(number, time)
+
     def review_all(self, time: float) -> Iterator[Subject]:
         """Yields the hosts that read otherwise now."""
         for number in self._streams:
@@ -142,14 +156,14 @@ class Scrapes:
         streams = self._streams[number].values()
         for stream in streams:
             series = stream.series
-            before = series.veil, series.replaced
+            before = series.veil, series.replaced, series.undos_wait
             if stream.is_alert:
-                series.veil_end(self._wait_of(stream, time))
-            elif stream.has_ended or series.silent:
+                series.hold_undos(self._wait_of(stream, time), is_resolved=stream.resolved is not None)
+            elif stream.has_stopped:
                 heirs = (self._replaces(other, stream, time) for other in streams if other is not stream)
                 series.replace(max([series.replaced, *heirs]))
                 series.veil_end(self._veil_of_end(stream))
-            if before != (series.veil, series.replaced):
+            if before != (series.veil, series.replaced, series.undos_wait):
                 yield stream.host
 
     def _veil_of_end(self, stream: _Stream) -> Veil:
@@ -161,7 +175,7 @@ class Scrapes:
     def _replaces(self, new: _Stream, old: _Stream, time: float) -> Veil:
         """Says whether a series has taken the place of one that has stopped."""
         policy, scrapes = self._policy(), self._targets.get(old.target)
-        if new.has_ended or new.series.silent:
+        if new.has_stopped:
             return Veil.NONE
         if not old.series.may_owe:
             return Veil.SURE if old.has_ended else Veil.NONE  # One that ends while it is clear is forgotten.

@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_left, insort
 from collections.abc import Iterable
+from itertools import takewhile
 
 from galewatch.lab.check.evidence.conditions import Fold, State, Veil, of_variants
 from galewatch.lab.check.evidence.lags import Lag
@@ -15,7 +16,7 @@ class SeriesHistory:
     """None until a sample has come late."""
     replaced = Veil.NONE
     """Whether another exporter's series has taken this variant's place."""
-    _behind = _ended = Veil.NONE
+    undos_wait = _behind = _ended = Veil.NONE
 
     def __init__(self, conditions: Iterable[Condition]) -> None:
         self.newest = -math.inf
@@ -211,6 +212,26 @@ class SeriesHistory:
     def veil_end(self, veil: Veil) -> None:
         self._ended = veil
         self._veil_folds()
+
+    def hold_undos(self, wait: Veil, is_resolved: bool) -> None:
+        """Of an alert. While undos wait, the product may call it clear or unknown."""
+        self.undos_wait = wait
+        self.veil_end(min(wait, Veil.POSSIBLE))
+        for fold in self._folds.values():
+            fold.undos_wait, fold.is_resolved = wait, is_resolved
+
+    def continue_runs(self, predecessors: list["SeriesHistory"], position: int) -> None:
+        """If all its samples are bad, they may continue the run that an exporter had begun before it moved."""
+        own = self._bad_run()
+        if own and len(own) == len(self._happened):
+            earlier = [date for series in predecessors for date in series._bad_run() if date < own[-1]]
+            for fold in self._folds.values() if earlier else ():
+                fold.may_fire_by(earlier + own, position)
+
+    def _bad_run(self) -> list[float]:
+        """Gives the dates of its last samples, newest first, as far back as they are bad."""
+        samples = (each for each in reversed(self._happened) if each.what == "sample")
+        return [each.date for each in takewhile(lambda each: self.is_bad(each.value), samples)]
 
     def _veil_folds(self) -> None:
         for fold in self._folds.values():

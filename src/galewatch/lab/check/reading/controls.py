@@ -235,12 +235,12 @@ class Orders:
         self.all.append(order)
         self._put_in_force(replace(self._controls[-1], position=position, stops=frozenset(self._stops)))
 
-    def _cuts_a_newer_hold_short(self, position: int, hold: Hold) -> bool:
-        """Whether a timed hold was sent before its author's standing one was placed, and would end sooner."""
-        placed_at, seconds = self._placed.get((switch_of(hold), hold.author), (0, None))
-        if hold.prefix is None or hold.prefix >= placed_at or not hold.expires_s:
+    def _cuts_short(self, position: int, hold: Hold) -> bool:
+        """Whether a timed hold would end sooner than its author's standing one, which it replaces."""
+        placed = self._placed.get((switch_of(hold), hold.author))
+        if placed is None or not hold.expires_s:
             return False
-        ends = clock_steps.end_of_wait(placed_at, seconds or math.inf, self._jumps, self._time_at)
+        ends = clock_steps.end_of_wait(placed[0], placed[1] or math.inf, self._jumps, self._time_at)
         return clock_steps.end_of_wait(position, hold.expires_s, self._jumps, self._time_at) < ends
 
     def _switch(self, position: int, logged: Hold | SetMode) -> None:
@@ -259,9 +259,8 @@ class Orders:
             before and _restricts(before.order) and not _keeps_mode(before.order, order)
         )
         shown = max(self.generation_at, before.position if before else 0)
-        if loosens and self._is_stale(position, logged, [shown], restrains):
-            return
-        if isinstance(logged, Hold) and logged.held and self._cuts_a_newer_hold_short(position, logged):
+        is_a_lift = loosens or (isinstance(logged, Hold) and self._cuts_short(position, logged))
+        if is_a_lift and self._is_stale(position, logged, [shown], restrains):
             return
         if loosens and before:
             self.lifts.append((before.order, order))

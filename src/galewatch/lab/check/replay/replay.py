@@ -251,7 +251,7 @@ class Replay:
         series = history.variant(variant)
         if self._scrapes.requests and (request := self._scrapes.request_at(position)):
             taken = self._scrapes.hear(request, sample, series, subjects[0])
-            self._at(position, _Step.COUNT, lambda: self._review_soon(self._scrapes.review(number, time)))
+            self._at(position, _Step.COUNT, lambda: self._review_soon(self._scrapes.after_sample(sample)))
             if taken is None:
                 return
             ts, may_lapse = taken[3], not self._scrapes.is_resolved(number, variant)
