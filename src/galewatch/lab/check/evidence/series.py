@@ -221,7 +221,7 @@ class SeriesHistory:
             fold.undos_wait, fold.is_resolved = wait, is_resolved
 
     def continue_runs(self, predecessors: list["SeriesHistory"], position: int) -> None:
-        """If all its samples are bad, they may continue the run that an exporter had begun before it moved."""
+        """If all its samples are bad, they may continue a run that its exporter began before a move."""
         own = self._bad_run()
         if own and len(own) == len(self._happened):
             earlier = [date for series in predecessors for date in series._bad_run() if date < own[-1]]
