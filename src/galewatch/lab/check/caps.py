@@ -8,13 +8,16 @@ from galewatch.lab.check.policy import Budget, Keep, Policy
 class HostCap(Budget, frozen=True):
     """The implied budget of a kind that takes hosts out. It counts each host once, whatever its items."""
 
+    def limit(self, count: int) -> int:
+        return max(super().limit(count), min(5, count // 2))
+
 
 def with_caps(policy: Policy) -> Policy:
     """Adds a fleet budget for each kind that takes something out of service, and that none bears on."""
     rules, used = dict(policy.rules), set()
     kept = {rule.action for rule in rules.values() if isinstance(rule, Keep)}
     for kind in policy.actions:
-        capped = {rule.action for rule in rules.values() if isinstance(rule, Budget) and rule.per == "fleet"}
+        capped = {rule.action for rule in rules.values() if isinstance(rule, Budget)}
         if capped.isdisjoint(kept if kind in kept else {kind}) and (implied := _cap(policy, kind)):
             word, cap = implied
             name = f"{word}_{kind}" if word in used else word

@@ -244,6 +244,10 @@ class Budget(_Declared, frozen=True, tag="budget"):
     within_s: float | None = None
     page: bool = False
 
+    def limit(self, count: int) -> int:
+        """Gives its places among so many targets."""
+        return max(self.at_least, share_of(self.share, count))
+
 
 class Keep(_Declared, frozen=True, tag="keep"):
     action: str

@@ -10,7 +10,7 @@ from galewatch.lab.check.api import Decision
 from galewatch.lab.check.evidence.deploys import Pause
 from galewatch.lab.check.evidence.versions import Release
 from galewatch.lab.check.fleet import Subject
-from galewatch.lab.check.policy import Brake, Budget, Exclusive, HoldDown, Kind, Rate, Remedy
+from galewatch.lab.check.policy import Brake, Budget, Exclusive, HoldDown, Keep, Kind, Rate, Remedy
 from galewatch.lab.check.promises import Check, OwedPage
 from galewatch.lab.check.reading.controls import Controls
 from galewatch.lab.check.reading.log import Log
@@ -111,6 +111,9 @@ class Needs:
             case.answered = self._world.evidence.versions(subject.id).latest.version
         if case.declined_in_shadow is not None:
             case.declined_in_shadow = decision.outcome in ("no_action", "escalated")
+        if case.right and decision.outcome == "blocked" and self._may_yield_to_shadows(decision, subject):
+            self._close(case.right, decision.time)
+            case.right = None
         if case.right and decision.outcome == "escalated":
             case.right.escalated = True
         if decision.rule == "cause":
@@ -123,6 +126,14 @@ class Needs:
             case.episode = case.episode and case.episode._replace(settled=decision.position)
         elif case.episode and _is_dismissal(decision):
             case.episode = case.episode._replace(dismissed=True)
+
+    def _may_yield_to_shadows(self, decision: Decision, subject: Subject) -> bool:
+        """Whether a need in shadow is blocked by a rule that counts other targets' shadow actions."""
+        return (
+            self._log.orders.at(decision.position).mode(decision.kind or "") == "shadow"
+            and isinstance(self._world.policy.rules.get(decision.rule), Budget | Exclusive | Keep)
+            and bool(self.rehearsed - {subject})
+        )
 
     def met(self, remedy: Remedy, subject: Subject, decision: Decision, seen: float) -> None:
         if (case := self._cases[subject].get(remedy)) and case.right:

@@ -23,7 +23,6 @@ from galewatch.lab.check.policy import (
     Rule,
     Window,
     covers,
-    share_of,
 )
 from galewatch.lab.check.reading.log import ROUNDING_S
 
@@ -263,7 +262,7 @@ class Ledger:
         pool = fleet.ids[target] if rack is None else fleet.hosts_in[rack]
         unready = fleet.unready_hosts - {candidate} if target == "host" else ()
         absent = sum(host in pool and not self._is_taken_out(host, not surely) for host in unready)
-        limit = max(rule.at_least, share_of(rule.share, len(pool) - absent))
+        limit = rule.limit(len(pool) - absent)
         if rule.within_s and sum(len(self.commits[kind]) for kind in self._sharing_budget(rule)) < limit:
             return True
         users = self._users(rule, time, surely)
