@@ -18,6 +18,9 @@ from galewatch.policy.world import World
 START = 1_800_000_000.0
 
 
+ONE_EXPORTER_A_HOST = "format: 1", "format: 1\nfollow_exporters: always"
+
+
 def fleet(hosts=4, version="v1", services=("cart",), on=None):
     names = [f"h{number}" for number in range(hosts)]
     listed = [

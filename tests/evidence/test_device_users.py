@@ -30,7 +30,7 @@ def recovers(route, before, after, stage=None):
         (USER, dict.fromkeys(USER, "")),
         (USER, EXPORTER),
         (EXPORTED, EXPORTER),
-        (USER | {"Hostname": "dcgm-m9q4z"}, {"Hostname": "dcgm-b2c4d", "instance": "10.0.0.2:9400"}),
+        (USER | {"Hostname": "dcgm-m9q4z"}, {"Hostname": "dcgm-b2c4d"}),
     ],
 )
 def test_a_device_recovers_without_the_workload_that_used_it(route, before, after):

@@ -66,6 +66,11 @@ class Site(Gateway):
         return self.series(signal) in self.seen.lost_firing(self.time) + self.seen.outlived_facts(self.time)
 
 
+class SiteWithNoUp(Site):
+    def write(self, *samples, ts=None):
+        super().write(*(sample for sample in samples if sample[0] != "up"), ts=ts)
+
+
 def hand_over(site, signal, *ups):
     """A reads bad and stops. B reads bad once, and then healthy."""
     site.scrape((signal, A, 1), ("up", A, 1), times=4)
@@ -98,6 +103,36 @@ def test_a_move_is_followed_once_the_old_target_has_gone(signal, last_words, scr
     assert site.has_ended(signal) and not site.pages(signal)
 
 
+@each_sort
+@pytest.mark.parametrize("last_word", [0, STALE], ids=["it is down", "it has moved"])
+@pytest.mark.parametrize(("follow", "is_followed"), [("true", False), ("false", False), ("always", True)])
+def test_with_no_up_a_move_is_followed_only_if_the_policy_declares_one_exporter_a_host(
+    signal, last_word, follow, is_followed
+):
+    hand_over(site := SiteWithNoUp(f"follow_exporters: {follow}{POLICY}"), signal, ("up", A, last_word))
+    site.scrape((signal, B, 0), times=9)
+    assert (site.has_ended(signal), site.pages(signal)) == (is_followed, not is_followed)
+
+
+@each_sort
+def test_up_outranks_a_policy_that_declares_one_exporter_a_host(signal):
+    hand_over(site := Site(f"follow_exporters: always{POLICY}"), signal, ("up", A, 0))
+    assert not site.has_ended(signal)
+
+
+@each_sort
+@pytest.mark.parametrize("route", ["remote_write", "lines", "otlp"])
+@pytest.mark.parametrize("label", ["instance", "pod"])
+@pytest.mark.parametrize("follow", ["true", "always"])
+def test_a_series_with_no_job_is_followed_only_if_the_policy_declares_one_exporter_a_host(
+    signal, route, label, follow
+):
+    site = Site(f"follow_exporters: {follow}{POLICY}")
+    for address, value in [("old", 1)] * 4 + [("new", 1)] + [("new", 0)] * 15:
+        site.sample(route, signal, value, EVERY_S, **{label: address})
+    assert (site.has_ended(signal), site.pages(signal)) == (follow == "always", follow != "always")
+
+
 def test_a_devices_series_is_followed_within_one_target():
     site, in_use = Site(), A | {"gpu": "0", "container": "train"}
     site.scrape(("heat", in_use, 1), ("up", A, 1), times=4)
@@ -106,8 +141,8 @@ def test_a_devices_series_is_followed_within_one_target():
     assert site.has_ended("heat")
 
 
-def under_an_alert(signal):
-    site = Site()
+def under_an_alert(signal, sender=Site):
+    site = sender()
     site.scrape(("up", A, 1), times=5)
     site.alert(signal, A, is_firing=True)
     site.scrape(("up", A, 1))
@@ -124,8 +159,19 @@ def test_an_alert_that_resolves_while_its_exporter_is_away_has_not_ended(signal,
     assert not site.has_ended(signal) and site.pages(signal)
     site.scrape(("up", A, end), times=2)
     assert not site.has_ended(signal)
-    site.scrape(times=3)
+    site.scrape(times=3 if end is STALE else 10)
     assert site.has_ended(signal) and not site.pages(signal)
+
+
+@each_sort
+def test_with_no_up_an_alert_that_names_its_exporter_never_ends(signal):
+    site = under_an_alert(signal, SiteWithNoUp)
+    site.alert(signal, A, is_firing=False)
+    site.scrape(times=12)
+    assert not site.has_ended(signal)
+    Site.write(site, ("up", A, 1))
+    site.scrape()
+    assert site.has_ended(signal)
 
 
 @each_sort
@@ -210,3 +256,18 @@ def test_nothing_ends_while_its_true_owner_is_bad_and_true_recoveries_are_seen(s
         assert not (has_begun and site.has_ended(signal) and site.time < START + mended * EVERY_S)
     assert has_begun and site.has_ended(signal) == (mended < SCRAPES)
     assert site.pages(signal) == (mended == SCRAPES and lives[-1].address == "other")
+
+
+@each_sort
+@pytest.mark.parametrize("seed", range(20))
+def test_nothing_ends_while_its_true_owner_is_bad_whichever_up_is_left_out(signal, seed):
+    rng, site, has_begun = random.Random(seed), Site(), False
+    lives, mended = true_history(rng)
+    without_up = {life.address + ":1" for life in lives if rng.random() < 0.6}
+    for arrival, ts, (name, labels, value) in as_seen(lives, signal, rng):
+        site.expire(arrival - site.time)
+        if name != "up" or labels["instance"] not in without_up:
+            site.write((name, labels, value), ts=ts)
+        has_begun |= not site.has_ended(signal)
+        assert not (has_begun and site.has_ended(signal) and site.time < START + mended * EVERY_S)
+    assert site.has_ended(signal) or site.pages(signal) or mended == SCRAPES

@@ -16,7 +16,7 @@ from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
 from galewatch.log.entries import Batch, Entry, Kind
 from tests.evidence.facts.test_fact_successors import is_held
-from tests.evidence.stage import Stage
+from tests.evidence.stage import ONE_EXPORTER_A_HOST, Stage, edited
 from tests.evidence.test_debts import disk, scrape
 from tests.ingest.decoding import write_request
 
@@ -65,7 +65,7 @@ def send_labelled(stage, route, signal, values, labels):
 @SUCCESSORS
 @pytest.mark.parametrize("route", [posted, written])
 def test_a_new_disk_never_pays_for_a_silent_faulty_one(route, name, succeeds):
-    stage = Stage()
+    stage = Stage(edited(ONE_EXPORTER_A_HOST))
     send(stage, route, "hw_errors", [50] * 5, "sda", "old")
     assert ("clear" in send(stage, route, "hw_errors", [0] * 15, name, "new")) == succeeds
     assert bool(stage.seen.lost_firing(stage.time)) != succeeds
@@ -74,7 +74,7 @@ def test_a_new_disk_never_pays_for_a_silent_faulty_one(route, name, succeeds):
 @SUCCESSORS
 @pytest.mark.parametrize("route", [posted, written])
 def test_the_test_of_a_new_disk_never_ends_that_of_a_silent_one(route, name, succeeds):
-    stage = Stage()
+    stage = Stage(edited(ONE_EXPORTER_A_HOST))
     send(stage, route, "burn_in", [1] * 5, "sda", "old")
     send(stage, route, "burn_in", [1] * 15 + [0], name, "new")
     assert is_held(stage) != succeeds

@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 
+from galewatch.evidence.conditions import conditions
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
@@ -87,7 +88,8 @@ def random_event(draw, time, sent, mood):
 
 @pytest.mark.parametrize("length", [1, 3, 6])
 @pytest.mark.parametrize("seed", range(8))
-def test_readings_are_those_of_the_model(seed, length):
+def test_readings_are_those_of_the_model(seed, length, monkeypatch):
+    monkeypatch.setattr(conditions, "LATE_S", math.inf)  # `test_catching_up.py` has a model of lags.
     draw, met, sent, mood = random.Random(seed), Counter(), [], dict.fromkeys(HOSTS, 0)
     stage = Stage(edited(("reset_by_deploy: true", f"reset_by_deploy: true, samples: {length}")))
     models, before = {host: Model(length) for host in HOSTS}, {}

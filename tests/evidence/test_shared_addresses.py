@@ -198,3 +198,19 @@ def test_the_failures_of_many_agents_cost_about_one_visit_a_second(monkeypatch):
         for n in range(1000):
             site.write(("up", BARE, 0), ts=site.time - 15 + 0.015 * n)
     assert 0 < len(visits) <= 16
+
+
+@pytest.mark.parametrize("resolved_for_s", [60, 5])
+def test_an_alert_holds_between_two_failed_scrapes_of_its_exporter(resolved_for_s):
+    site = Site(POLICY.replace("resolved_for_s: 60", f"resolved_for_s: {resolved_for_s}"))
+    site.alert("burn_in", local("h0"), is_firing=True)
+    for turn in range(6):
+        site.write(("up", BARE, 0))
+        if not turn:
+            site.alert("burn_in", local("h0"), is_firing=False)
+        site.expire(1)
+        site.write(("up", BARE, 1))
+        for _ in range(7):
+            site.expire(2)
+            site.write(("load", NODE, 0))
+    assert not site.has_ended("burn_in")

@@ -51,7 +51,7 @@ def test_a_look_alike_that_its_instance_disputes_holds_its_host_until_it_ends(up
             site.scrape(("up", pairs(up), 1))
         site.alert("burn_in", pairs(f"{TARGET} host=h0"), is_firing)
         assert list(site.notices) == ["disputed burn_in"] * (up != TARGET)
-        site.scrape(times=10)
+        site.scrape(("up", pairs(TARGET), 1), times=10)
 
     restart_and_alert(up_at_the_start, is_firing=True)
     assert not site.has_ended("burn_in")

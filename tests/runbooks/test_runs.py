@@ -11,8 +11,10 @@ from tests.runbooks.site import DRAINS, Site
 BAD, BETWEEN, WELL = 50, 5, 0
 
 
-def stage_with(fields="samples: 3", clears=""):
-    return Stage(edited(("clears: {below: 1}}", f"clears: {{below: 1, {clears}}}, {fields}}}")))
+def stage_with(fields="samples: 3", clears="", scrape_s=1):
+    return Stage(
+        edited(("clears: {below: 1}}", f"clears: {{below: 1, {clears}}}, {fields}}}"), scrape_s=scrape_s)
+    )
 
 
 def site_with(fields):
@@ -106,7 +108,7 @@ def test_bad_samples_from_before_a_deploy_do_not_count_after_it():
     ("origin", "gaps_s"), [(Origin.SCRAPE, (14, 1)), (Origin.SCRAPE, (9, 6)), (Origin.RULE, (3,) * 5)]
 )
 def test_copies_of_one_reading_are_one_of_the_bad(origin, gaps_s):
-    stage, states = stage_with("out_of: 40"), []
+    stage, states = stage_with("out_of: 40", scrape_s=15), []
     for value in WELL, WELL, WELL, BAD, WELL, BAD, WELL, BAD:
         for gap_s in gaps_s:
             stage.hardware(value, gap_s=gap_s, variant=variant(origin, {"job": "node"}))

@@ -1,56 +1,101 @@
-"""Two scrapers with no replica label. Where two true histories give one log, no rule is right for both."""
+"""Several scrapers with no replica label. Their interval is declared or assumed, and never inferred."""
+
+import random
 
 import pytest
 
+from galewatch.evidence.conditions.silence import crowded
 from tests.evidence.stage import START
 from tests.runbooks.gateway import Gateway
-from tests.runbooks.test_counter_resets import POLICY, send
+from tests.runbooks.test_counter_resets import send
 
-GAUGE = POLICY.replace(", rate_s: 60", "")
-
-
-def scraped(policy, truth, *scrapers):
-    """`truth` gives the value at a time. A scraper has a phase, an interval, and a delay before it reads."""
-    gateway = Gateway(policy)
-    scrapes = [
-        (phase_s + at_s, late_s) for phase_s, every_s, late_s in scrapers for at_s in range(0, 128, every_s)
-    ]
-    for at_s, late_s in sorted(scrapes):
-        send(gateway, "start_timestamp", START + at_s, truth(at_s + late_s))
-    return gateway
+LIMITS = "fires: {above: 5}, clears: {below: 1}"
 
 
-def log_of(gateway):
-    return [(entry.time, entry.payload) for entry in gateway.entries]
-
-
-def one_burst(at_s):
-    return 100 * (at_s >= 97)
-
-
-def test_a_true_reset_between_two_close_scrapes_loses_nothing():
-    def truth(at_s):
-        return 0 if at_s < 95 else 100 if at_s < 96.2 else 0 if at_s < 100 else 60
-
-    assert scraped(POLICY, truth, (0, 16, 0), (0.5, 16, 0)).value() == pytest.approx(160 / 60, rel=0.25)
-
-
-def test_an_evenly_spaced_crossing_has_the_log_of_a_reset():
-    def two_bursts(at_s):
-        return 100 * (95 <= at_s < 100 or at_s >= 110)
-
-    crossed, reset = (
-        scraped(POLICY, lambda at_s: one_burst(at_s - 8), (0, 16, 9), (8, 16, 0)),
-        scraped(POLICY, two_bursts, (0, 8, 0)),
+def gateway_with(scrape_s, signal="", condition=""):
+    return Gateway(
+        f"scrape_interval_s: {scrape_s or 'null'}\n"
+        f"signals: {{errors: {{of: host, metric: errors_count, {signal}}}}}\n"
+        f"conditions: {{bad: {{signal: errors, {LIMITS}, {condition}}}}}\n"
     )
-    assert log_of(crossed) == log_of(reset)
-    assert reset.value() == pytest.approx(200 / 60, rel=0.25)
 
 
-def test_two_scrapers_two_bad_readings_have_the_log_of_one_scrapers_four():
-    def fault(at_s):
-        return 50 * (at_s >= 96)
+def scrape(gateway, at_s, value):
+    send(gateway, "start_timestamp", START + at_s, value)
+    return gateway.states()["bad"]
 
-    two, one = scraped(GAUGE, fault, (0, 16, 0), (8, 16, 0)), scraped(GAUGE, fault, (0, 8, 0))
-    assert log_of(two) == log_of(one)
-    assert one.states()["bad"] == "firing"
+
+def scrapers(draw):
+    """Their interval, the policy's, and the times of twenty scrapes by each of one to five."""
+    interval_s = draw.choice([1, 4, 15, 30, 60])
+    phases_s = [draw.uniform(0, interval_s) for _ in range(draw.randint(1, 5))]
+    times_s = sorted(round(phase_s + interval_s * turn, 3) for phase_s in phases_s for turn in range(20))
+    return interval_s, draw.choice([interval_s, interval_s, None]), times_s
+
+
+@pytest.mark.parametrize("condition", ["", "out_of: 5"])
+@pytest.mark.parametrize("seed", range(40))
+def test_two_bad_scrapes_never_fire_and_three_always_do(seed, condition):
+    interval_s, declared_s, times_s = scrapers(draw := random.Random(seed))
+    gateway, blip_s, fault_s = gateway_with(declared_s, "", condition), draw.uniform(1, 2), 14
+    for at_s in times_s:
+        scrapes = at_s / interval_s
+        is_bad = blip_s <= scrapes < blip_s + 1.8 or scrapes >= fault_s
+        state = scrape(gateway, at_s, 50 * is_bad + draw.random() / 2)
+        if scrapes < fault_s + 1.8:
+            assert state == "clear"
+        elif scrapes >= fault_s + 3 and interval_s == (declared_s or 60):
+            assert state == "firing"
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_rate_is_the_true_one_or_has_no_value(seed):
+    """A steady counter restarts once. Each scrape reads it a little after its date, so scrapes cross."""
+    interval_s, declared_s, times_s = scrapers(draw := random.Random(seed))
+    gateway, per_s = gateway_with(declared_s, f"rate_s: {4 * interval_s}"), draw.choice([0.5, 20])
+    restart_s = draw.uniform(8, 10) * interval_s
+    for at_s in times_s:
+        read_s = at_s + draw.uniform(0, 0.3) * interval_s
+        if at_s <= restart_s <= read_s:  # The restart broke the scrape off.
+            continue
+        state = scrape(gateway, at_s, per_s * (read_s - (restart_s if read_s > restart_s else -(10**6))))
+        if (rate := gateway.value()) is not None and declared_s:
+            assert 0.5 < rate / per_s < 1.15
+        assert state != "firing" or per_s > 5
+    if declared_s:
+        assert state == ("firing" if per_s > 5 else "clear")
+
+
+@pytest.mark.parametrize(("scrape_s", "rate"), [(15, pytest.approx(100 / 60, rel=0.25)), (None, None)])
+def test_a_counters_first_burst_does_not_count_twice_when_its_samples_cross(scrape_s, rate):
+    gateway, at_s = gateway_with(scrape_s, "rate_s: 60"), 0
+    for gap_s, value in [*[(0.5, 0), (14.5, 0)] * 5, (15, 100), (0.5, 0), (14.5, 100)]:
+        scrape(gateway, at_s := at_s + gap_s, value)
+    assert gateway.value() == rate
+
+
+@pytest.mark.parametrize("scrape_s", [15, None])
+def test_a_counter_that_restarts_between_all_scrapes_has_its_true_rate_or_pages(scrape_s):
+    gateway = gateway_with(scrape_s, "rate_s: 60")
+    for turn in range(16):
+        scrape(gateway, 15 * turn, 300 - turn)
+    assert gateway.value() == (pytest.approx(19, abs=0.5) if scrape_s else None)
+    assert bool(crowded(gateway.seen.tables, gateway.time)) != bool(scrape_s)
+
+
+@pytest.mark.parametrize(
+    ("route", "labels", "wait_s"),
+    [
+        ("lines", {}, 20),
+        ("otlp", {}, 20),
+        ("remote_write", {"prometheus_replica": "a"}, 20),
+        ("otlp", {"job": "node"}, 120),
+        ("remote_write", {}, 120),
+    ],
+)
+def test_only_a_scraper_with_no_replica_label_waits_for_lack_of_an_interval(route, labels, wait_s):
+    gateway, states = gateway_with(None), []
+    for _ in range(15):
+        gateway.sample(route, "errors_count", 50, 10, **labels)
+        states.append(gateway.states()["bad"])
+    assert 10 * states.index("firing") == wait_s

@@ -27,8 +27,6 @@ class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
     """By partition: its services, its instances, and how much of each ration it wants. None is zero."""
     further_rows: dict[str, int] = {}
     """By signal: the rows that are not the first of their series."""
-    doubled: dict[str, list[int]] = {}
-    """By signal: the families of series that have two exporters on some host."""
     signs_of_life: dict[Target, bytes] = {}
     """Of hosts and tenants, which have the same slots in every slice. See `silence.signs_of_life`."""
     arrivals: dict[str, Arrivals] = {}
@@ -54,7 +52,6 @@ def merged(views: Sequence[FleetView]) -> FleetView:
             for name in first.counts
         },
         {signal: sum(one.further_rows[signal] for one in views) for signal in first.further_rows},
-        {signal: sorted({its for one in views for its in one.doubled[signal]}) for signal in first.doubled},
         {
             of: np.maximum.reduce([np.frombuffer(one.signs_of_life[of], "<f8") for one in views]).tobytes()
             for of in first.signs_of_life

@@ -13,7 +13,17 @@ import math
 import msgspec
 import numpy as np
 
-from galewatch.native.layouts import BLANK_MACHINE, CLEAR, DEPTH, MACHINE, OWES, PATTERN, STRETCH, UNKNOWN
+from galewatch.native.layouts import (
+    BLANK_MACHINE,
+    CLEAR,
+    DEPTH,
+    MACHINE,
+    OF_THE_SENDER,
+    OWES,
+    PATTERN,
+    STRETCH,
+    UNKNOWN,
+)
 from galewatch.native.table import Table
 
 
@@ -45,12 +55,13 @@ class Retraction(msgspec.Struct, frozen=True):
 
 def retract_from(table: Table, slot: int, retraction: Retraction, position: int) -> bool:
     """Of one series, when the log is at `position`. Returns whether it may now read otherwise."""
+    owing = table.owing.item(slot)
     for row in table.rows_of(slot):
         if table.rule.meter:
             _drop_marks(row, retraction, table.rule.meter)
         else:
             table.set_debt(row, _retract_from(row, _widened(retraction, row, table.rule.window_s)))
-    return len(table.refresh(np.array([slot], np.int64), position)) > 0
+    return len(table.refresh(np.array([slot], np.int64), position)) > 0 or table.owing.item(slot) != owing
 
 
 def _widened(retraction: Retraction, row: np.void, window_s: float) -> Retraction:
@@ -87,7 +98,7 @@ def _retract_from(row: np.void, retraction: Retraction) -> bool:
     if retraction.undermines((row["base_proof_first"], row["base_proof_last"]), row["base_dated"]):
         has_recovered = bool(row["base_state"] == CLEAR and row["base_fired_ts"] < math.inf)
         owes = has_recovered and retraction.first > _fired_from(row)
-        for name in set(MACHINE.names or ()) - {"resets_owed"}:
+        for name in set(MACHINE.names or ()) - {"resets_owed", *OF_THE_SENDER}:
             row[f"base_{name}"] = BLANK_MACHINE.get(name, 0)
         row["base_state"] = UNKNOWN
     else:

@@ -75,7 +75,7 @@ class Statements:
         elif declared.role == "deploy":
             self._waiting.add_notice(needed_names(key, declared.of), event)
         elif away := self._absent.get(needed_names(key, declared.of), None, time):
-            said, _ = event.added_to(away.facts, self._book.rules_for(key[0], event, self._seen.time))
+            said, _ = event.added_to(away.facts, self._book.rules[key[0]])
             self._absent.put(
                 msgspec.structs.replace(away, facts=said, until=max(away.until, time + EARLY_S_MAX))
             )
@@ -129,7 +129,7 @@ class Statements:
             if not self._deploys.take_if_idle(series, notice, position):
                 self._deploys.notice(series, notice, position)
                 backlog.put_off(series, review_at, self._seen)
-        elif declared.role == "fact" and self._book.hear(series, signal, event, self._seen.time):
+        elif declared.role == "fact" and self._book.hear(series, signal, event):
             self._changes.note(series, position)
 
     # Entries that are set aside

@@ -46,10 +46,6 @@ class Surveyor:
                 for name, its in counts.items()
             },
             {signal: sum(one.native.further for one in its.values()) for signal, its in by_signal},
-            {
-                signal: sorted({family for one in its.values() for family in one.doubled_families()})
-                for signal, its in by_signal
-            },
             {} if self._stands_alone else silence.signs_of_life(tables),
             {
                 name: self.arrivals(name).until(table.last_arrival(), table.rule.silent_for_s)
@@ -70,7 +66,7 @@ class Surveyor:
         for signal, its in tables.by_signal.items():
             is_full = view.further_rows.get(signal, 0) >= len(its) * self._rations.most(COMMON, "variants")
             for table in its.values():
-                table.follow_fleet(view.doubled.get(signal, []), is_full)
+                table.follow_fleet(is_full)
 
     def follow_policy(self, old: Policy, tables: Tables) -> None:
         """A silence's clock runs on under a new name."""

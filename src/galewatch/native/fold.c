@@ -158,8 +158,7 @@ static inline bool follows_on(const struct table *t, const struct row *row, cons
 }
 
 // A release may change which of a series' labels make its family.
-static inline void set_variant(struct table *t, struct row *row, int64_t variant) {
-    if (row->flags & DOUBLED) t->doubled[FAMILY(row->variant)]--, t->doubled[FAMILY(variant)]++;
+static inline void set_variant(struct row *row, int64_t variant) {
     if ((row->variant ^ variant) & ~3) row->flags &= ~NAMED;
     row->variant = variant;
 }
@@ -180,30 +179,25 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
     if (!row && LABELS(s->variant) && !s->pod && s->ts <= series_of(t, slot)->replaced) return NULL;
     int count = 0;
     bool is_watched = !t->first[slot] && !series_of(t, slot)->heard;  // A series starts clear.
-    bool may_owe = false, has_kin = false, is_refused = false;
+    bool may_owe = false;
     struct row *left = NULL;
     FOR_ROWS(other, t, slot) {
         may_owe |= may_owe_for(t, other, s);
-        const bool is_kin = is_elsewhere(t, other, s->variant, s->kinship, s->pod);
-        has_kin |= is_kin, is_refused |= is_kin && other->flags & OWES && !may_pass_on(t, other);
         count++, is_watched |= silent_after(t, other) >= s->time && !(other->flags & ENDED);
         if (other->pod && !s->pod) *news |= CHANGED;  // It may be the first that names no pod.
         // If several exporters have moved, the debt goes to the last to come back.
         if (!row && takes_its_place(t, other, s) && (!left || stood_beside_a_debtor(t, other))) left = other;
     }
-    if (left) row = left, set_doubled(t, row, false), set_target(t, row, s->target);
+    if (left) row = left, set_target(t, row, s->target);
     if (left && awaits_labels(row) && was_pooled_in(row, s)) row->flags = (row->flags & ~POOLED) | HEIR, row->ended = 0;
     else if (left && LABELS(row->variant)) row->flags |= MOVED, note_replaced(t, row);
     const bool is_second = row && stood_beside_a_debtor(t, row);
     const double born = is_second ? row->born : s->ts;
-    // One that may not pay a debt now never may, although the family's second exporters may go.
-    const bool is_apart = is_refused || (is_second && row->flags & APART);
-    const bool is_young = has_kin && t->rule.debts_move != ALWAYS;
-    const uint16_t marks = (is_apart ? APART : 0) | (is_young ? YOUNG : 0);
+    const uint16_t marks = is_second ? row->flags & APART : 0;
     int state = is_watched && !may_owe ? CLEAR : UNKNOWN;
     if (row) {
         *news |= CHANGED;
-        set_variant(t, row, s->variant);
+        set_variant(row, s->variant);
         row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~ENDED) | marks;
         if (silent_after(t, row) >= s->time) return row;
         if (follows_on(t, row, s)) {
@@ -343,6 +337,33 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
     return false;
 }
 
+// Senders that are catching up
+
+// Takes the lag of a row's newest sample. A sender that replays a backlog gains on the log's clock, and one that is
+// merely late does not. So each gain, and each fall behind, marks it until its next sample is overdue.
+static void follow_lag(const struct table *t, struct row *row, const struct sample *s) {
+    struct lag *lag = &row->base.lag;
+    const double lag_s = smaller(s->time - s->ts, UINT16_MAX), gap_s = s->ts - BUFFER_TS(t, row)[DEPTH - 1];
+    if (lag_s <= t->rule.late_s) {
+        *lag = (struct lag){0};
+        return;
+    }
+    // A sender that is late and sends in batches wavers, so only a large loss is a new fall.
+    if (lag->least_s && lag->least_s - 1 <= lag_s && lag_s <= lag->least_s + 2 * t->rule.late_s) return;
+    const double next_s = gap_s < INFINITY ? gap_s : interval_of(&t->rule, s->variant, discovered_of(s));
+    const double since = s->time <= lag->behind_until ? lag->behind_until - lag->behind_for_s : s->time;
+    const uint32_t until = s->time + larger(t->rule.late_s, next_s);
+    *lag = (struct lag){until, smaller(until - since, UINT16_MAX), lag_s};
+}
+
+// Brings BEHIND up to date, after a sample that found the row in the state `was`. True if it now reads otherwise.
+static bool mark_behind(struct table *t, struct row *row, int was, bool was_behind, double time) {
+    const bool is_marked = time <= row->base.lag.behind_until && (was_behind || was != CLEAR || row->state != CLEAR);
+    row->flags = (row->flags & ~BEHIND) | (is_marked ? BEHIND : 0);
+    if (is_marked != was_behind) hint(t, row->slot);
+    return is_marked != was_behind;
+}
+
 // Filing
 
 // Whether a row has paused before a sample that is dated `ts`. Its usual gap is the second longest of those that
@@ -439,22 +460,6 @@ static bool is_contradicted(const struct table *t, const struct row *row) {
     return false;
 }
 
-// Of a YOUNG row. When an exporter moves, the old one is soon silent. If both go on, there are two. Only the
-// elder is marked, so a replacement that was merely slow leaves no mark once the old one has gone. A row that
-// has moved keeps its `born`, so only the time since the series' last move counts. Otherwise the first server
-// of an HA pair to see a move would seem to have long stood beside the other.
-static void look_for_double(struct table *t, struct row *row, double time) {
-    bool is_too_soon = false;
-    FOR_ROWS(other, t, row->slot) {
-        if (!is_elsewhere(t, other, row->variant, row->kinship, row->pod) || is_alert(other->variant) || is_alert(row->variant)) continue;
-        const double together_from = larger(larger(row->born, other->born), series_of(t, row->slot)->replaced);
-        if (smaller(row->heard, other->heard) > together_from + t->rule.unknown_after_s)
-            set_doubled(t, other->born <= row->born ? other : row, true);
-        else is_too_soon |= silent_after(t, other) >= time;
-    }
-    if (!is_too_soon) row->flags &= ~YOUNG;
-}
-
 // Notes in the rows that owe how far this one has carried on from them, since it may be gone before they go.
 // Whether their targets have gone is asked only then.
 static void carry_on(struct table *t, const struct row *row) {
@@ -515,7 +520,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
 
     int news = row->pod != s->pod || row->born != born || (row->flags & DOUBTED) != doubted ? CHANGED : END;
     const bool stays_a_rule = ORIGIN(row->variant) == RULE && FAMILY(row->variant);
-    set_variant(t, row, stays_a_rule ? (s->variant & ~3) | RULE : s->variant);
+    set_variant(row, stays_a_rule ? (s->variant & ~3) | RULE : s->variant);
     row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
     // The buffer is replayed under the new interval, which must not take back a change of state that lies in it.
     // A gateway that has just started may not know the interval yet.
@@ -534,6 +539,9 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     }
 
     if (another_owes(t, row) && is_contradicted(t, row)) row->flags |= APART;
+    const int was = row->state;
+    const bool was_behind = is_behind(row, t->time);
+    if (may_be_copy && s->ts > newest_ts) follow_lag(t, row, s);
     bool is_newest = false;
     if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
         const bool starts_afresh = row->flags & MOVED && leads_to(t, row, s->value) == CLEAR;
@@ -545,6 +553,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     }
     if (row->resumed == row->heard && !alert && t->scrapes_at) join_series_without_a_pause(t, row);
     if (settle(t, row, s->position)) news |= CHANGED;
+    if (mark_behind(t, row, was, was_behind, s->time)) news |= CHANGED;
     if (!is_newest && row->flags & FIRES) news |= CHANGED;  // It may have fired sooner or later than it seemed.
 
     bool is_sooner = is_new || alert;
@@ -552,12 +561,11 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         if (row->until < t->time) news |= CHANGED;
         is_sooner |= extend_pod(t, row, s);
     }
-    if (row->flags & YOUNG) look_for_double(t, row, s->time);
     if (another_owes(t, row) && !alert) carry_on(t, row);
     if (another_owes(t, row) && drop_predecessors(t, row, s)) news |= CHANGED;
     // An alert's machine takes its end at its arrival, but its trace goes by its date.
     if (is_late && ((alert && s->value == 0) || fired != fired_before_deploys(t, row))) news |= REVISED;
-    if (news) set_due(t, row->slot);
+    if (news || row->flags & BEHIND) set_due(t, row->slot);
     else if (is_sooner) add_due(t, row);
     return news;
 }
@@ -586,7 +594,7 @@ int64_t unjudge_alerts(struct table *t, double time, int64_t position, int64_t *
 // series does so when a job starts, and comes back when a drain has evicted the job. It is then that one's
 // successor, as it would be if it had been away for long enough to be forgotten.
 static bool made_way_for_a_debtor(const struct table *t, const struct row *row, const struct sample *s) {
-    if (!another_owes(t, row) || row->flags & OWES || t->rule.debts_move == ALWAYS || is_alert(s->variant)) return false;
+    if (!another_owes(t, row) || row->flags & OWES || !t->scrapes_at || is_alert(s->variant)) return false;
     if (isnan(s->value) || !(row->flags & ENDED || has_paused(t, row, s->ts)) || stood_beside_a_debtor(t, row)) return false;
     FOR_ROWS(debtor, t, row->slot) {
         const bool is_kin = is_elsewhere(t, debtor, s->variant, s->kinship, s->pod);
@@ -664,7 +672,7 @@ static inline bool is_calm_from_the_start(const struct table *t, const struct ro
 HOT bool take_routine(struct table *t, struct row *restrict row, const struct sample *s) {
     const double *ts = BUFFER_TS(t, row);
     const int leads = leads_to(t, row, s->value);
-    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST | DOUBLED | NAMED)) && !row->base.resets_owed && !row->base.stands_in;
+    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST | NAMED)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
     if (t->rule.out_of && row->run) return false;  // Its bad samples go on counting.
     if (row->variant != s->variant || row->kinship != s->kinship || is_alert(s->variant) || row->pod != s->pod) return false;
@@ -675,6 +683,10 @@ HOT bool take_routine(struct table *t, struct row *restrict row, const struct sa
     if (row->heard + t->rule.unknown_after_s < s->time || is_repeat(row, s)) return false;
     if (row->pod && (row->flags & GUESSED || row->until < t->time)) return false;
     if (another_owes(t, row) || (row->ahead_from && is_old_as_sent(row, s))) return false;
+    if (s->time - s->ts > t->rule.late_s || row->base.lag.least_s) {
+        if (row->state != CLEAR) return false;
+        if (s->ts > ts[DEPTH - 1]) follow_lag(t, row, s);
+    }
     if (t->stirred && (leads == FIRING || row->pod || leads_to(t, row, row->value[DEPTH - 1]) == FIRING)) stir(t, row->slot);
     if (s->ts > ts[DEPTH - 1]) row->anchor = fingerprint(s);
     file(t, row, s, s->value);

@@ -11,9 +11,8 @@ Records = NDArray[Any]
 
 CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
 FIRES, ENDED, DOUBTED, GUESSED, OWES, POOLED, HEIR, BY_HOST = 1, 2, 4, 8, 32, 256, 512, 1024
-DOUBLED, YOUNG, NAMED = 4096, 8192, 16384
-FAMILIES = 1 << 13
-ALWAYS, UNLESS_DOUBLED, NEVER = range(3)
+NAMED = 16384
+ALWAYS, BY_UP, NEVER = range(3)
 """When a debt may pass to another address."""
 NO_METER, RATE, PATTERN = range(3)
 DEPTH = 4
@@ -32,10 +31,10 @@ def _record(**fields: Any) -> np.dtype[Any]:
 MACHINE = _record(
     dated="<f8", fired_ts="<f8", cleared_ts="<f8", proof_first="<i8", proof_last="<i8",
     first_ts="<f8", first_position="<i8", last_position="<i8", longest_gap_s="<f4", discovered_s="<f4",
-    lag="<u8",
-    count="<u2", stands_in="<u2", state="u1", leads="u1", resets_owed="u1", has_copies="u1",
+    behind_until="<u4", behind_for_s="<u2", least_lag_s="<u2",
+    count="<u2", stands_in="<u2", state="u1", leads="u1", resets_owed="u1", window="u1",
 )  # fmt: skip
-OF_THE_SENDER = {"discovered_s", "lag"}
+OF_THE_SENDER = {"discovered_s", "behind_until", "behind_for_s", "least_lag_s"}
 """The fields of a machine that hold under any condition."""
 
 SERIES = _record(

@@ -33,7 +33,7 @@ enum { PLAIN, SCRAPE, RULE, ALERT };
 #define ROUNDING_S 1e-6  // The difference of two Unix times, as doubles, is off by less than this.
 
 enum { DEPTH = 4 };  // How many samples a row's buffer holds.
-enum { ALWAYS, UNLESS_DOUBLED, NEVER };  // See `may_pass_on` in table.h.
+enum { ALWAYS, BY_UP, NEVER };  // When a debt may pass to another address. See succession.h.
 
 enum { NO_METER, RATE, PATTERN };  // See meters.h.
 
@@ -45,6 +45,7 @@ struct rule {
     double unknown_after_s;
     double for_s, clears_for_s;  // How long a run must last, to fire and to clear.
     double window_s;  // Of a meter.
+    double late_s;  // A sample that takes longer to come is late. See `follow_lag` in fold.c.
     double silent_for_s;  // If not 0, it reads silence. See evidence/conditions/arrivals.py.
     int64_t samples, clears_samples;  // How many samples a run must have.
     int64_t out_of;  // If not 0, it fires when `samples` of the last so many are bad.
@@ -57,6 +58,13 @@ struct rule {
     int64_t is_usual;  // Whether `samples` in a row change the state both ways, and a row can date so many.
 };
 
+// How late a variant's samples come, in whole seconds. All are 0 while they come in time.
+struct lag {
+    uint32_t behind_until;  // The log time until which its sender counts as catching up.
+    uint16_t behind_for_s;  // How long before that it began to.
+    uint16_t least_s;  // The least lag since it fell behind.
+};
+
 struct machine {
     double dated;  // When the newest whole run that agrees with the state began. If unknown: since when.
     double fired_ts, cleared_ts;  // It last fired from the one until the other. Infinite until it happens.
@@ -67,7 +75,7 @@ struct machine {
     int64_t first_position, last_position;
     float longest_gap_s;
     float discovered_s;  // The scrape interval that came with the samples, or 0.
-    uint64_t lag;
+    struct lag lag;
 
     uint16_t count;  // Of the run.
     uint16_t stands_in;  // While it fires in the place of an instance that left: the samples still to come.

@@ -7,6 +7,7 @@ from ctypes import c_bool, c_double, c_int64, c_void_p
 from typing import NamedTuple
 
 from galewatch.native.fold import IS_UP
+from galewatch.native.layouts import ALWAYS, BY_UP, NEVER
 from galewatch.native.library import kernel
 
 _succession = kernel("read_succession", c_void_p, brief=True)
@@ -29,6 +30,8 @@ _OWNERS_OR_SITES = -2
 """From here down, `Scrapes.namesakes` is this less the weight of its own site's burst."""
 _ANY_OF_ITS_SITE, _ANY_AT_ITS_ADDRESS = -1000, -1001
 """It cannot tell its own `up` from many others, so any of their failures may be its exporter's."""
+MOVES: dict[bool | str, int] = {"always": ALWAYS, True: BY_UP, False: NEVER}
+"""By the policy's `follow_exporters`."""
 FAILED = IS_UP
 """In a key: it is only for failed scrapes."""
 FAILURES_GRAIN_S = 1.0
@@ -198,8 +201,8 @@ class Handover(NamedTuple):
     are_kin: bool
     were_side_by_side: bool
     holds: bool
-    may_move: bool
     is_carried_on: bool
+    moves: int
     old: Scrapes = Scrapes()
     new_target: int = 0
     began: float = 0.0
@@ -211,7 +214,9 @@ class Handover(NamedTuple):
 
 
 class _Scrapes(ctypes.Structure):
-    _fields_ = tuple((name, c_int64 if name == "target" else c_double) for name in Scrapes._fields)
+    _fields_ = tuple(
+        (name, c_int64 if kind is int else c_double) for name, kind in Scrapes.__annotations__.items()
+    )
 
 
 _C_TYPES = {Scrapes: _Scrapes, int: c_int64, float: c_double, bool: c_bool}

@@ -81,7 +81,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         const bool fires = row->flags & FIRES, owes = row->flags & OWES;
         // Bad samples take healthy pods' rows, so the pods that have rows are no fair share of a full series.
         const bool is_skewed = row->pod && overflows_until(t, q->slot) >= q->time;
-        const int state = is_skewed ? UNKNOWN : row->state;
+        const int state = is_skewed || is_behind(row, q->time) ? UNKNOWN : row->state;
         const bool is_live = !is_silent && !(row->flags & ENDED);
         if (fires || (owes && !is_live))
             out.fired_ts = smaller(out.fired_ts, ORIGIN(row->variant) == ALERT ? row->born : owes_since(row, &m));
@@ -94,7 +94,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         }
         out.lost |= owes && !is_live, lost_for_good += owes && is_silent;
         if (!is_live) continue;
-        live++, unclear += state != CLEAR, doubted += !!(row->flags & DOUBTED), clearing += row->toward == CLEAR;
+        live++, unclear += state != CLEAR, doubted += row->flags & DOUBTED || is_behind(row, q->time), clearing += row->toward == CLEAR;
         taking_over += is_taking_over(t, row);
         if (is_resolved(row)) out.resolved_ts = larger(out.resolved_ts, larger(row->heard, exporter_away_until(t, row)));
         // A recovery is dated by the last row to clear. Another may rest between the thresholds for ever.
@@ -238,6 +238,18 @@ int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, do
             FOR_ROWS(other, t, slots[at]) is_replaced |= silent_after(t, other) >= time && succeeds(t, other, row, time);
             out[at] |= !is_replaced;
         }
+    }
+    return count;
+}
+
+// For each series: whether only rows that are behind fire, and one has been for so long.
+int64_t read_behind(const struct table *t, const int64_t *slots, int64_t count, double time, double for_s, int64_t *out) {
+    for (int64_t at = 0; at < count; at++) {
+        out[at] = false;
+        FOR_ROWS(row, t, slots[at])
+            out[at] |= row->flags & FIRES && is_behind(row, time) && time > behind_until(row) - row->base.lag.behind_for_s + for_s;
+        const struct question q = ask(t, slots[at], time);
+        out[at] = out[at] && combine(t, &q, ALL_THAT_COUNT).state != FIRING;
     }
     return count;
 }
@@ -511,7 +523,6 @@ int64_t load_rows(struct table *t, const char *rows, int64_t count) {
         else t->first[slot] = number;
         if (t->overrides) *choice_of(t, row) = t->choices[slot];
         t->firing[slot] += row->flags & FIRES, t->owing[slot] += !!(row->flags & OWES);
-        t->doubled[FAMILY(row->variant)] += !!(row->flags & DOUBLED);
         t->due[slot] = t->blocks_due[slot / SLOTS_PER_BLOCK] = 0;
     }
     return true;

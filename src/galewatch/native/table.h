@@ -37,8 +37,7 @@ enum {
     HEIR = 512,  // One of those has taken it over with a debt, which may be another's. With POOLED: none may.
     BY_HOST = 1024,  // Its instance is listed, and its samples do not name it.
     OUTRUN = 2048,  // It owes, and a successor has had a whole run since it was last heard.
-    DOUBLED = 4096,  // A younger one of its family was heard beside it for over the silence limit.
-    YOUNG = 8192,  // It began beside one of its family, and it is too soon to tell whether that one is DOUBLED.
+    BEHIND = 4096,  // It has not been clear throughout since its sender began to catch up. See `is_behind`.
     NAMED = 16384,  // Python keeps its labels. See evidence/conditions/labels.py.
     ANSWERED = 32768,  // It is in the query's answer that is being folded. See `end_unanswered`.
 };
@@ -112,8 +111,6 @@ struct table {
     uint16_t *firing, *owing;  // How many of its rows have FIRES, and how many OWES.
     double *due;  // No reading changes by time alone before this.
     double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
-    uint32_t *doubled;  // By family, and not by slot: how many rows are DOUBLED.
-    const uint8_t *is_doubled;  // By family: whether any were in the whole fleet, at its last survey.
     const uint8_t *choices;  // Which of `overrides` a new row gets. Both are null if the condition has none.
     const struct rule *overrides;  // By choice, with `rule` first. They differ only in `fires` and in `clears`.
     double time;  // Of the last `expire`.
@@ -234,6 +231,11 @@ static inline double counts_until(const struct table *t, const struct row *row) 
     return ORIGIN(row->variant) == ALERT ? silent_after(t, row) : smaller(row->until, silent_after(t, row));
 }
 
+// A row reads as unknown up to this time, since newer samples are on their way.
+static inline double behind_until(const struct row *row) { return row->flags & BEHIND ? (double)row->base.lag.behind_until : -INFINITY; }
+
+static inline bool is_behind(const struct row *row, double time) { return time <= behind_until(row); }
+
 static inline bool stood_beside_a_debtor(const struct table *t, const struct row *row);
 
 // A silent row is forgotten, unless it owes or must be told from one that does. One in a run first waits for
@@ -252,8 +254,8 @@ static inline double overflows_until(const struct table *t, int64_t slot) {
 static inline double next_change(const struct table *t, int64_t slot, double time) {
     double soonest = overflows_until(t, slot) >= time ? overflows_until(t, slot) : INFINITY;
     FOR_ROWS(row, t, slot) {
-        const double ends[] = {silent_after(t, row), row->pod ? counts_until(t, row) : INFINITY};
-        for (int end = 0; end < 2; end++)
+        const double ends[] = {silent_after(t, row), row->pod ? counts_until(t, row) : INFINITY, behind_until(row)};
+        for (int end = 0; end < 3; end++)
             if (ends[end] >= time) soonest = smaller(soonest, ends[end]);
     }
     return soonest;
@@ -359,15 +361,6 @@ static inline bool stood_beside_a_debtor(const struct table *t, const struct row
     return false;
 }
 
-// Whether a row's debt may go to another address at all. A second exporter that starts as the first stops sends
-// just what a moved one does. So no move is followed in a family that has two exporters on any host.
-static inline bool may_pass_on(const struct table *t, const struct row *row) {
-    if (t->rule.debts_move != UNLESS_DOUBLED) return t->rule.debts_move == ALWAYS;
-    FOR_ROWS(other, t, row->slot)
-        if (other->flags & DOUBLED && FAMILY(other->variant) == FAMILY(row->variant)) return false;
-    return !t->is_doubled[FAMILY(row->variant)];
-}
-
 // Whether one of a row's family that began at `ts` took up where it stopped. One that merely fell silent may be
 // out of sight, and what begins after the silence limit may as well be another exporter. A successor
 // may restart too, so the limit counts from its last sample.
@@ -385,7 +378,7 @@ static inline struct handover handover_of(
 ) {
     return (struct handover){
         .old = scrapes_of(t, row), .new_target = target, .began = began, .time = time, .silence_s = t->rule.unknown_after_s,
-        .are_kin = are_kin(t, row, variant, kinship), .holds = row->flags & OWES, .may_move = may_pass_on(t, row),
+        .are_kin = are_kin(t, row, variant, kinship), .holds = row->flags & OWES, .moves = t->rule.debts_move,
         .is_carried_on = is_carried_on(t, row, began),
     };
 }
@@ -484,11 +477,6 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
 
 // Rows
 
-static inline void set_doubled(struct table *t, struct row *row, bool is_doubled) {
-    t->doubled[FAMILY(row->variant)] += is_doubled - !!(row->flags & DOUBLED);
-    row->flags = (row->flags & ~DOUBLED) | (is_doubled ? DOUBLED : 0);
-}
-
 static inline void empty_buffer(const struct table *t, struct row *row) {
     for (int place = 0; place < DEPTH; place++) row->value[place] = NAN, row->sent_ts[place] = row->position[place] = row->stamp[place] = 0;
     for (int place = 0; place < t->rule.earlier + DEPTH; place++) row->ts[place] = -INFINITY;
@@ -505,7 +493,7 @@ static inline void restart(struct table *t, struct row *row, int state, double t
     row->base = new_machine(state, ts);
     if (row->flags & OWES) row->base.proof_first = was.proof_first, row->base.proof_last = was.proof_last;
     row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
-    row->flags = GUESSED | (row->flags & (OWES | POOLED | HEIR | DOUBLED)), row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
+    row->flags = GUESSED | (row->flags & (OWES | POOLED | HEIR)), row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
     row->heard = row->born = row->resumed = ts;
     row->ended = row->until = row->ahead_from = row->since = row->began = 0;
     empty_buffer(t, row);
@@ -546,7 +534,6 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     if (row->since > series->recovered) series->recovered = row->since;
     t->firing[slot] -= row->flags & FIRES, t->owing[slot] -= !!(row->flags & OWES);
     if (row->flags & FIRES || is_near(t, row)) hint(t, slot);
-    set_doubled(t, row, false);
     *link = row->next;
     t->further -= t->first[slot] != 0, t->last_found = 0;
     memset(row, 0, t->stride);

@@ -19,7 +19,6 @@ from galewatch.native.arenas import reserved
 from galewatch.native.layouts import (
     ALWAYS,
     CLEAR,
-    FAMILIES,
     MACHINE,
     NO_METER,
     OWES,
@@ -53,6 +52,7 @@ class Rule(NamedTuple):
     for_s: float = 0.0
     clears_for_s: float = 0.0
     window_s: float = 0.0
+    late_s: float = math.inf
     silent_for_s: float = 0.0
     samples: int = 1
     clears_samples: int = 1
@@ -102,19 +102,7 @@ class _Table(ctypes.Structure):
         ),
         *((name, c_void_p) for name in ("records", "frozen")),
         ("slots", c_int64),
-        *(
-            (name, c_void_p)
-            for name in (
-                "first",
-                "record_of",
-                "firing",
-                "owing",
-                "due",
-                "blocks_due",
-                "doubled",
-                "is_doubled",
-            )
-        ),
+        *((name, c_void_p) for name in ("first", "record_of", "firing", "owing", "due", "blocks_due")),
         *((name, c_void_p) for name in ("choices", "overrides")),
         *((name, c_double) for name in ("time", "quiet_since")),
         *((name, c_void_p) for name in ("changed", "stirred", "is_stirred")),
@@ -165,6 +153,7 @@ _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
 _hear_owners = _of_slots("hear_owners", c_double, c_double, c_double, c_void_p, c_int64)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
+_read_behind = _of_slots("read_behind", c_double, c_double, c_void_p)
 _read_near = _of_slots("read_near", c_int64, c_int64, c_void_p)
 _read_dates = _of_slots("read_dates", c_void_p, c_double, c_void_p)
 _copy_rows = _of_slots("copy_rows", c_void_p)
@@ -226,9 +215,6 @@ class Table:
         self._stirred, self._is_stirred = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
         self.firing, self.owing, self._due = np.zeros(0, np.uint16), np.zeros(0, np.uint16), np.zeros(0)
         self._hints, self._hinted = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
-        self._doubled = np.zeros(FAMILIES, np.uint32)
-        self._is_doubled = np.zeros(FAMILIES, np.uint8)
-        self.native.doubled, self.native.is_doubled = self._doubled.ctypes.data, self._is_doubled.ctypes.data
         self.choices = np.zeros(0, np.uint8)
         """By slot: which of `rules` it follows. A row takes its slot's when it is added or loaded."""
         self.rules = rule, *overrides
@@ -253,15 +239,9 @@ class Table:
 
     # The whole fleet
 
-    def doubled_families(self) -> list[int]:
-        """Those that have two exporters for one of its own subjects."""
-        families: list[int] = np.flatnonzero(self._doubled).tolist()
-        return families
-
-    def follow_fleet(self, doubled_families: list[int], is_full: bool) -> None:
+    def follow_fleet(self, is_full: bool) -> None:
         """While it `is_full`, no series gains a variant without losing one."""
-        self._is_doubled[:], self.native.is_full = 0, is_full
-        self._is_doubled[doubled_families] = 1
+        self.native.is_full = is_full
 
     @property
     def quiet_since(self) -> float:
@@ -451,6 +431,11 @@ class Table:
             slots = np.union1d(slots, rows["slot"][rows["scrapes_failed_to"] > 0])
         return slots.compress(self._column(_read_lost, slots, np.int64, time))
 
+    def behind(self, time: float, for_s: float) -> Integers:
+        """The slots that would fire, if their senders had not been catching up for so long."""
+        slots = np.flatnonzero(self.firing)
+        return slots.compress(self._column(_read_behind, slots, np.int64, time, for_s))
+
     def rows_of(self, slot: int) -> Iterator[np.void]:
         """Views, through which a row can be changed. `refresh` must follow."""
         self.announce([slot])
@@ -600,7 +585,7 @@ class Table:
         """Replaces its rows. Each series that has some must keep some."""
         self.announce()
         self.native.used, self.native.free, self.native.further, self.native.last_found = 1, 0, 0, 0
-        self.first[:] = self.firing[:] = self.owing[:] = self._doubled[:] = 0
+        self.first[:] = self.firing[:] = self.owing[:] = 0
         self.load(rows, remembered := self.remembered(), self.records(remembered))
 
     def load(self, rows: Records, slots: Integers, series: Records) -> None:

@@ -1,7 +1,7 @@
 """How the policy's labels may be spelt, and which labels only say where an exporter runs."""
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
 
 from galewatch.policy.schema import Labels
 
@@ -19,6 +19,8 @@ _OF_A_DEVICES_USER = (
 )
 """What a device's exporter says of the workload that uses it, beside its pod and namespace. The last is how
 NVIDIA's exporter names its own pod."""
+_OF_A_CONTAINERS_LIFE = "id", "name"
+"""cAdvisor's names for one life of a container. Elsewhere, `name` may tell systemd's units apart."""
 _OWN_MARK = re.compile("galewatch[._]io[/_](?!protected$)")
 """The Kubernetes actuator labels what it acts on, and a scraper may copy an object's labels to its series."""
 
@@ -38,11 +40,25 @@ class Scrapers:
     def __init__(self, names: Labels) -> None:
         moving = names.host, names.node, names.address, names.pod
         self._keys = {*(key for keys in moving for key in spelt(keys)), *_NEW_AT_A_RESTART}
+        self._pods = frozenset(spelt(names.pod))
         self._devices = frozenset(spelt(names.device))
         self._users = frozenset(spelt([*names.namespace, *names.pod, *_OF_A_DEVICES_USER]))
 
-    def among(self, keys: Iterable[str]) -> tuple[str, ...]:
-        return tuple(key for key in keys if key in self._keys or _OWN_MARK.search(key))
+    def among(self, keys: Collection[str]) -> tuple[str, ...]:
+        is_cadvisors = "container" in keys and "id" in keys and not self._pods.isdisjoint(keys)
+        of_a_life = _OF_A_CONTAINERS_LIFE if is_cadvisors else ()
+        return tuple(key for key in keys if key in self._keys or key in of_a_life or _OWN_MARK.search(key))
+
+    def take(
+        self, labels: dict[str, str], is_of_host: bool, keys: Collection[str] | None = None
+    ) -> tuple[dict[str, str], dict[str, str]]:
+        """Removes from `labels` those that do not say what a series measures. Returns all of them, and those
+        among them that say where its sender runs. `keys` is what `among` gives, if that is known."""
+        users = self.users_among(labels) if is_of_host else []
+        moving = self.among(labels) if keys is None else keys
+        taken = {key: labels.pop(key) for key in (*moving, *users) if key in labels}
+        address = {key: value for key, value in taken.items() if not (key in users or _OWN_MARK.search(key))}
+        return taken, address
 
     def users_among(self, labels: Mapping[str, str]) -> list[str]:
         """Of a host's series: those that name the workload on its device, which a drain evicts.

@@ -330,11 +330,12 @@ class Policy(Declared, frozen=True):
     unknown_after_s: Seconds = 120.0
     labels: Labels = Labels()
     scrape_interval_s: Annotated[float, Meta(gt=0, le=3600)] | None = None
-    """Of Prometheus and OTLP input. Unset, it is read off the samples, and is 15 s under a recording rule."""
+    """How often Prometheus scrapes. If neither this nor discovery tells, a minute is assumed."""
     resolved_for_s: Annotated[float, Meta(ge=0, le=86400)] = 300.0
     """How long an alert must stay resolved before it supports an undo, or ends a look-alike."""
-    follow_exporters: bool = True
-    """Whether a host's exporter at a new address may end a symptom or a look-alike that the old one began."""
+    follow_exporters: bool | Literal["always"] = True
+    """Whether a host's exporter at a new address may end a symptom or a look-alike that the old one began.
+    `true` needs `up` to show that the old one has gone. `always` declares one exporter a host instead."""
 
     def members(self, condition: str) -> tuple[str, ...]:
         """The conditions with thresholds that one stands for. Most stand for themselves."""

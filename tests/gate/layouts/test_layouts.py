@@ -123,7 +123,6 @@ def without(field):
 
 IMPURITIES = {
     "signs of life from one shard": without("signs_of_life"),
-    "second exporters from one shard": without("doubled"),
     "the fleet's size from one shard": without("counts"),
     "rows counted in one shard": without("further_rows"),
     "a ration spent by shard": (Rations, "take", lambda take: lambda self, _, *more: take(self, 0, *more)),

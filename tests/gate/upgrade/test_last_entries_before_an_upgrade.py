@@ -12,7 +12,6 @@ from galewatch.gate import checkpoint
 from galewatch.gate.gate import Gate
 from galewatch.gate.upgrade import reopen
 from galewatch.log.entries import Kind
-from galewatch.native.layouts import YOUNG
 from galewatch.policy.world import Need
 from tests.evidence.facts.test_scopes import DISK, MEMORY, UNSCOPED
 from tests.gate.rig import Rig, policy_with
@@ -89,15 +88,6 @@ def test_no_scope_pays_for_what_fired_there_with_none(tail):
     send(tail, 50, DISK, times=1)
     send(tail, 0, DISK)
     assert state_of(tail) == "firing"
-
-
-def test_the_rows_of_0_7_0_look_for_second_exporters(rig, monkeypatch):
-    send(rig, 0, DISK, times=200)
-    rows = lambda: rig.gate.seen.tables.by_condition["host_faulty"].rows  # noqa: E731
-    assert not (rows()["flags"] & YOUNG).any()
-    monkeypatch.setattr(reopen, "_FORMAT_OF_0_7_0", checkpoint.FORMAT)
-    reopened(rig)
-    assert (rows()["flags"] & YOUNG).any()
 
 
 def test_a_scope_ends_the_fact_that_it_stated_there(tail):

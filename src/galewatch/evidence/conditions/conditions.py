@@ -5,12 +5,15 @@ import math
 
 import msgspec
 
-from galewatch.native.layouts import ALWAYS, NEVER, PATTERN, RATE
+from galewatch.native.layouts import ALWAYS, PATTERN, RATE
+from galewatch.native.succession import MOVES
 from galewatch.native.table import Rule
 from galewatch.policy.schema import Condition, Policy, Threshold
 
 DEFAULT_SCRAPE_S = 60.0
 """Prometheus's default interval."""
+LATE_S = 15.0
+"""A sample that takes longer to come may be from a backlog. A scrape may take 10 s, and its batch 5 s."""
 RATE_MARKS = 10
 """`native/meters.h` shows that nine are enough. The tenth serves a late sample."""
 MATCHES_KEPT_MIN = 32
@@ -69,8 +72,8 @@ class Reading(msgspec.Struct, frozen=True, array_like=True, gc=False):
     alerted_ts: float = -math.inf
     """If it fires by alerts alone: when the last of them began. Infinity if samples make it fire."""
     may_resume: bool = False
-    """It is unknown only for a stale marker, a successor's first run, missed scrapes or an alert that may be
-    a late copy, and the silence limit has not passed."""
+    """It is unknown only for a stale marker, a successor's first run, missed scrapes, a sender that is
+    catching up or an alert that may be a late copy, and the silence limit has not passed."""
     left: int = 0
     """How many more samples the run in progress needs, if they go on coming at its interval."""
 
@@ -94,16 +97,17 @@ def assumed_scrape_s(policy: Policy) -> float:
 def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[Rule, ...]:
     """One for each of a condition's `alternatives`. With no condition, a table only keeps samples and says
     when each series was heard."""
-    of, of_hosts = policy.signals[signal].of, ALWAYS if policy.follow_exporters else NEVER
+    declared = policy.signals[signal]
     rule = Rule(
         scrape_s=policy.scrape_interval_s or 0.0,
         assumed_scrape_s=assumed_scrape_s(policy),
-        is_queried=bool(policy.signals[signal].query),
+        is_queried=bool(declared.query),
+        late_s=LATE_S + (declared.every_s or 0.0) if declared.query else LATE_S,
         unknown_after_s=policy.unknown_after_s,
-        window_s=policy.signals[signal].window_s,
-        exporters_move=of in ("host", "instance"),
+        window_s=declared.window_s,
+        exporters_move=declared.of in ("host", "instance"),
         # Several pods of a service on one host are usual, so there they say nothing of second exporters.
-        debts_move=of_hosts if of == "host" else ALWAYS,
+        debts_move=MOVES[policy.follow_exporters] if declared.of == "host" else ALWAYS,
     )
     if condition and condition.silent_for_s:  # See `arrivals.py`. Its rows never fall silent themselves.
         return (

@@ -16,6 +16,7 @@ STRANGERS_MIN = 6
 """So many bad samples, each of a variant not seen before or again, show a label that never repeats."""
 STRANGERS_FOR_S = 30.0
 """They must also go on for this long, since one scrape may well bring many new variants."""
+BEHIND_PAGE_S = 60.0
 LONG_AGO = 1.0
 _PIECE = 8192
 """Columns for so many instances stay in the cache, and need no fresh pages."""
@@ -55,6 +56,13 @@ def silent_slots(tables: Tables, time: float) -> Iterator[tuple[str, Integers, i
 def lost_firing(tables: Tables, time: float) -> list[int]:
     series = tables.world.series
     return sorted({one for signal, _, table in tables for one in series[signal][table.lost(time)].tolist()})
+
+
+def behind(tables: Tables, time: float) -> list[int]:
+    """The series that have long been kept from firing, because their senders are catching up."""
+    series, for_s = tables.world.series, min(BEHIND_PAGE_S, tables.world.policy.unknown_after_s / 2)
+    slots = ((signal, table.behind(time, for_s)) for signal, _, table in tables)
+    return sorted({number for signal, found in slots for number in series[signal][found].tolist()})
 
 
 def crowded(tables: Tables, time: float) -> list[int]:

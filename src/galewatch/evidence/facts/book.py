@@ -40,9 +40,9 @@ class FactBook:
         self.keep(series, new)
         return facts.gist(new) != facts.gist(old) or _count_unsure(new) != _count_unsure(old)
 
-    def hear(self, series: int, signal: str, event: Early, time: float) -> bool:
+    def hear(self, series: int, signal: str, event: Early) -> bool:
         """Likewise."""
-        new, may_differ = event.added_to(self.facts.get(series, ()), self.rules_for(signal, event, time))
+        new, may_differ = event.added_to(self.facts.get(series, ()), self.rules[signal])
         if new and not may_differ:
             self.facts[series] = new
             self._note(series, new)
@@ -89,9 +89,6 @@ class FactBook:
             if (len(its) > 1 or any(one.has_ended or one.in_doubt or one.lost_touch for one in its))
             and facts.is_outlived(its, self.holding.get(signal_of(series), ()), silent_before)
         )
-
-    def rules_for(self, signal: str, event: Early, time: float) -> facts.Rules:
-        return self.rules[signal]
 
     def _note(self, series: int, its: Facts) -> None:
         if any(one.scrapes.target for one in its):

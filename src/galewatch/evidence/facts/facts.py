@@ -23,7 +23,8 @@ from galewatch.evidence.frames.variants import (
     origin_of,
 )
 from galewatch.native.fold import PEERS_LAG_S
-from galewatch.native.succession import Handover, Scrapes, Succession, Up
+from galewatch.native.layouts import BY_UP, NEVER
+from galewatch.native.succession import MOVES, Handover, Scrapes, Succession, Up
 from galewatch.policy.schema import Policy
 
 VARIANTS_MAX = 64
@@ -51,8 +52,8 @@ class Rules(NamedTuple):
     of_host: bool
     """A host's scraped variant that has been silent for `silence_s` counts as ended."""
     resolved_for_s: float
-    holds_move: bool = True
-    """Whether a hold may pass to the same exporter at another address."""
+    moves: int = BY_UP
+    """When a hold may pass to the same exporter at another address."""
 
 
 def rules_of(policy: Policy) -> dict[str, Rules]:
@@ -64,7 +65,7 @@ def rules_of(policy: Policy) -> dict[str, Rules]:
             policy.unknown_after_s,
             declared.of == "host",
             policy.resolved_for_s,
-            policy.follow_exporters or declared.of != "host",
+            MOVES[policy.follow_exporters or declared.of != "host"],
         )
         for name, declared in policy.signals.items()
         if declared.role == "fact"
@@ -158,7 +159,7 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
             are_kin=self.family != 0 and old.is_of(self.family, self.kinship),
             were_side_by_side=self.forgotten is not None or began <= old.heard,
             holds=old.value in rules.holding,
-            may_move=rules.holds_move,
+            moves=rules.moves,
             is_carried_on=old.is_carried_on(self.statements, rules.silence_s),
         )
         return handover.judge() is Succession.SAME
@@ -268,7 +269,7 @@ def heard(
     is_plain = origin_of(variant) == Origin.PLAIN
     if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
         return heard(parted, new, variant, kinship, rules, target)[0], True
-    if len(facts) > 1 and family and rules.holds_move:
+    if len(facts) > 1 and family and rules.moves != NEVER:
         kin = [one for one in family_members if one.labels != labels and one.statements]
         left = [one for one in kin if one.value in holding and is_gone(one)]
         if left and (passed := _passed_on(facts, left, kin, new.ts, rules)):

@@ -20,6 +20,7 @@ from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.evidence.frames.routing import Routing
 from galewatch.evidence.frames.subject_tables import HASHER, TABLE_OF, SubjectTables
+from galewatch.evidence.frames.targets import unscraped
 from galewatch.evidence.frames.variants import BARE, Origin, kinship, mark_early, variant
 from galewatch.native import events as native
 from galewatch.native.events import KEYED, ROUTED, STATED, UNLISTED_POD, Finder, Lines, SignalEntry
@@ -337,10 +338,10 @@ class SeriesIndex:
 
     def _plain_variants(
         self, details: list[Detail], series: Integers
-    ) -> tuple[Integers | None, Integers | None]:
-        """And their kinships. Labels tell apart the series of plain events too. One with an empty value is no
-        label."""
-        variants = kinships = None
+    ) -> tuple[Integers | None, Integers | None, Integers | None]:
+        """And their kinships and targets. Labels tell apart the series of plain events too. One with an empty
+        value is no label."""
+        variants = kinships = targets = None
         count = len(series)
         for detail in details:
             if detail.key and detail.key[0] in self._facts:
@@ -349,14 +350,15 @@ class SeriesIndex:
             if detail.labels and (detail.key is None or detail.key[0] in self._declared):
                 variants = np.zeros(count, np.int64) if variants is None else variants
                 if labels := {name: value for name, value in detail.labels.items() if value}:
-                    scraper = {name: labels.pop(name) for name in self._scrapers.among(labels)}
-                    users = self._scrapers.users_among(labels)
-                    if users and self._is_of_host(detail, series.item(detail.row)):
-                        scraper |= {name: labels.pop(name) for name in users}
+                    is_of_host = self._is_of_host(detail, series.item(detail.row))
+                    scraper, address = self._scrapers.take(labels, is_of_host)
+                    if address and (is_of_host or (detail.key and detail.key[0] in self._facts)):
+                        targets = np.zeros(count, np.int64) if targets is None else targets
+                        targets[detail.row] = unscraped(address)
                     variants[detail.row] = variant(Origin.PLAIN, labels, None, scraper)
                     kinships = np.zeros(count, np.int64) if kinships is None else kinships
                     kinships[detail.row] = kinship(labels)
-        return variants, kinships
+        return variants, kinships, targets
 
     def _is_of_host(self, detail: Detail, series: int) -> bool:
         return (self._subjects[detail.key[0]] if detail.key else self.catalog.block_of(series).of) == "host"
@@ -394,11 +396,10 @@ class SeriesIndex:
                 is_blank = ends_answer or (source == ALERTS and not any(key[1:]))
                 if (key[0] in self._stated or is_blank) and series[detail.row] == STRAY:
                     early.append(detail.row)
-        kinships = None
+        kinships = targets = None
         if is_plain:
-            variants, kinships = self.routing.mark(
-                series, value, details, *self._plain_variants(details, series)
-            )
+            variants, kinships, targets = self._plain_variants(details, series)
+            variants, kinships = self.routing.mark(series, value, details, variants, kinships)
             if len(series) > sent:
                 kinships = np.zeros_like(series) if kinships is None else kinships
                 kinships[sent:] |= provenance.COPY
@@ -422,6 +423,7 @@ class SeriesIndex:
             kinships,
             b"",
             *((lines.detail_count, lines.details, lines.unmatched) if lines else (0, b"", b"")),
+            targets,
         )
 
 

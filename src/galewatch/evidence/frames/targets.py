@@ -76,5 +76,11 @@ class TargetNumbers:
         return number | IS_UP | within(LABELS, _hash(*rest)) | server
 
 
+def unscraped(address: Mapping[str, str]) -> int:
+    """The target of a series that names no job. `address` has the labels that say where its sender runs.
+    No `up` is ever heard of it."""
+    return _hash(*sorted(map("=".join, address.items()))) % IS_UP or 1 if address else 0
+
+
 def _hash(*texts: str) -> int:
     return xxhash.xxh32_intdigest("\0".join(texts).encode(errors="replace"))

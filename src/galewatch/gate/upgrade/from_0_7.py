@@ -1,21 +1,12 @@
-"""0.7.0 did not look for second exporters, and had its rows' traces in another place."""
+"""0.7.0 had its rows' traces in another place."""
 
 from typing import Any
 
 import numpy as np
 
-from galewatch.evidence.observations import Observations
-from galewatch.native.layouts import ALWAYS, YOUNG, converted, row_type
+from galewatch.native.layouts import converted, row_type
 from galewatch.native.table import EARLIER_MAX, EARLIER_MIN
 from galewatch.policy.schema import Policy
-
-
-def look_for_second_exporters(seen: Observations) -> None:
-    """Each row then does so at its next sample, as a new one would."""
-    for _, _, table in seen.tables:
-        if table.rule.debts_move != ALWAYS:
-            rows = table.rows[: table.native.used]
-            rows["flags"][rows["heard"] > 0] |= YOUNG
 
 
 def move_traces(stay: dict[str, Any], policy: Policy) -> None:

@@ -37,7 +37,6 @@ from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.upgrade import steps as upgrades
 from galewatch.gate.upgrade.from_0_5.recall import Recollection
-from galewatch.gate.upgrade.from_0_7 import look_for_second_exporters
 from galewatch.gate.upgrade.from_0_8.episodes import give_steps_their_episodes
 from galewatch.gate.upgrade.from_0_8.holds import keep_what_selectors_held
 from galewatch.gate.upgrade.from_0_8.undos import name_what_undos_undo
@@ -202,8 +201,6 @@ class Reopening:
         name_what_undos_undo(self._world.policy, self.targets)
         if self.is_of_0_8_0:
             keep_what_selectors_held(memory.controls, self._world.topology)
-        if self._is_up_to_0_7_0:
-            look_for_second_exporters(self._shard.seen)
         if self.ignored_labels:
             await_labels(self._shard.seen, self.clock.time, self._undos())
             upgrades.note_merged_holds(memory.controls, self._world)

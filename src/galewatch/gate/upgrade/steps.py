@@ -23,6 +23,7 @@ from galewatch.gate.upgrade.from_0_7 import move_traces
 from galewatch.gate.upgrade.from_0_8.holds import separate_holds
 from galewatch.gate.upgrade.from_0_9.incidents import forget_former_members, keep_open_incidents
 from galewatch.gate.upgrade.from_0_9.restraints import upgrade_restraints
+from galewatch.gate.upgrade.from_0_9.rows import forget_inferences
 from galewatch.gate.upgrade.from_0_9.undated_notices import make_holes_of_undated_notices
 from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.policy.slots import by_subject
@@ -114,6 +115,7 @@ def _from_0_8_0(state: Plain) -> None:
 def _from_0_9_0(state: Plain) -> None:
     drop_working_state(state)
     make_holes_of_undated_notices(state)
+    forget_inferences(state)
     upgrade_restraints(state)
     keep_open_incidents(state["memory"])
     forget_former_members(state["memory"])

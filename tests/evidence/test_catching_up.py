@@ -1,0 +1,74 @@
+"""A sender that replays its backlog supports no action until it has caught up. One that is just late does."""
+
+import random
+
+import pytest
+
+from galewatch.evidence.conditions.silence import behind
+from tests.evidence.stage import START, Stage
+
+
+def play(arrivals, until_s):
+    """Each arrival has its time, its sample's date and its value. Yields the stage after every second."""
+    stage, waiting, told = Stage(), sorted(arrivals, reverse=True), "clear"
+    for second in range(until_s):
+        while waiting and waiting[-1][0] <= second:
+            arrival_s, dated_s, value = waiting.pop()
+            stage.time = START + arrival_s
+            stage.hardware(value, gap_s=0, ago_s=arrival_s - dated_s)
+        stage.time = START + second
+        stage.expire()
+        if second % 50 == 0:
+            stage.restart()
+        assert stage.state() == told or stage.notes.moves, "a change was not announced"
+        told, stage.notes.moves = stage.state(), []
+        yield second, stage
+
+
+def replayed(value_at, gap_s, cut_s, back_s, speed):
+    """The sender is cut off between two times, and then sends in order, so many times as fast as it read."""
+    for dated_s in range(0, 900, gap_s):
+        arrival_s = dated_s if dated_s < cut_s else max(dated_s, back_s + (dated_s - cut_s) / speed)
+        yield arrival_s, dated_s, value_at(dated_s)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_backlog_never_shows_a_state_that_has_passed(seed):
+    draw = random.Random(seed)
+    gap_s, speed, back_s = draw.choice([1, 5, 15]), draw.choice([1.5, 2, 7, 100]), draw.randint(260, 400)
+    ends_s = back_s - draw.randint(20, 60)
+    is_usually_bad, begins_s = seed % 2, max(ends_s - 4 * gap_s - draw.randrange(30), 150)
+
+    def value_at(dated_s):
+        return 50 * ((begins_s <= dated_s < ends_s) != is_usually_bad)
+
+    true, passed = ("firing", "clear") if is_usually_bad else ("clear", "firing")
+    for second, stage in play(replayed(value_at, gap_s, 140, back_s, speed), 900):
+        # Within 15 s of the present, a sender counts as caught up. A run of three must follow the change.
+        assert stage.state() != passed or not max(back_s, ends_s + 15 + 3 * gap_s) < second, second
+    assert stage.state() == true
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_sender_that_is_always_late_is_acted_on_as_its_samples_come(seed):
+    draw = random.Random(seed)
+    gap_s, late_s, batch_s = draw.choice([1, 5, 15, 30]), draw.choice([0, 20, 45]), draw.choice([1, 10, 30])
+    arrivals = [
+        (-(-dated_s // batch_s) * batch_s + late_s, dated_s, 50 * (dated_s >= 300))
+        for dated_s in range(0, 600, gap_s)
+    ]
+    third_s = [arrival_s for arrival_s, _, value in arrivals if value][2]
+    firing = [second for second, stage in play(arrivals, 600) if stage.state() == "firing"]
+    assert firing == list(range(third_s, 600))
+
+
+def test_late_samples_that_nothing_follows_count_once_the_next_is_overdue():
+    states = [stage.state() for _, stage in play([(0, -42 + turn, 50) for turn in range(3)], 30)]
+    assert states == ["unknown"] * 16 + ["firing"] * 14
+
+
+def test_a_person_is_told_while_a_slow_replay_holds_an_action_back():
+    arrivals = replayed(lambda dated_s: 50 * (dated_s >= 100), 5, 100, 200, 1.5)
+    seen = [(stage.state(), bool(behind(stage.seen.tables, stage.time))) for _, stage in play(arrivals, 500)]
+    stages = list(dict.fromkeys(seen))
+    assert stages == [("clear", False), ("unknown", False), ("unknown", True), ("firing", False)]
