@@ -60,4 +60,10 @@ So a young server's labels are in doubt, and the rest is believed. A protection 
 - For Prometheus's first ten minutes, a kind with a `select` waits on a new cluster.
 - A blocked need is looked at again every 15 s. Each need that reaches the rules costs one more look at its target's labels.
 - An instance still leaves early when it is [plainly replaced](partial-target-lists.md#when-an-instance-is-plainly-replaced), which is a guess too.
-COST
+
+CPU seconds to read a list of 20,000 targets against the inventory, three times each in turn, at a load of about 45:
+
+| The list | Before | Now |
+|---|---|---|
+| Whole | 1.75, 1.55, 1.39 | 1.53, 1.52, 1.75 |
+| With a tenth missing | 1.59, 1.42, 1.41 | 1.71, 1.87, 1.99 |

@@ -7,7 +7,12 @@ signals:
 conditions:
   node_down: {signal: node_ready, fires: {below: 0.5}, for_s: 300, clears: {above: 0.5, for_s: 30}}
 actions:
-  fence: {target: host, select: [role=worker], when: [{condition: node_down, is: firing}], actuator: scripts, settles_s: 900}
+  fence:
+    target: host
+    select: [role=worker, galewatch.io/taken-out=]  # Not one that someone else has cordoned or is removing.
+    when: [{condition: node_down, is: firing}]
+    actuator: scripts
+    settles_s: 900
 rules:
   fence_storm: {type: brake, actions: [fence], condition: node_down, min_healthy: 0.51, select: [role=worker]}
   fence_rack_storm: {type: brake, actions: [fence], condition: node_down, min_healthy: 0.51, select: [role=worker], per: rack}

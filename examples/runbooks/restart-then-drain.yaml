@@ -7,10 +7,20 @@ signals:
 conditions:
   node_down: {signal: node_ready, fires: {below: 0.5}, for_s: 300, clears: {above: 0.5, for_s: 30}}
 actions:
-  restart_kubelet: {target: host, when: [{condition: node_down, is: firing}], actuator: scripts, settles_s: 300}
+  restart_kubelet:
+    target: host
+    select: [galewatch.io/taken-out=]  # Not a node that someone else has cordoned or is removing.
+    when: [{condition: node_down, is: firing}]
+    actuator: scripts
+    settles_s: 300
   # It has no undo, so a person removes the taint, even if the node recovers.
   evacuate:
-    {target: host, verb: drain_host, after: restart_kubelet, when: [{condition: node_down, is: firing}], settles_s: 1800}
+    target: host
+    select: [galewatch.io/taken-out=]
+    verb: drain_host
+    after: restart_kubelet
+    when: [{condition: node_down, is: firing}]
+    settles_s: 1800
 rules:
   ladder_storm: {type: brake, actions: [restart_kubelet, evacuate], condition: node_down, min_healthy: 0.51}
   ladder_rack_storm: {type: brake, actions: [restart_kubelet, evacuate], condition: node_down, min_healthy: 0.51, per: rack}

@@ -17,12 +17,16 @@ signals:
     of: host
     query: node_systemd_unit_state{state="failed", name=~".+[.]service", type!="oneshot"}
   # From kube-state-metrics. Without `honor_labels`, `node` may be its own, and `exported_node` the one that it means.
-  node_ready:
+  node_ready:  # It leaves out the nodes that someone has cordoned, or that are being removed.
     of: host
     query: >-
       max by (node) (label_replace(
       kube_node_status_condition{condition="Ready", status="true"},
       "node", "$1", "exported_node", "(.+)"))
+      unless on (node) label_replace(
+      kube_node_spec_unschedulable == 1 or kube_node_deletion_timestamp
+      or kube_node_spec_taint{key=~"ToBeDeletedByClusterAutoscaler|karpenter.sh/disrupt(ed|ion)"},
+      "node", "$1", "exported_node", "(.+)")
   kernel_problem:  # Needs node-problem-detector.
     of: host
     query: >-
