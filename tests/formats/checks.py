@@ -4,6 +4,7 @@ import json
 import struct
 import time
 
+from galewatch.gate.state.controls import UNAPPROVED
 from tests.cluster import samples
 from tests.formats.freeze_0_5_0 import digest, errors, whole_log
 
@@ -58,11 +59,17 @@ def check_what_every_release_answers(cluster, told):
         assert includes(now := cluster.json("GET", f"/v1/{route}"), told[route]), (now, told[route])
 
 
+def as_inherited(hold):
+    """No earlier release noted what had left under a veto, so only a person ends one after the upgrade."""
+    is_kept_for_a_person = hold.get("until") == "recovery" and hold.get("reason") != UNAPPROVED
+    return hold | {"until": "person"} if is_kept_for_a_person else hold
+
+
 def check_what_stands(cluster, told, is_recovered=False):
     """A recovery raises each hold's prefix, so that no order from before it lifts one."""
     seen, was = cluster.json("GET", "/v1/overview"), told["overview"]
     holds = [hold for hold in seen["controls"]["holds"] if hold["target"] != "s44"]
-    held = told["controls"]["holds"]
+    held = list(map(as_inherited, told["controls"]["holds"]))
     if is_recovered:
         held = [{name: value for name, value in hold.items() if name != "prefix"} for hold in held]
     holds, held = (sorted(some, key=lambda hold: hold["target"] or "") for some in (holds, held))

@@ -54,8 +54,7 @@ def check_that_ladders_go_on(cluster, told):
     has_taken(cluster, "h41", RESTART, RESTART)
 
 
-def check_that_vetoes_end_only_with_their_own_symptoms(cluster):
-    """h52's timed hold outlasts its veto."""
+def check_that_only_a_person_ends_a_veto(cluster):
     so_far = ["stop_writes /a", "stop_writes /b", "allow_writes /a"]
     cluster.send(mount("h52", "/a", 0))
     for path, value, then in ("/c", 1, "stop_writes /c"), ("/b", 0, "allow_writes /b"):
@@ -66,10 +65,12 @@ def check_that_vetoes_end_only_with_their_own_symptoms(cluster):
     def holds_of(host):
         return [one for one in cluster.json("GET", "/v1/controls")["holds"] if one["target"] == host]
 
-    assert holds_of("h51")
-    cluster.send(mount("h51", "/a", 0) + mount("h52", "/a", 0))
-    eventually(lambda: not holds_of("h51") and len(holds_of("h52")) == 1, "the vetoes to end")
-    assert holds_of("h52")[0]["reason"] == "for a while"
+    cluster.send(mount("h51", "/a", 0) + mount("h52", "/a", 0) + mount("h51", "/c", 0))
+    has_taken(cluster, "h51", *so_far, "allow_writes /c")
+    assert [hold["until"] for hold in holds_of("h51")] == ["person"]
+    assert {hold.get("until") or hold["reason"] for hold in holds_of("h52")} == {"for a while", "person"}
+    succeeds("release", "h51", "--kind", "stop_writes", "-c", cluster.folder)
+    assert not holds_of("h51")
 
 
 def check_rates_and_queries(cluster, target):
@@ -89,7 +90,7 @@ def check_that_it_goes_on(cluster, told, target):
     assert is_paged(cluster, "h42")
     cluster.send([event for host in LEFT_ALONE for event in unit(host, 1)])
     check_that_ladders_go_on(cluster, told)
-    check_that_vetoes_end_only_with_their_own_symptoms(cluster)
+    check_that_only_a_person_ends_a_veto(cluster)
     check_rates_and_queries(cluster, target)
     assert {host: taken(cluster, host) for host in LEFT_ALONE} == LEFT_ALONE and is_paged(cluster, "h42")
     for call in (body for path, body in target.calls if path == "/execute"):

@@ -55,19 +55,6 @@ def test_a_rollback_is_repeated_for_a_new_deploy_and_not_for_a_resent_notice(
     assert vote(rig).count("act") == rollbacks
 
 
-@pytest.mark.parametrize(("version", "age_s", "rollbacks"), [("v2", 13, 1), ("v2", 0, 2), ("v3", 13, 2)])
-def test_a_rollback_that_recorded_no_version_is_not_repeated(rig, monkeypatch, version, age_s, rollbacks):
-    """As before 0.9.0."""
-    with monkeypatch.context() as patch:
-        patch.setattr("galewatch.gate.arbiter.lifecycle._reverted", lambda _: "")
-        rig.finish()
-    leave_and_return(rig)
-    rig.wait(1)
-    rig.send("deploy", None, service="s4", text=version, age_s=age_s)
-    rig.errors("s4")
-    assert vote(rig, version).count("act") == rollbacks
-
-
 def test_a_rollback_is_forgotten_if_its_service_stays_away(rig):
     rig.finish()
     rig.patch(remove={"services": ["s4"]})

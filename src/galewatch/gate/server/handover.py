@@ -37,6 +37,7 @@ from galewatch.gate.upgrade.from_0_6.pooled_debts import recall_debtors
 from galewatch.gate.upgrade.from_0_6.pooled_facts import recall_senders
 from galewatch.gate.upgrade.from_0_8.authors import recall_authors
 from galewatch.gate.upgrade.from_0_8.receipts import leave_receipts
+from galewatch.gate.upgrade.from_0_8.rollbacks import recall_rollbacks
 from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
 from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
 from galewatch.log import passes
@@ -199,7 +200,7 @@ class HandOver:
     async def _convert(self, attested: Attested) -> Seal | None:
         try:
             reopening = await self._reopen(attested)
-            await leave_receipts(self._log, attested, reopening.memory)
+            await self._recall_what_0_8_0_forgot(attested, reopening)
             seal = await asyncio.to_thread(self._write, reopening)
         except Unavailable as error:
             self._set_back(f"it cannot convert the earlier release's state yet: {error}")
@@ -261,6 +262,11 @@ class HandOver:
             actions, policy = reopening.history.actions, reopening.seen.world.policy
             await recall_authors(actions, self._repair.content, reopening.targets, reopening.controls, policy)
         return reopening
+
+    async def _recall_what_0_8_0_forgot(self, attested: Attested, reopening: Reopening) -> None:
+        actions, policy = reopening.history.actions, reopening.seen.world.policy
+        await leave_receipts(self._log, attested, reopening.memory)
+        await recall_rollbacks(actions, self._repair.content, reopening.targets, policy, reopening.clock.time)
 
     async def _recall_debts_and_forces(self, reopening: Reopening) -> None:
         seen, actions = reopening.seen, reopening.history.actions

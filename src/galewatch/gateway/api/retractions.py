@@ -1,7 +1,7 @@
 """Retracting evidence, and listing the decisions that relied on it."""
 
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from contextlib import aclosing
 from typing import Annotated
 
@@ -26,7 +26,7 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, read_json, takes_turns
 from galewatch.policy.catalog import Key
 from galewatch.policy.inventory import Id
-from galewatch.policy.schema import Condition, Policy, Target
+from galewatch.policy.schema import Condition, Policy, Signal, Target
 
 DECISIONS_SEARCHED_MAX = 200_000
 DECISIONS_PER_READ = 1000
@@ -171,7 +171,26 @@ async def _account(backend: Backend, position: int) -> dict[str, object]:
     keys = await backend.names.keys_of(retraction.series, retraction.catalog_version)
     names = {of: {key[at] for key in keys} for at, of in enumerate(("service", "host", "tenant"), 1)}
     relied, searched, complete = [], 0, True
-    following: dict[int, list[int]] = {}
+    signals = (await policies.at(position) or backend.settings.policy).signals
+    following: dict[tuple[str, int], list[int]] = {}
+
+    async def has_relied(decision: Decision, order: Retract, policy: Policy) -> bool:
+        nonlocal complete
+        if (sought := (order.signal, _longest_reach(order.signal, policy))) not in following:
+            try:
+                following[sought] = await _following(backend, order, keys, position, sought[1], policy)
+            except Expired:
+                following[sought], complete = [], False
+        try:
+            return (
+                _premise_relied(decision, order, policy, following[sought])
+                or _look_alike_relied(decision, order, policy)
+                or await _voter_relied(backend, decision, order)
+            )
+        except Expired:
+            complete = False
+            return False
+
     async for line in _decisions_from(backend, record.retraction.first):
         heading = _headings.decode(line)
         if heading.position > position:
@@ -186,21 +205,32 @@ async def _account(backend: Backend, position: int) -> dict[str, object]:
         if not _has_the_names_of(decision, policy):
             complete = False
         elif heading.subject in names[policy.actions[heading.kind].target]:
-            if (wanted := _longest_reach(record.signal, policy)) not in following:
-                try:
-                    following[wanted] = await _following(backend, record, keys, position, wanted, policy)
-                except Expired:
-                    following[wanted], complete = [], False
-            try:
-                if (
-                    _premise_relied(decision, record, policy, following[wanted])
-                    or _look_alike_relied(decision, record, policy)
-                    or await _voter_relied(backend, decision, record)
-                ):
-                    relied.append(decision)
-            except Expired:
-                complete = False
+            for name, is_certain in _former_names(record.signal, signals, policy):
+                if await has_relied(decision, replace(record, signal=name), policy):
+                    relied += [decision] * is_certain
+                    complete &= is_certain
+                    break
     return {**_describe(position, record), "decisions": relied, "complete": complete}
+
+
+def _former_names(name: str, signals: Mapping[str, Signal], earlier: Policy) -> list[tuple[str, bool]]:
+    """What one of these signals was called in an earlier policy. With each name, whether that is certain.
+
+    A signal that has since been dropped is certainly this one if both read the same series. Otherwise it may
+    still be, since the senders may have been changed too.
+    """
+    if name in earlier.signals or name not in signals:
+        return [(name, True)]
+
+    def source(called: str, signal: Signal) -> object:
+        return signal.query or (signal.metric or called, {*signal.where})
+
+    dropped = {
+        former: source(former, signal) == source(name, signals[name])
+        for former, signal in earlier.signals.items()
+        if former not in signals and signal.of == signals[name].of
+    }
+    return [(former, True) for former, is_same in dropped.items() if is_same] or list(dropped.items())
 
 
 def _reach(condition: Condition, policy: Policy) -> tuple[int, float]:

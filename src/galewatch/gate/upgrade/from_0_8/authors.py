@@ -6,7 +6,7 @@ The last action that was about each item tells who cast its veto. Where it does 
 import asyncio
 import contextlib
 import re
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 
 from msgspec.structs import replace
 
@@ -32,7 +32,7 @@ async def recall_authors(
     if not vetoes:
         return
     oldest = min(one.position for one in vetoes.values())
-    async for act in _newest_first(actions, content, targets):
+    async for act in newest_first(actions, content, targets):
         if not vetoes or not _lasted_until(act, oldest):
             return
         declared = policy.actions.get(act.kind)
@@ -43,9 +43,10 @@ async def recall_authors(
                 controls.holds[name] = tuple(own if one is veto else one for one in controls.holds[name])
 
 
-async def _newest_first(
+async def newest_first(
     actions: Rows, content: Content, targets: dict[str, TargetState]
-) -> AsyncIterator[Act]:
+) -> AsyncGenerator[Act, None]:
+    """The unfinished actions of these targets, and then those that have ended."""
     for state in targets.values():
         if state.unfinished:
             yield state.unfinished
