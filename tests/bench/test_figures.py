@@ -13,6 +13,8 @@ from galewatch.lab.bench.usage import Usage
 from galewatch.lab.check.api import Action, Decision, Inventory, Status
 from galewatch.lab.check.record import Answer, Batch, DecisionsRead, Record, Run, StatusRead
 from galewatch.lab.check.verdict import Need, Verdict
+from galewatch.lab.fleet.intent import scripted
+from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Burst, Workload
 
 START = 1_000.0
@@ -26,7 +28,7 @@ def figures(seen=(), needs=(), usage=None, **verdict):
     }
     return compute(
         Timing(1, Plan(Scenario.STORM, WORKLOAD, None), START, usage),
-        Record(Run(1, Inventory([], [], []), "settles", []), list(seen), []),
+        Record(Run(1, Inventory([], [], []), "settles", []), [*seen, scripted(Script.of(WORKLOAD))], []),
         Verdict(**empty | {"needs": list(needs)} | verdict),
     )
 

@@ -6,9 +6,8 @@ import shutil
 import signal
 import subprocess
 import tempfile
-import time
 from collections.abc import Coroutine, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -19,14 +18,16 @@ import uvloop
 from rich.console import Console
 from typer import Argument, Option
 
-from galewatch.cli.lab.check import CORES, last_verdict
+from galewatch.cli.lab.check import CORES, WORKERS, last_verdict
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench import figures, report
 from galewatch.lab.bench.assignment import Share, processes_needed
 from galewatch.lab.bench.limits import interrupted_after, patience_s
 from galewatch.lab.bench.local import other_builds_environment
-from galewatch.lab.bench.run import Layout, Timing, run_local, run_remote
+from galewatch.lab.bench.meeting import Meeting
+from galewatch.lab.bench.remote import Remote, replay_for_first, run_first, run_other
+from galewatch.lab.bench.run import Layout, Timing, run_local
 from galewatch.lab.bench.scenarios import REASONER, Scenario, make_plan
 from galewatch.lab.bench.target_process import TargetMode
 from galewatch.lab.bench.usage import gauge, measure_processes, of_machines
@@ -34,7 +35,7 @@ from galewatch.lab.check.record import Record
 from galewatch.lab.check.report import render
 from galewatch.lab.check.verdict import Verdict
 from galewatch.lab.fleet.inventory import Fleet
-from galewatch.lab.fleet.workload import ROLLOUTS, SPIKES, SPIKES_MAX
+from galewatch.lab.fleet.workload import BURST_FACTOR, ROLLOUTS, SPIKES, SPIKES_MAX
 
 Seed = Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the reasoner's draws.")]
 Scale = Annotated[float, Option(help="The fleet's size. 1 is 40,000 services and 60,000 events/s.")]
@@ -83,6 +84,13 @@ def bench(
         float | None, Option(min=1, help="Events/s offered. Default: by scale, or 6,000,000 for throughput.")
     ] = None,
     storms: Annotated[int | None, Option(min=0, help="How many storms. Default: the scenario's.")] = None,
+    burst: Annotated[float, Option(min=1, help="How many times the events a storm sends.")] = BURST_FACTOR,
+    struck: Annotated[
+        float, Option(min=0, max=1, help="The share of the groups that a storm strikes.")
+    ] = 1.0,
+    read_back: Annotated[
+        float, Option(min=0, max=1, help="The share of the stored events to compare with what was sent.")
+    ] = 1.0,
     spikes: Spikes = SPIKES,
     rollouts: Rollouts = None,
     named: Named = True,
@@ -120,8 +128,13 @@ def bench(
     shard: Annotated[
         str, Option(metavar="I/N", help="Send this share of the load.", rich_help_panel=_REMOTE)
     ] = "1/1",
-    start_at: Annotated[
-        float | None, Option(help="The Unix time at which all shards start.", rich_help_panel=_REMOTE)
+    meet: Annotated[
+        str | None,
+        Option(
+            metavar="HOST:PORT",
+            help="Where the first load machine serves the record to all other machines.",
+            rich_help_panel=_REMOTE,
+        ),
     ] = None,
     avoid_members: Annotated[
         bool,
@@ -133,8 +146,8 @@ def bench(
     share, layout = _parse_shard(shard), Layout(nodes, tls, program, policy)
     if columns and avoid_members:
         raise InvalidInput("with --columns the Python client chooses the machines: leave out --avoid-members")
-    if client is None and (share.count > 1 or start_at or target or avoid_members):
-        raise InvalidInput("--target, --shard, --start-at and --avoid-members need --client")
+    if client is None and (share.count > 1 or meet or target or avoid_members):
+        raise InvalidInput("--target, --shard, --meet and --avoid-members need --client")
     if client is not None and reasoner != REASONER:
         raise InvalidInput("a running cluster's reasoner was set by `galewatch init`, and cannot be set here")
     if client is not None and layout != Layout():
@@ -143,8 +156,10 @@ def bench(
         raise InvalidInput("--tls rewrites the cluster's settings, which another build may not read")
     if client is not None and scenario.has_faults:
         raise InvalidInput(f"{scenario} stops machines, which needs a local cluster: leave out --client")
-    if share.count > 1 and not (start_at and keep):
-        raise InvalidInput("--shard needs --start-at and --keep")
+    if share.count > 1 and not meet:
+        raise InvalidInput("--shard needs --meet")
+    if read_back < 1 and (program or policy):
+        raise InvalidInput("--read-back needs this build and its default policy, so no --program or --policy")
     plan = make_plan(
         scenario,
         seed=seed,
@@ -162,32 +177,27 @@ def bench(
         outages=outages,
         fleet_outage=fleet_outage,
         rare_shapes=rare_shapes,
+        burst_factor=burst,
+        struck_share=struck,
+        read_back=read_back,
     )
     processes = processes or min(CORES, processes_needed(plan.workload, plan.flood_per_s, share.count))
     mode = TargetMode(*parse_address(target or "127.0.0.1:0"), settle, accept_early)
+    meeting = Meeting(*parse_address(meet, "--meet")) if meet else None
     # Not the system's temporary folder: that may be in memory, where a sync costs nothing.
     with workspace(keep, Path.cwd()) as folder:
-        if client is None:
+        record = folder / "record"
+        remote = client and Remote(client, share, meeting, mode if target else None, avoid_members)
+        if not remote:
             run_until_signalled(run_local(plan, folder, mode, processes, _say, layout))
+            bench_report(record, json, program)
+        elif meeting and share.index > 0:
+            run_until_signalled(run_other(plan, record, remote, processes, _say))
+            replay_for_first(record, meeting, WORKERS)
         else:
-            served = mode if target else None
-            run_until_signalled(
-                run_remote(
-                    plan,
-                    folder,
-                    served,
-                    processes,
-                    _say,
-                    client=client,
-                    shard=share,
-                    start=start_at,
-                    avoid_members=avoid_members,
-                )
-            )
-        if share.count > 1:
-            _say("Gather every shard's record/seen files on the first, and run `galewatch bench-report`.")
-        else:
-            bench_report(folder / "record", json, program)
+            with meeting.serving(record) if meeting else nullcontext():
+                run_until_signalled(run_first(plan, record, remote, processes, _say))
+                bench_report(record, json)
 
 
 def bench_report(
@@ -226,18 +236,17 @@ def bench_inventory(
 def bench_usage(
     name: Annotated[str, Argument(help="This machine's name in the cluster.")],
     pid: Annotated[int, Argument(min=1, help="The process id of its `galewatch node`.")],
-    start_at: Annotated[float, Option(help="The Unix time at which the benchmark starts.")],
-    duration: Annotated[float, Option(min=1, help="The benchmark's, in seconds.")] = 120.0,
+    meet: Annotated[str, Option(metavar="HOST:PORT", help="The benchmark's.")],
 ) -> None:
-    """Measure one of a benchmark's separate machines, and print that for `bench-report`."""
+    """Measure one of a benchmark's separate machines, and deliver that to the first load machine."""
     if not psutil.pid_exists(pid):
         raise InvalidInput(f"there is no process {pid}")
-    gauge_s = gauge()
-    if start_at < time.time():
-        raise InvalidInput(f"the start time passed {time.time() - start_at:.0f} s ago")
-    usage = uvloop.run(measure_processes(lambda: of_machines({name: pid}), start_at, start_at + duration))
+    meeting, gauge_s = Meeting(*parse_address(meet, "--meet")), gauge()
+    start = meeting.await_start()
+    end = start.time + start.duration_s
+    usage = uvloop.run(measure_processes(lambda: of_machines({name: pid}), start.time, end))
     usage.gauge_s = gauge_s
-    typer.echo(msgspec.json.encode(usage))
+    meeting.put(f"usage/{name}.json", msgspec.json.encode(usage))
 
 
 def check_run(record: Path, program: Path | None = None) -> tuple[Verdict, figures.Figures]:
@@ -308,7 +317,7 @@ def _parse_shard(text: str) -> Share:
     return Share(int(match[1]) - 1, int(match[2]))
 
 
-def parse_address(text: str) -> tuple[str, int]:
+def parse_address(text: str, option: str = "--target") -> tuple[str, int]:
     if not (match := re.fullmatch(r"(.+):([0-9]{1,5})", text)) or int(match[2]) > 65_535:
-        raise InvalidInput(f"--target {text!r} is not HOST:PORT")
+        raise InvalidInput(f"{option} {text!r} is not HOST:PORT")
     return match[1], int(match[2])

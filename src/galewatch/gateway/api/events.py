@@ -178,12 +178,22 @@ async def get_log(request: web.Request) -> web.Response:
         position = (await backend.log.status()).expired.position + 1
     limit = query_limit(request, 1000, LOG_LIMIT_MAX)
     stop = min(position + limit, head_of(request).position + 1)
-    page, book = bytearray(), LabelBook()
+    page, book, has_events = bytearray(), LabelBook(), query_number(request, "events", 1, 0, 1)
     async with backend.log_readers:
         while position < stop and len(page) < LOG_PAGE_BYTES_MAX and request.transport:
             for entry in await backend.log.entries_at(position, stop - position):
                 end = min(stop, entry.last + 1)
-                if position < end and len(page) < LOG_PAGE_BYTES_MAX:
+                if position >= end or len(page) >= LOG_PAGE_BYTES_MAX:
+                    continue
+                if entry.kind is Kind.EVENTS and not has_events:
+                    line = {
+                        "position": position,
+                        "time": entry.time,
+                        "type": "events",
+                        "count": end - position,
+                    }
+                    page += _lines.encode_lines([line])
+                else:
                     lines, reached = await _render(backend, entry, position, end, book)
                     page += lines
                     if reached < end and "from" not in request.query:  # The page starts after this entry.
@@ -193,7 +203,7 @@ async def get_log(request: web.Request) -> web.Response:
                             f"the labels of position {reached} were stored earlier, and have expired under"
                             f" retention_s. The next entry starts at {entry.last + 1}"
                         )
-                    position = end
+                position = end
         if "zstd" in map(str.strip, request.headers.get("Accept-Encoding", "").split(",")):
             response = lines_response(await asyncio.to_thread(zstandard.compress, page, 1))
             response.headers["Content-Encoding"] = "zstd"

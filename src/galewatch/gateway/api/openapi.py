@@ -118,6 +118,7 @@ OPERATIONS = {
         media=LINES,
         from_=_FROM,
         limit=("integer", f"Up to {events.LOG_LIMIT_MAX}."),
+        events=("integer", "0 gives one line of the type `events`, with a `count`, for each run of events."),
     ),
     "GET /v1/decisions": _read(
         "Decisions in commit order",

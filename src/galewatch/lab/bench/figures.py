@@ -18,11 +18,18 @@ from galewatch.lab.bench.run import Timing
 from galewatch.lab.bench.scenarios import Plan
 from galewatch.lab.bench.usage import Peak, Usage
 from galewatch.lab.check.api import Status
-from galewatch.lab.check.record import Answer, Batch, DecisionsRead, PagerCall, Patched, Record, StatusRead
+from galewatch.lab.check.record import (
+    Answer,
+    Batch,
+    DecisionsRead,
+    PagerCall,
+    Patched,
+    Record,
+    Scripted,
+    StatusRead,
+)
 from galewatch.lab.check.verdict import Need, Verdict
 from galewatch.lab.fleet.blame import Blame
-from galewatch.lab.fleet.churn import Churn
-from galewatch.lab.fleet.intent import scripted
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.series import QUIET_PERIOD_S
 
@@ -240,17 +247,15 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
         wait_s = knowable.get(need.target, 0) - need.since
         return need.time_to_decision - (wait_s if 0 < wait_s <= QUIET_PERIOD_S else 0)
 
-    newcomers = Churn.of(script).failing_hosts
+    (intent,) = record.all(Scripted)
+    newcomers = intent.targets.difference(names)
     acted_on = {
         decision.number: decision.action
         for read in record.all(DecisionsRead)
         for decision in read.decisions
         if decision.outcome == "act" and decision.action is not None
     }
-    stories, intent = (
-        {names[incident.subject]: incident.story for incident in script.incidents},
-        scripted(script),
-    )
+    stories = {names[incident.subject]: incident.story for incident in script.incidents}
     unscripted = Counter(
         stories.get(each.target, "none") for each in acted_on.values() if not intent.allows(each)
     )

@@ -46,6 +46,7 @@ class Load:
         columns: bool = False,
         drain_s: float = 30.0,
         avoided: tuple[str, ...] = (),
+        keeps_evidence: bool = False,
     ) -> None:
         """`flood_per_s` adds healthy traffic, as JSON Lines or `columns`.
 
@@ -53,7 +54,7 @@ class Load:
         """
         with uncollected():
             self._assignment = Assignment(workload, shard, flood_per_s, columns)
-        self._job = Job([], [], workload.end_s + drain_s, columns, client, record, avoided)
+        self._job = Job([], [], workload.end_s + drain_s, columns, client, record, avoided, keeps_evidence)
         self._count, self._start = processes, 0.0
         self._patience_s = patience_s(workload, flood_per_s)
         script = self._assignment.script

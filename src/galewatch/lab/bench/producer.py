@@ -17,10 +17,12 @@ import numpy as np
 
 from galewatch.lab.bench.courier import ColumnCourier, Courier
 from galewatch.lab.check.api import batch_digest
+from galewatch.lab.check.reading.history import acknowledgements
 from galewatch.lab.check.record import Batch
-from galewatch.lab.fleet.feed import Feed
+from galewatch.lab.check.sent import Excerpt
+from galewatch.lab.fleet.feed import Feed, Taken
 from galewatch.lab.fleet.script import FIRST_SAMPLE_AFTER_S
-from galewatch.lab.fleet.workload import Floats, Ints, Pace, Workload
+from galewatch.lab.fleet.workload import Pace, Workload
 
 TICK_S = 0.05
 BACKLOG_BATCH_EVENTS = 20_000
@@ -72,13 +74,27 @@ class Producer:
 
     def batches(self) -> Iterator[Batch]:
         """Digests cost more than rendering, so they are taken after the run, from a second rendering."""
+        for batch, events in self._sent_again():
+            body = self.feed.render(*events)
+            yield msgspec.structs.replace(batch, count=body.count(b"\n"), digest=batch_digest(body))
+
+    def excerpts(self) -> Iterator[Excerpt]:
+        """Gives the acknowledged events of the subjects that stir."""
+        for batch, (rows, endings, times) in self._sent_again():
+            kept = np.flatnonzero(self.feed.stirs[rows])
+            if len(kept) and (stored := acknowledgements(batch)):
+                yield Excerpt(
+                    stored[0].first + kept, self.feed.render(rows[kept], endings[kept], times[kept])
+                )
+
+    def _sent_again(self) -> Iterator[tuple[Batch, Taken]]:
         feed = self._unsent.fork()
         for number, (cut, batch) in enumerate(self._cuts):
             for rollback in self._rollbacks.get(number, ()):
                 feed.roll_back(*rollback)
-            body = feed.render(*self._take(feed, cut))
+            events = self._take(feed, cut)
             if batch is not None:
-                yield msgspec.structs.replace(batch, count=body.count(b"\n"), digest=batch_digest(body))
+                yield batch, events
 
     def _schedule(self) -> Iterator[Cut]:
         times = np.arange(self._offset * TICK_S, self._workload.end_s, TICK_S)
@@ -91,7 +107,7 @@ class Producer:
             yield Cut(float(times[first]), float(beats[stop - 1]))
             first = stop
 
-    def _take(self, feed: Feed, cut: Cut) -> tuple[Ints, Ints, Floats]:
+    def _take(self, feed: Feed, cut: Cut) -> Taken:
         rows, endings, beats = feed.take(cut.until_beat)
         return rows, endings, self._start + self._pace.seconds(beats)
 
@@ -115,7 +131,7 @@ class Flooder(Producer):
             yield Cut(scheduled_s, until_beat)
             scheduled_s = max(scheduled_s + self._interval_s, time.time() - self._start)
 
-    def _take(self, feed: Feed, cut: Cut) -> tuple[Ints, Ints, Floats]:
+    def _take(self, feed: Feed, cut: Cut) -> Taken:
         rows, endings, beats = feed.take(cut.until_beat)
         age_s = (cut.until_beat - beats) / self._beats_per_batch * self._interval_s
         return rows, endings, self._start + cut.scheduled_s - age_s

@@ -4,6 +4,7 @@ import asyncio
 import enum
 import time
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -11,7 +12,7 @@ from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.check.record import Fault, write_seen
-from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, SPIKES, Burst, Workload
+from galewatch.lab.fleet.workload import BURST_FACTOR, CHANGES_PER_S, ROLLOUTS, SPIKES, Burst, Workload
 
 REASONER = ReasonerSettings(error=0.05)
 """The one behind every reported figure."""
@@ -53,6 +54,12 @@ class Plan(msgspec.Struct, frozen=True):
     """None for a cluster that someone else set up."""
     flood_per_s: float = 0.0
     columns: bool = False
+    read_back: float = 1.0
+    """The share of the events that are read back from the log. The checker takes the rest from the load."""
+
+    @property
+    def log(self) -> Literal["whole", "outline"]:
+        return "outline" if self.read_back < 1 else "whole"
 
 
 def make_plan(
@@ -73,6 +80,9 @@ def make_plan(
     outages: int | None = None,
     fleet_outage: bool = False,
     rare_shapes: bool = False,
+    burst_factor: float = BURST_FACTOR,
+    struck_share: float = 1.0,
+    read_back: float = 1.0,
 ) -> Plan:
     flooding = scenario is Scenario.THROUGHPUT
     if changes_per_s is None:
@@ -88,7 +98,13 @@ def make_plan(
     duration_s = duration_s or (20.0 if flooding else 120.0)
     storms = int(scenario.has_storm) if storms is None else storms
     bursts = tuple(
-        Burst((number + 1 / 3) * duration_s / storms, hard=scenario.is_hard) for number in range(storms)
+        Burst(
+            (number + 1 / 3) * duration_s / storms,
+            factor=burst_factor,
+            hard=scenario.is_hard,
+            struck_share=struck_share,
+        )
+        for number in range(storms)
     )
     workload = Workload(
         seed,
@@ -108,7 +124,7 @@ def make_plan(
         rare_shapes=rare_shapes,
     )
     flood_per_s = max(0, (events_per_s or FLOOD_PER_S) - workload.event_rate) if flooding else 0
-    return Plan(scenario, workload, reasoner, flood_per_s, columns)
+    return Plan(scenario, workload, reasoner, flood_per_s, columns, read_back)
 
 
 async def inject_faults(plan: Plan, cluster: LocalCluster, record: Path, start: float) -> None:

@@ -27,6 +27,7 @@ from galewatch.lab.bench.producer import Flooder, Producer
 from galewatch.lab.check.api import Patch
 from galewatch.lab.check.client import listings
 from galewatch.lab.check.record import write_seen
+from galewatch.lab.check.sent import SentSet, write_excerpts, write_set
 from galewatch.lab.fleet.churn import Change
 
 REQUEST_TIMEOUT_S = 5.0
@@ -42,6 +43,8 @@ class Job(msgspec.Struct, frozen=True):
     client: Path
     record: Path
     avoided: tuple[str, ...]
+    keeps_evidence: bool
+    """Whether it leaves a sender's set in the record, because the log will not be read back whole."""
 
 
 class Rollback(msgspec.Struct, frozen=True):
@@ -142,6 +145,12 @@ def main() -> None:
         sys.exit(str(errors.exceptions[0]))
     for producer in _senders(job):
         write_seen(job.record, producer.name, producer.batches())
+    if job.keeps_evidence and job.producers:
+        for producer in job.producers:
+            write_excerpts(job.record, producer.name, producer.excerpts())
+        subjects = [subject for producer in job.producers for subject in producer.feed.stirring]
+        names = [producer.name for producer in job.producers]
+        write_set(job.record, SentSet(names[0], subjects, names))
 
 
 if __name__ == "__main__":

@@ -81,10 +81,20 @@ class RecordingClient:
         return read
 
     async def page(
-        self, machine: str, start: int, limit: int, timeout_s: float = TIMEOUT_S, packed: bool = False
+        self,
+        machine: str,
+        start: int,
+        limit: int,
+        timeout_s: float = TIMEOUT_S,
+        packed: bool = False,
+        outline: bool = False,
     ) -> tuple[Call, bytes]:
         """Entries as they came, or `packed` with zstd. This one request is not written down."""
-        url = self._urls[machine] / "log" % {"from": start, "limit": limit}
+        url = (
+            self._urls[machine]
+            / "log"
+            % ({"from": start, "limit": limit} | ({"events": 0} if outline else {}))
+        )
         return await self._call(machine, url, timeout_s=timeout_s, packed=packed)
 
     async def decisions(self, machine: str, after: int, limit: int, wait_s: int = 0) -> DecisionsRead:

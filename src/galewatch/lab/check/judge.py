@@ -20,6 +20,7 @@ from galewatch.lab.check.reading.stamps import read_stamps
 from galewatch.lab.check.record import Excuse, Record, uncollected
 from galewatch.lab.check.replay.replay import Replay
 from galewatch.lab.check.replay.shares import replayed_in_shares
+from galewatch.lab.check.slices.replaying import replayed_in_slices
 from galewatch.lab.check.verdict import Verdict
 
 
@@ -31,8 +32,11 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     history = History(record, log, findings)
     stamps = read_stamps(record, log, history)
     outages = Outages(record, stamps)
-    replay = Replay(log, history, outages, record.all(Excuse), record.run.target == "shadow")
-    found = replayed_in_shares(replay.run, log, workers)
+    if record.run.log == "outline":
+        found = replayed_in_slices(record, log, history, workers)
+    else:
+        replay = Replay(log, history, outages, record.all(Excuse), record.run.target == "shadow")
+        found = replayed_in_shares(replay.run, log, workers)
     findings.add(found.findings)
     check_saved(record, log, history, findings)
     check_once(record, log, history, found.taken, findings)
@@ -53,7 +57,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
         broken=dict(findings.broken),
         judged=dict(findings.judged),
         entries=log.head,
-        events=int(log.is_event.sum()),
+        events=log.head - len(log.contents.records),
         outcomes=dict(Counter(decision.outcome for decision in history.decisions)),
         action_states=dict(Counter(view.state for view in history.states.values())),
         faults=dict(Counter(fault.kind for fault in outages.faults)),
@@ -61,4 +65,5 @@ def judge(record: Record, workers: int = 1) -> Verdict:
         needs=found.needs,
         look_alikes=found.look_alikes,
         wrong=sorted(found.wrong),
+        events_read=log.contents.events_read if record.run.log == "outline" else None,
     )

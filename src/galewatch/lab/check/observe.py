@@ -1,13 +1,15 @@
 """Watches every machine of a cluster from outside, and completes the record when the run is over."""
 
 import asyncio
+import math
 import random
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Literal, Self, TypeVar
 
+import msgspec
 import zstandard
 
 from galewatch.client.access import Access
@@ -15,19 +17,28 @@ from galewatch.errors import Unavailable
 from galewatch.lab.check.api import Decision, Status
 from galewatch.lab.check.checks.live import ACTION_END_S
 from galewatch.lab.check.client import TIMEOUT_S, RecordingClient, listings
-from galewatch.lab.check.record import Call, write_page, write_seen
+from galewatch.lab.check.record import Call, LogRead, write_page, write_seen
 
 STATUS_EVERY_S = 0.25
 UNFOLLOWED_STATUS_EVERY_S = 1.0
 RETRY_AFTER_S = 0.05
 DECISIONS_PER_READ = 1000
 PAGE_ENTRIES = 100_000
+SAMPLE_PAGE_ENTRIES = 10_000
+"""Dozens of batches, so that few lie across the edge of a sampled page."""
 PAGE_TIMEOUT_S = 60.0
 GIVE_UP_S = 120.0
 READERS_EACH = 2
 """For each machine."""
 
 Read = TypeVar("Read", bound=Call)
+
+Part = Literal["log", "sample"]
+
+
+class _Line(msgspec.Struct):
+    position: int
+    count: int = 1
 
 
 class Observer:
@@ -49,6 +60,8 @@ class Observer:
         self._random = random.Random(0)
         self._watched: deque[str] = deque()
         """In the order of their turns."""
+        self._probed: set[int] = set()
+        """The numbers of the sample's pages that a probe has read from. They are always read back."""
 
     async def __aenter__(self) -> Self:
         self._session = self._access.session(TIMEOUT_S)
@@ -67,8 +80,10 @@ class Observer:
         """The highest head that a machine last reported."""
         return max((view.head or 0 for view in self.statuses.values() if view), default=0)
 
-    async def collect(self) -> None:
-        """Waits for actions to end, then stores the decisions, their states and the whole log.
+    async def collect(self, share: float = 1.0) -> None:
+        """Waits for actions to end, then stores the decisions, their states and the log.
+
+        If `share` is less than 1, it stores the log's outline, and that share of its pages, drawn at random.
 
         The cluster goes on deciding meanwhile. So the decisions are read first, then the states, and the
         log last: whatever one of them mentions is then in the next.
@@ -85,8 +100,12 @@ class Observer:
         await self._read_to_end()
         await self._running([*running, *_action_ids(self.decisions[known:])])
         head = await self._find_head()
-        starts = iter(range(1, head + 1, PAGE_ENTRIES))
-        await asyncio.gather(*(self._download(starts, head) for _ in range(self._readers)))
+        await self._download(range(1, head + 1, PAGE_ENTRIES), PAGE_ENTRIES, head, "log", outline=share < 1)
+        if share < 1:
+            starts = range(1, head + 1, SAMPLE_PAGE_ENTRIES)
+            drawn = random.SystemRandom().sample(range(len(starts)), math.ceil(share * len(starts)))
+            sampled = (1 + page * SAMPLE_PAGE_ENTRIES for page in sorted({*drawn, *self._probed}))
+            await self._download(sampled, SAMPLE_PAGE_ENTRIES, head, "sample", outline=False)
         self._flush()
 
     async def reread_decisions(self, machine: str) -> None:
@@ -142,11 +161,20 @@ class Observer:
         """Reads the newest entries, which a stale machine lacks, and old ones, which a wiped one lacks."""
         while machine in self._watched:
             await asyncio.sleep(self._probe_every_s)
-            await self.client.log(machine, max(1, self.head - 20), 200)
-            await self.client.log(machine, self._random.randint(1, max(1, self.head)), 200)
+            for start in max(1, self.head - 20), self._random.randint(1, max(1, self.head)):
+                await self._read_log(machine, start, 200)
             await self.client.decisions(machine, self._random.randint(0, len(self.decisions)), 5)
             if recent := _action_ids(self.decisions[-50:]):
                 await self.client.action(machine, self._random.choice(recent))
+
+    async def _read_log(self, machine: str, start: int, limit: int) -> LogRead:
+        read = await self.client.log(machine, start, limit)
+        if read.count:
+            first, last = (
+                (position - 1) // SAMPLE_PAGE_ENTRIES for position in (start, start + read.count - 1)
+            )
+            self._probed.update(range(first, last + 1))
+        return read
 
     async def _stop_watching(self) -> None:
         for watcher in self._watchers:
@@ -196,32 +224,40 @@ class Observer:
         """The head by a linearizable read. A status is only one machine's own view."""
         head = max(0, self.head - 1)
         while True:
-            read = await self.insist(lambda machine: self.client.log(machine, head + 1, PAGE_ENTRIES))
+            read = await self.insist(lambda machine: self._read_log(machine, head + 1, PAGE_ENTRIES))
             head += read.count
             if read.count < PAGE_ENTRIES:
                 return head
 
-    async def _download(self, starts: Iterator[int], head: int) -> None:
-        """A page of long texts comes in several parts, since an answer's bytes are bounded too."""
-        for start in starts:
-            position, stop = start, start + PAGE_ENTRIES
-            while position < min(stop, head + 1) and (count := await self._download_part(position, stop)):
-                position += count
+    async def _download(self, starts: Iterable[int], size: int, head: int, part: Part, outline: bool) -> None:
+        """A page of long texts comes in several pieces, since an answer's bytes are bounded too."""
+        queue = iter(starts)
 
-    async def _download_part(self, start: int, stop: int) -> int:
-        """Returns how many entries came."""
+        async def reader() -> None:
+            for start in queue:
+                position, stop = start, min(start + size, head + 1)
+                while position < stop and (
+                    count := await self._download_piece(position, stop, part, outline)
+                ):
+                    position += count
+
+        await asyncio.gather(*(reader() for _ in range(self._readers)))
+
+    async def _download_piece(self, start: int, stop: int, part: Part, outline: bool) -> int:
+        """Returns how many positions came."""
         page = b""
 
         async def fetch(machine: str) -> Call:
             nonlocal page
-            call, page = await self.client.page(machine, start, stop - start, PAGE_TIMEOUT_S, packed=True)
+            call, page = await self.client.page(machine, start, stop - start, PAGE_TIMEOUT_S, True, outline)
             return call
 
         await self.insist(fetch)
-        if not page:
+        if not (text := page and await asyncio.to_thread(zstandard.decompress, page)):
             return 0
-        await asyncio.to_thread(write_page, self._record, start, page)
-        return (await asyncio.to_thread(zstandard.decompress, page)).count(b"\n")
+        await asyncio.to_thread(write_page, self._record, start, page, part)
+        last = msgspec.json.decode(text[text.rfind(b"\n", 0, -1) + 1 :], type=_Line)
+        return max(0, last.position + last.count - start)
 
 
 def _action_ids(decisions: list[Decision]) -> list[str]:

@@ -6,12 +6,16 @@ A record is a folder:
     seen/WRITER.jsonl     observations, one a line, in any order; one file for each writing process
     log/FIRST.jsonl.zst   the whole log as `/v1/log` gave it at the end, a page a file
 
+If the log is too large for that, `log` has only its outline, with no events. `sample` then has some whole
+pages, and `sent` has the evidence, as `sent.py` describes.
+
 Times are Unix times on the recorder's clock unless they are called log time. An HTTP `status` of 0
 means that no answer came.
 """
 
 import contextlib
 import gc
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -35,6 +39,10 @@ from galewatch.lab.check.api import (
 )
 from galewatch.lab.check.policy import REFERENCE, Policy
 
+DELIVERY_S_MAX = 1800.0
+"""How long one load machine waits for another. The slowest step, at a hundred times, takes minutes."""
+LOOK_EVERY_S = 0.2
+
 
 class Run(msgspec.Struct, frozen=True):
     format: Literal[1]
@@ -47,6 +55,8 @@ class Run(msgspec.Struct, frozen=True):
     """Whether the cluster's pages were recorded."""
     policy: Policy = REFERENCE
     """The one that the cluster began with."""
+    log: Literal["whole", "outline", "slice"] = "whole"
+    """What the record's pages hold: every entry, all but the events, or only what bears on some subjects."""
 
 
 class Call(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -309,7 +319,9 @@ class Record:
 
     run: Run
     seen: Sequence[Observation]
-    log: Sequence[Page]
+    log: Iterable[Page]
+    sample: Sequence[Page] = ()
+    folder: Path | None = None
 
     def all(self, kind: type[Kind]) -> list[Kind]:
         return [seen for seen in self.seen if type(seen) is kind]
@@ -318,15 +330,16 @@ class Record:
     @uncollected()
     def load(cls, folder: Path) -> "Record":
         run = _load(folder / "run.json", msgspec.json.Decoder(Run).decode)
-        seen = list(_observations(sorted((folder / "seen").glob("*.jsonl"))))
-        return cls(run, seen, sorted((folder / "log").glob("*.jsonl.zst")))
+        seen = list(load_observations(sorted(folder.glob("seen/*.jsonl"))))
+        log, sample = (sorted(folder.glob(f"{part}/*.jsonl.zst")) for part in ("log", "sample"))
+        return cls(run, seen, log, sample, folder)
 
 
 def load_faults(path: Path) -> list[Fault]:
     return _load(path, msgspec.json.Decoder(Fault).decode_lines)
 
 
-def _observations(paths: list[Path]) -> Iterator[Observation]:
+def load_observations(paths: list[Path]) -> Iterator[Observation]:
     """Equal decisions become one object, since a long run reads each of them dozens of times."""
     decode = msgspec.json.Decoder(Observation).decode_lines
     forms: dict[int, list[Decision]] = defaultdict(list)
@@ -364,7 +377,7 @@ def _reading(path: Path) -> Iterator[None]:
 def start_record(folder: Path, run: Run) -> None:
     if (folder / "run.json").exists():
         raise InvalidInput(f"{folder} already holds a record: name another folder")
-    for part in ("seen", "log"):
+    for part in "seen", "log", "sample", "sent":
         (folder / part).mkdir(parents=True, exist_ok=True)
     (folder / "run.json").write_bytes(msgspec.json.encode(run))
 
@@ -375,8 +388,25 @@ def write_seen(folder: Path, writer: str, observations: Iterable[Observation]) -
         file.write(msgspec.json.Encoder().encode_lines(observations))
 
 
-def write_page(folder: Path, first: int, packed: bytes) -> None:
-    (folder / "log" / f"{first:014}.jsonl.zst").write_bytes(packed)
+def write_page(folder: Path, first: int, packed: bytes, part: Literal["log", "sample"] = "log") -> None:
+    (folder / part / f"{first:014}.jsonl.zst").write_bytes(packed)
+
+
+def write_whole(path: Path, content: bytes) -> None:
+    """Whoever waits for this file never finds a part of it."""
+    path.parent.mkdir(exist_ok=True)
+    (partial := path.with_name(f".{path.name}")).write_bytes(content)
+    partial.replace(path)
+
+
+def await_file(path: Path) -> bytes:
+    """Returns the content of a file that another machine is to deliver."""
+    deadline = time.monotonic() + DELIVERY_S_MAX
+    while not path.exists():
+        if time.monotonic() > deadline:
+            raise InvalidInput(f"no load machine has delivered {path} in {DELIVERY_S_MAX:g} s")
+        time.sleep(LOOK_EVERY_S)
+    return path.read_bytes()
 
 
 def read_page(page: Page) -> bytes:

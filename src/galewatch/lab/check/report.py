@@ -29,7 +29,8 @@ def render(verdict: Verdict) -> Group:
     required = verdict.required
     totals = Table.grid(padding=(0, 2))
     for name, value in {
-        "log": f"{verdict.entries:,} entries, {verdict.events:,} events",
+        "log": f"{verdict.entries:,} entries, {verdict.events:,} events"
+        + (f", of which {verdict.events_read:,} were read back" if verdict.events_read is not None else ""),
         "decisions": _counts(verdict.outcomes),
         "actions": _counts(verdict.action_states),
         "required actions": f"{len(required):,}: {len(verdict.missed):,} missed, "

@@ -67,6 +67,8 @@ class Verdict(msgspec.Struct):
     """Incidents in which an action was admissible and compatible, yet not right."""
     wrong: list[int]
     """The decision that acted on a look-alike, once for each such incident."""
+    events_read: int | None = None
+    """How many of the events were read back and compared with what was sent, if not all."""
 
     @property
     def kept(self) -> bool:

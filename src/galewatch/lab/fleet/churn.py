@@ -86,6 +86,8 @@ class Churn:
                 )  # An instance that moved would take its place's errors along.
         self._latest: dict[int, int] = {}
         """For each series that has moved, its place among the stints."""
+        self._owners: dict[str, int] = {}
+        """For each name that has joined, the subject whose producer sends its events whenever it is used."""
         if workload.changes_per_s and self._services:
             self._add_changes()
         self._add_rollouts()
@@ -233,6 +235,7 @@ class Churn:
             places = [(signal, host) for signal in (Signal.ERROR_RATE, Signal.LATENCY_MS) for host in hosts]
             period = QUIET_PERIOD_S
         phase = float(self._script.series.pace.beats(start_s))
+        owner = self._owners.setdefault(name, like)
         self.stints += [
-            Stint(like, signal, name, host, period, phase, start_s, until_s, bad) for signal, host in places
+            Stint(owner, signal, name, host, period, phase, start_s, until_s, bad) for signal, host in places
         ]

@@ -139,6 +139,16 @@ class Feed:
             [*series.subject[mine], *owners, *(mark.subject for mark in marks)], np.int64
         )
 
+        names, failing = script.fleet.names, churn.failing_hosts if churn else set()
+        self.stirs = script.stirring[self._subject] & (self._subject >= 0)
+        """Whether each row is about a subject that has an incident at some time."""
+        self.stirring = [names[subject] for subject in np.flatnonzero(subjects & script.stirring).tolist()]
+        """The ids of those subjects."""
+        for row, stint in enumerate(stints, len(mine)):
+            if stint.subject in failing:
+                self.stirs[row] = True
+                self.stirring.append(stint.subject)
+
         self._texts = Pieces(
             _series_texts(script, mine)
             + [_opening(stint.signal, stint.subject, stint.host, stint.instance) for stint in stints]

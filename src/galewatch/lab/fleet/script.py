@@ -9,11 +9,12 @@ import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from itertools import accumulate
 from typing import Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.lab.fleet.inventory import Fleet
 from galewatch.lab.fleet.outages import WARM_UP_S, Outages
@@ -140,6 +141,14 @@ class Script:
         """A run asks for its script several times, and a large fleet's takes seconds to write."""
         return Script(workload)
 
+    @cached_property
+    def stirring(self) -> NDArray[np.bool_]:
+        """Whether each subject is in an incident or an outage. No other has a run of bad samples."""
+        stirs = np.zeros(len(self.fleet.names), np.bool_)
+        stirs[[incident.subject for incident in self.incidents]] = True
+        stirs[self.series.subject[[*self.outages.bad, *self.outages.weak]]] = True
+        return stirs
+
     def action(self, subject: int) -> str:
         """The action that this subject's symptom calls for."""
         if subject in self.fleet.hosts:
@@ -182,6 +191,8 @@ class Script:
             self._brief_share = BRIEF_SHARE
 
         groups, striking_s = list(members.values()), STRIKING_SHARE * burst.length_s
+        if burst.struck_share < 1:
+            groups = random.sample(groups, round(burst.struck_share * len(groups)))
         agenda: list[tuple[float, Story, Callable[[], int]]] = [
             (burst.start_s + random.uniform(0, striking_s), strike, partial(draw, services))
             for services in groups

@@ -13,6 +13,7 @@ EVENTS_PER_S = 60_000
 INCIDENTS_PER_S = 10
 CHANGES_PER_S = 100
 ROLLOUTS = 0.25
+BURST_FACTOR = 10.0
 SPIKES, SPIKES_MAX = 0.01, 0.35
 """Drawn independently, and never three in a row, no more than 38% of samples can spike."""
 TAIL_S = 17.0
@@ -24,9 +25,11 @@ class Burst(msgspec.Struct, frozen=True):
 
     start_s: float
     length_s: float = 10.0
-    factor: float = 10.0
+    factor: float = BURST_FACTOR
     hard: bool = False
     """Half as many required actions again. Their incidents come in waves, and crowd into a few groups."""
+    struck_share: float = 1.0
+    """The share of the groups that have an incident, for a lesser storm."""
 
     @property
     def end_s(self) -> float:

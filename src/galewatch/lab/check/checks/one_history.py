@@ -76,7 +76,7 @@ def _check_log_reads(
         if read.count:
             findings.expect(
                 Check.SAME_LOG,
-                read.count <= read.limit and read.digest == log.lines_digest(read.start, read.count),
+                read.count <= read.limit and read.digest == log.contents.lines_digest(read.start, read.count),
                 lambda: f"{read} differs from the final log of {log.head} entries",
             )
         known = history.head_before(read.invoked)

@@ -39,7 +39,7 @@ def check_paged(
 
 def _check_shadows(record: Record, log: Log, outages: Outages, findings: Findings) -> None:
     """Goes by the kind that a page's key names, from the log's first event until that kind leaves shadow."""
-    first = int(log.is_event.argmax())
+    first = log.contents.first_event
     in_shadow: set[str] = set()
     real_from: dict[str, float] = {}
     for controls in log.orders.during(first, log.head):

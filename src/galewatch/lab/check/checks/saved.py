@@ -12,15 +12,13 @@ from galewatch.lab.check.record import Batch, Patched, Record
 
 def check_saved(record: Record, log: Log, history: History, findings: Findings) -> None:
     _check_changes(record, log, findings)
-    unexplained = log.is_event.copy()
-    unexplained[log.copies] = False
     last_seq: dict[str, int] = {}
     free_from = 1
     for answer, batch in history.acknowledged:
         first, name = answer.first, f"batch {batch.seq} of {batch.producer}"
         findings.expect(
             Check.BATCH_KEPT,
-            answer.count == batch.count and log.events_digest(first, batch.count) == batch.digest,
+            answer.count == batch.count and _may_be_at(log, first, batch.count, batch.digest),
             lambda: f"{name}, {batch.count} events, got {answer}, but the log of {log.head} differs there",
         )
         places = {(each.first, each.count) for each in acknowledgements(batch)}
@@ -36,17 +34,34 @@ def check_saved(record: Record, log: Log, history: History, findings: Findings) 
         )
         last_seq[batch.producer] = batch.seq
         free_from = first + batch.count
-        unexplained[first:free_from] = False
 
     in_doubt = Counter((batch.count, batch.digest) for batch in record.all(Batch) if _in_doubt(batch))
-    edges = np.flatnonzero(np.diff(unexplained, append=False)) + 1
-    stretches = [(_explain(log, start, end, in_doubt), end) for start, end in edges.reshape(-1, 2).tolist()]
+    stretches = [(_explain(log, start, end, in_doubt), end) for start, end in _unexplained(log, history)]
     for start, end in stretches or [(0, 0)]:
         findings.expect(
             Check.NOTHING_EXTRA,
             start == end,
             lambda: f"the events from {start} to {end - 1} are no whole batch that is not stored elsewhere",
         )
+
+
+def _may_be_at(log: Log, first: int, count: int, digest: int) -> bool:
+    """Whether the log has events at all those positions, with this digest if they were read back."""
+    if first < 1 or first + count > log.head + 1 or log.contents.records_among(first, count):
+        return False
+    return log.contents.events_digest(first, count) in (digest, None)
+
+
+def _unexplained(log: Log, history: History) -> list[list[int]]:
+    """Returns the start and the end of each stretch of events that no acknowledgement accounts for."""
+    singles = np.array([0, *log.contents.records, *log.copies, log.head + 1], np.int64)
+    firsts = np.array([answer.first for answer, _ in history.acknowledged], np.int64)
+    counts = np.array([batch.count for _, batch in history.acknowledged], np.int64)
+    starts = np.concatenate([singles, firsts[counts > 0]]).clip(max=log.head + 1)
+    order = starts.argsort()
+    reached = np.maximum.accumulate(np.concatenate([singles + 1, (firsts + counts)[counts > 0]])[order])
+    gaps = np.stack([reached[:-1], starts[order][1:]], axis=1)
+    return list(gaps[gaps[:, 0] < gaps[:, 1]].tolist())
 
 
 def _check_changes(record: Record, log: Log, findings: Findings) -> None:
@@ -69,9 +84,12 @@ def _in_doubt(batch: Batch) -> bool:
 
 def _explain(log: Log, start: int, end: int, in_doubt: Counter[tuple[int, int]]) -> int:
     """Uses up batches in doubt to cover events from `start` on, and returns how far they reach."""
+    if log.contents.events_digest(start, end - start) is None:  # Only their number is known.
+        return min(end, start + sum(count for count, _ in in_doubt.elements()))
     counts = sorted({count for count, _ in in_doubt if count})
     while start < end:
-        candidates = ((count, log.events_digest(start, count)) for count in counts if start + count <= end)
+        fitting = (count for count in counts if start + count <= end)
+        candidates = ((count, log.contents.events_digest(start, count) or 0) for count in fitting)
         found = next((candidate for candidate in candidates if in_doubt[candidate] > 0), None)
         if found is None:
             break

@@ -22,13 +22,13 @@ from galewatch.lab.check.api import (
     Retract,
     Service,
     Stop,
-    digest,
     machine_of,
 )
 from galewatch.lab.check.fleet import Series
 from galewatch.lab.check.policy import Signal
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.reading.clock_steps import Tick, steps_among
+from galewatch.lab.check.reading.contents import Contents
 from galewatch.lab.check.reading.controls import Orders
 from galewatch.lab.check.reading.edits import Edits
 from galewatch.lab.check.reading.readers import Meters, Readers
@@ -82,7 +82,7 @@ def _without(page: Columns, entry: SetAside) -> Columns:
 
 
 class Log:
-    """Arrays are indexed by position. Position 0 stands for the empty prefix."""
+    """Position 0 stands for the empty prefix. An outline of the log gives one with no series or samples."""
 
     def __init__(self, record: Record, workers: int, findings: Findings) -> None:
         self.head = 0
@@ -91,7 +91,9 @@ class Log:
         """By service, signal, and instance or else host, and then by date."""
         self.inventory = record.run.inventory
         self.edits = Edits(record)
-        self.series = Series(self.edits.patches, self.edits.policies)
+        self._form = record.run.log
+        self.series = Series([] if self._form == "outline" else self.edits.patches, self.edits.policies)
+        self.contents = Contents()
         self.labels: dict[int, dict[str, str]] = {0: {}}
         """Of each variant."""
         self.blurred: dict[int, list[float]] = {}
@@ -106,13 +108,12 @@ class Log:
         self._stamped_at = [0]
         self._stamps = [-np.inf]
         self._page_starts = [0]
-        self._round_ends: list[int] = []
+        self.round_ends: list[int] = []
         sieve = Sieve(self.series, self.edits.policies)
         sieve.keep_all(self._of_failed_or_vetoed_actions(record))
         notes: list[tuple[int, Note]] = []
         ticks: list[Tick] = []
         set_aside = record.all(SetAside)
-        is_event, lines, events = bytearray(1), bytearray(4), bytearray(4)  # These grow in place.
         for page in scan(Wanted(blocks, noticed - routed, routed), record.log, workers):
             if not len(page.positions):
                 continue
@@ -121,15 +122,22 @@ class Log:
             for entry in set_aside:
                 page = _without(page, entry)
             self._page_starts.append(int(page.positions[0]))
-            sieve.add(*self._follow_edits(page))
+            self.contents.note_records(page)
+            if self._form == "outline":
+                self._follow_outline(page)
+            else:
+                sieve.add(*self._follow_edits(page))
+            if self._form == "whole":
+                self.contents.note_hashes(page)
             self.labels |= page.labels
             self.notices += page.notices
-            self._round_ends += page.round_ends
+            self.round_ends += page.round_ends
             notes += page.notes
             ticks += page.ticks
-            is_event += page.is_event.data
-            lines += page.line_hashes.data
-            events += page.event_hashes.data
+        for page in scan(Wanted([], set(), set()), record.sample, workers if record.sample else 1):
+            self._compare_with_outline(page, findings)
+            self.contents.note_hashes(page)
+        self.notes = notes
         self.samples, self.may_lapse = sieve.finish(self._stamps[-1])
         self._readers.finish(findings)
         self.copies = self._readers.copies
@@ -149,9 +157,36 @@ class Log:
             if isinstance(note, Configure | Enlist | Join | Report)
         ]
         self._recoveries = [(at, note) for at, note in notes if isinstance(note, Report) and note.recoveries]
-        self.is_event = np.frombuffer(is_event, np.bool_)
-        self._line_hashes = np.frombuffer(lines, np.uint32)
-        self._event_hashes = np.frombuffer(events, np.uint32)
+
+    @property
+    def stamps(self) -> list[tuple[int, float]]:
+        """Each position at which log time moves, with the time from there on."""
+        return list(zip(self._stamped_at[1:], self._stamps[1:], strict=True))
+
+    @property
+    def has_routed_signals(self) -> bool:
+        return bool(self._readers.names)
+
+    def _follow_outline(self, page: Columns) -> None:
+        for position, note in page.notes:
+            if isinstance(note, Follow):
+                self.edits.follow(note)
+            elif isinstance(note, Configure | Change):
+                self.edits.read(position, note)
+
+    def _compare_with_outline(self, page: Columns, findings: Findings) -> None:
+        first, count = int(page.positions[0]), len(page.positions)
+        stamps = slice(
+            bisect_right(self._stamped_at, first) - 1, bisect_left(self._stamped_at, first + count)
+        )
+        since = np.searchsorted(self._stamped_at[stamps], page.positions, "right") - 1
+        findings.expect(
+            Check.SAME_LOG,
+            np.array_equal(page.positions, np.arange(first, first + count))
+            and np.array_equal(page.positions[~page.is_event], self.contents.records_among(first, count))
+            and np.array_equal(page.times, np.take(self._stamps[stamps], since)),
+            lambda: f"the {count} entries from {first} on differ from the log's outline",
+        )
 
     def _of_failed_or_vetoed_actions(self, record: Record) -> list[int]:
         """The series of their targets. Even healthy samples tell when such an action may be taken again."""
@@ -225,7 +260,9 @@ class Log:
         return self._page_starts[bisect_right(self._page_starts, position) - 1]
 
     def _extend(self, page: Columns, findings: Findings) -> bool:
-        expected = np.arange(self.head + 1, self.head + 1 + len(page.positions))
+        expected = (
+            page.positions if self._form == "slice" else self.head + 1 + page.counts.cumsum() - page.counts
+        )
         steps = np.diff(page.times, prepend=self._stamps[-1])
         wrong = (page.positions != expected) | (steps < 0)
         at = int(np.argmax(wrong))
@@ -237,7 +274,7 @@ class Log:
             return False
         self._stamped_at += page.positions[steps > 0].tolist()
         self._stamps += page.times[steps > 0].tolist()
-        self.head = int(expected[-1])
+        self.head = int(expected[-1] + page.counts[-1] - 1)
         return True
 
     def recovered_at(self, culprit: Culprit | None, since: int) -> float:
@@ -252,8 +289,8 @@ class Log:
 
     def round_end(self, position: int) -> int:
         """Of the round that holds this position, or one past the head."""
-        index = bisect_left(self._round_ends, position)
-        return self._round_ends[index] if index < len(self._round_ends) else self.head + 1
+        index = bisect_left(self.round_ends, position)
+        return self.round_ends[index] if index < len(self.round_ends) else self.head + 1
 
     def result_ruled_at(self, action: str, position: int) -> str | None:
         """What was reported there, or in the round that ended there. After a failure, gates rule at once."""
@@ -266,9 +303,3 @@ class Log:
         """The first position whose time is at least `time`, or one past the head."""
         index = bisect_left(self._stamps, time)
         return self._stamped_at[index] if index < len(self._stamps) else self.head + 1
-
-    def lines_digest(self, first: int, count: int) -> int:
-        return digest(self._line_hashes[first : first + count])
-
-    def events_digest(self, first: int, count: int) -> int:
-        return digest(self._event_hashes[first : first + count])

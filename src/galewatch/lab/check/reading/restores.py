@@ -4,6 +4,7 @@ A restore may lose the log's end, and then uses its positions and decision numbe
 of that end is taken out of the record. All else is held to every check, before the restore and after it.
 """
 
+import dataclasses
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -35,7 +36,7 @@ def surviving(record: Record) -> Record:
             if decision.action and decision.position <= restore.decided
         }
         seen = [left for each in seen for left in _left_of(each, restore, decided)]
-    return Record(record.run, seen, record.log)
+    return dataclasses.replace(record, seen=seen)
 
 
 def _left_of(seen: Observation, restore: Restore, decided: set[str]) -> Iterator[Observation]:

@@ -5,7 +5,7 @@ No loop here runs Python code for each event: they are all `map`s of functions w
 
 import multiprocessing
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass
 from itertools import compress, repeat
@@ -62,13 +62,17 @@ class _Entry(msgspec.Struct, gc=False):
     time: float
     type: str
     event: Event | None = None
+    count: int = 1
+    """How many positions it stands for. In an outline, a line of the type `events` stands for many."""
 
 
 @dataclass(frozen=True)
 class Columns:
     positions: NDArray[np.int64]
+    counts: NDArray[np.int64]
     times: NDArray[np.float64]
     is_event: NDArray[np.bool_]
+    """Whether each line is an event, or stands for some."""
     round_ends: list[int]
     """The positions of ticks and orders. The gate rules there on the claims and results since the last."""
     line_hashes: Hashes
@@ -86,9 +90,10 @@ class Columns:
 _ENTRIES = msgspec.json.Decoder(_Entry)
 _NOTE = msgspec.json.Decoder(Note)
 _TICKS = msgspec.json.Decoder(Tick)
-_EVENT, _NOTED, _TICK = 1, 2, 3
-_ROUTINE = frozenset({"report", "join", "claim", "result", "steps", "change", "paged"})
-_TYPES = {"event": _EVENT, "tick": _TICK} | {shape.__struct_config__.tag: _NOTED for shape in get_args(Note)}
+_EVENT, _NOTED, _TICK, _EVENTS = 1, 2, 3, 4
+_ROUTINE = frozenset({"report", "join", "claim", "result", "steps", "change", "paged", "events"})
+_TYPES = {"event": _EVENT, "tick": _TICK, "events": _EVENTS}
+_TYPES |= {shape.__struct_config__.tag: _NOTED for shape in get_args(Note)}
 
 
 def scan_page(wanted: Wanted, page: Page) -> Columns:
@@ -135,8 +140,9 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
     ends = [entries[row].position for row in np.flatnonzero(~is_event) if entries[row].type not in _ROUTINE]
     return Columns(
         positions,
+        np.fromiter(map(attrgetter("count"), entries), np.int64, len(entries)),
         times,
-        is_event,
+        is_event | (types == _EVENTS),
         ends,
         hash_lines(lines),
         hashes,
@@ -180,7 +186,7 @@ def _samples(
     return samples
 
 
-def scan(wanted: Wanted, pages: Sequence[Page], workers: int) -> Iterator[Columns]:
+def scan(wanted: Wanted, pages: Iterable[Page], workers: int) -> Iterator[Columns]:
     """The pages' columns in order, holding only a few pages at a time."""
     if workers <= 1:
         yield from (scan_page(wanted, page) for page in pages)

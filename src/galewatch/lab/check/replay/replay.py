@@ -67,12 +67,15 @@ def _of_any_version(rollback: Kind) -> Kind:
 
 
 class Share(NamedTuple):
-    """Of the subjects, by their ids."""
+    """Some of the subjects: one of so many equal shares, or else those with these `ids`."""
 
-    number: int
-    out_of: int
+    number: int = 0
+    out_of: int = 1
+    ids: frozenset[str] | None = None
 
     def has(self, id_: str) -> bool:
+        if self.ids is not None:
+            return id_ in self.ids
         return self.out_of == 1 or crc32(id_.encode()) % self.out_of == self.number
 
 

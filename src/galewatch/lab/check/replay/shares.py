@@ -25,7 +25,7 @@ def replayed_in_shares(run: Callable[[Share], Replayed], log: Log, workers: int)
     count = min(workers, SHARES_MAX)
     parts = _in_processes(run, count) if count > 1 and is_divisible(log) else None
     # A silent host is out of service, which bears on the hosts that it shares a service with.
-    return run(WHOLE) if parts is None or any(part.met_silence for part in parts) else _joined(parts)
+    return run(WHOLE) if parts is None or any(part.met_silence for part in parts) else joined(parts)
 
 
 def is_divisible(log: Log) -> bool:
@@ -68,7 +68,7 @@ def _send(run: Callable[[Share], Replayed], share: Share, sender: Connection) ->
     sender.send(run(share))
 
 
-def _joined(parts: list[Replayed]) -> Replayed:
+def joined(parts: list[Replayed]) -> Replayed:
     findings = Findings()
     for part in parts:
         findings.add(part.findings)
