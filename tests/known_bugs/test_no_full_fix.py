@@ -8,7 +8,6 @@ from yarl import URL
 
 from galewatch.actuators.base import Withheld
 from galewatch.actuators.kubernetes.api import ApiError
-from galewatch.actuators.receivers.messages import Page
 from galewatch.actuators.webhook import Webhook
 from galewatch.evidence.event import Event
 from galewatch.gate import records
@@ -20,9 +19,7 @@ from tests.actuators.kubernetes.fake import FakeServer
 from tests.actuators.kubernetes.scene import action
 from tests.actuators.test_webhook import respond, serving
 from tests.cluster import small_inventory
-from tests.executor.receiver import running_receiver
 from tests.executor.test_permits import ATTEMPT
-from tests.executor.test_receivers import send
 from tests.gate.actions.test_fences import be_away, snapshot
 from tests.gate.rig import Rig
 from tests.gate.test_facts_set_aside import frame_of, is_drained, resume, set_aside
@@ -145,15 +142,6 @@ def test_134_no_call_leaves_after_a_stop(stop_comes):
 
     looks = []
     assert not asyncio.run(calls())
-
-
-@bug("538: every page has the same alertname")
-def test_538_two_pages_fall_in_two_groups_under_alertmanagers_stock_route(tmp_path):
-    with running_receiver() as peer:
-        for page in Page("no version", "", 0), Page("failed drain_host h1", "", 0):
-            send(tmp_path, lambda sender, page=page: sender.page(page), type="alertmanager", url=peer.url)
-    (first,), (second,) = peer.taken
-    assert first["labels"]["alertname"] != second["labels"]["alertname"]
 
 
 @with_control("is_set_aside", False, True, "227: only the facts and notices of such a batch count")

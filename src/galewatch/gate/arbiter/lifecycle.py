@@ -121,8 +121,6 @@ class Lifecycle:
             self._targets.put(key, replace(state, past=tuple(past)))
             self.end(act, "shadow", "all")
         else:
-            if by != AGENT:
-                self._controls.note_persons_action(act.kind)
             self._targets.begin(key, self._with_approval(act), tuple(past))
         return Ordered(act.id, act.kind, act.target, act.params)
 

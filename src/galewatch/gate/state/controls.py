@@ -16,7 +16,6 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.actuators import kubernetes
-from galewatch.actuators.credentials import place_of
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
@@ -79,11 +78,7 @@ class Controls(msgspec.Struct):
     generation_at: int = 0
     """The position at which it began. Whoever saw only an earlier one does not know of the recovery."""
     former_members: tuple[Machine, ...] = ()
-    """`NewGeneration.former_members` of the latest recovery that had any."""
-    former_actuators: tuple[str, ...] = ()
-    """Those that were set then."""
-    taken_over: tuple[str, ...] = ()
-    """Those of them through which a person has since approved or requested an action."""
+    """`NewGeneration.former_members` of the latest take-over that had any. A drill has none."""
     resumed_at: int = 0
     """The position at which actions were last resumed."""
     untagged_generation: int = 0
@@ -158,16 +153,6 @@ class Controls(msgspec.Struct):
         if order.source != self.setting("inventory") or self.following not in (order.replaces, order.session):
             raise Refusal("stale", "the inventory has another source or another follower by now")
         self.follower = order
-
-    def is_former(self, actuator: str) -> bool:
-        """Whether the cluster had it before its recovery. The same credentials get a new name whenever they
-        are set, so only the place can tell."""
-        return any(place_of(one) == place_of(actuator) for one in self.former_actuators)
-
-    def note_persons_action(self, kind: str) -> None:
-        actuator = self.actuator_for(kind) or ""
-        if self.is_former(actuator) and actuator not in self.taken_over:
-            self.taken_over += (actuator,)
 
     def mode(self, kind: str) -> Mode:
         if self.actuator_for(kind) is None:
