@@ -22,7 +22,10 @@ def test_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delive
         return work.Pages(1, [Page("failed h0", "It failed.", {}, 0, number=1)], [], has_pager=True)
 
     async def scenario():
-        machine, cluster = Machine("n1", "localhost", 1, 0, True), SimpleNamespace(id="c", generation=0)
+        machine, cluster = (
+            Machine("n1", "localhost", 1, 0, True),
+            SimpleNamespace(id="c", name="", generation=0),
+        )
         site = SimpleNamespace(machine=machine, folder=tmp_path, data=tmp_path, cluster=cluster)
         pages = paging.Paging(
             site,

@@ -53,8 +53,8 @@ def test_each_page_of_each_cluster_has_its_own_incident_and_a_shadow_has_none(tm
         )
         extra = ["--policy", tmp_path / "policy.yaml"]
         east, west = (
-            running.enter_context(running_cluster(tmp_path / name, actuator=target.url, extra=extra))
-            for name in ("east", "west")
+            running.enter_context(running_cluster(tmp_path / name, actuator=target.url, extra=extra + more))
+            for name, more in (("east", ["--name", "the east"]), ("west", []))
         )
         receivers = {
             "direct": {"type": "pagerduty", "url": duty.url, "routing_key": "direct"},
@@ -81,4 +81,5 @@ def test_each_page_of_each_cluster_has_its_own_incident_and_a_shadow_has_none(tm
         are_open("db1")
         east.send(samples("hw_errors", 50, host="db1") + samples("hw_errors", 50, host="db2"))
         are_open("db2")
+        assert all("[the east] drain_host of db2" in incidents(duty.taken, key)[0] for key in ROUTING_KEYS)
         assert "clean_disk" not in json.dumps(duty.taken)

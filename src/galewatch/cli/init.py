@@ -17,6 +17,7 @@ from galewatch.cluster.config import (
     Chart,
     Cluster,
     ReasonerSettings,
+    check_cluster_name,
 )
 from galewatch.cluster.folder import check_machines, parse_machines, write_cluster, write_file
 from galewatch.discovery import targets
@@ -57,6 +58,7 @@ def init(
     pager: Annotated[
         str | None, Option(metavar="URL", help="A webhook, or Alertmanager's /api/v2/alerts.")
     ] = None,
+    name: Annotated[str | None, Option(help="Names the cluster in every page.")] = None,
     archive: Annotated[str | None, Option(help="A folder or S3 URL for sealed segments.")] = None,
     nodes: Annotated[int | None, Option(help="This many machines on loopback.")] = None,
     base_port: Annotated[int, Option(help="The first of their ports.")] = 7100,
@@ -89,6 +91,8 @@ def init(
     """Write a new cluster's configuration and secrets, and DIR/client.json."""
     if (folder / "cluster.json").exists():
         raise InvalidInput(f"{folder} already holds a cluster: choose another folder")
+    if name is not None:
+        check_cluster_name(name)
     pods = None if chart is None else Chart.parse(chart, base_port)
     if pods and (node or nodes is not None):
         raise InvalidInput("--chart names the machines, so give neither --nodes nor --node with it")
@@ -137,6 +141,7 @@ def init(
         prometheus=settings.prepare(folder, "prometheus", prometheus, parsed) or msgspec.UNSET,
         shadow=shadow or msgspec.UNSET,
         chart=pods or msgspec.UNSET,
+        name=msgspec.UNSET if name is None else name,
     )
     folder.mkdir(parents=True, exist_ok=True)
     write_file(folder / "policy.yaml", policy_text, mode=0o644)

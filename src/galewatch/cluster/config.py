@@ -151,6 +151,13 @@ class ReasonerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """For the zones in turn. With none, the stand-in reasons, and the first five fields describe it."""
 
 
+def check_cluster_name(name: str) -> None:
+    if not re.fullmatch(r"\w[\w .-]{0,39}", name):
+        raise InvalidInput(
+            f"{name!r} cannot name a cluster: use 1 to 40 letters, digits, spaces, '.', '_' and '-'"
+        )
+
+
 class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     format: Literal[1]
     id: str
@@ -175,12 +182,16 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     shadow: bool | msgspec.UnsetType = msgspec.UNSET
     """The first policy's kinds start in shadow mode."""
     chart: Chart | msgspec.UnsetType = msgspec.UNSET
+    name: str | msgspec.UnsetType = msgspec.UNSET
+    """Every page begins with it."""
     drill: bool | msgspec.UnsetType = msgspec.UNSET
     """`recover` began this generation as a drill."""
 
     def __post_init__(self) -> None:
         if not (self.token or self.token_digest):
             raise ValueError("it needs `token` or `token_digest`")
+        if isinstance(self.name, str):
+            check_cluster_name(self.name)
 
     @property
     def lineage(self) -> str:

@@ -319,6 +319,8 @@ class Channel:
         return now - self._shown_at <= FRESH_S or (opens and now - self._stale_since >= UNLISTED_PATIENCE_S)
 
     async def _try(self, step: Step, page: Page) -> NotTaken | None:
+        if cluster_name := self._site.cluster.name:
+            page = replace(page, summary=f"[{cluster_name}] {page.summary}")
         try:
             sender = self._sender
             await {"page": sender.page, "repeat": sender.repeat, "resolve": sender.resolve}[step](page)
