@@ -113,11 +113,13 @@ def test_3028_an_undrain_hands_the_taints_back_to_whoever_applied_them(plane, na
         assert apply(*values) == values
 
 
-@pytest.mark.parametrize("verb", ["execute", "settle"])
-def test_3012_an_attempt_for_another_cluster_is_unsent_and_writes_nothing(plane, name, verb):
+@pytest.mark.parametrize(
+    ("verb", "outcome"), [("execute", Outcome.UNSENT), ("settle", Outcome.CANNOT_SETTLE)]
+)
+def test_3012_an_attempt_for_another_cluster_writes_nothing(plane, name, verb, outcome):
     drain = action("drain_host", name)
     answer = reply(plane, verb, replace(drain, cluster="the-west"))
-    assert answer.outcome == Outcome.UNSENT and "the-west" in answer.note
+    assert answer.outcome == outcome and "the-west" in answer.note
     assert not plane.agent_writes(name)
 
     own = plane.get("namespace/kube-system")["metadata"]["uid"]

@@ -79,13 +79,13 @@ class Kubernetes:
         self._connector = Connector(kubeconfig_path)
 
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
-        return await self._call(attempt, partial(_execute, attempt, self._recognise), permit)
+        return await self._call(partial(_execute, attempt, self._recognise), permit)
 
     async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
-        return await self._call(attempt, partial(_settle, attempt, None), permit)
+        return await self._call(partial(_settle, attempt, None), permit)
 
     async def abort(self, attempt: Attempt, reason: str) -> Reply:
-        return await self._call(attempt, partial(_settle, attempt, reason), unconditionally)
+        return await self._call(partial(_settle, attempt, reason), unconditionally)
 
     async def tend(
         self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
@@ -128,12 +128,12 @@ class Kubernetes:
     async def close(self) -> None:
         self._connector.log_out()
 
-    async def _call(self, attempt: Attempt, work: Callable[[Api], Awaitable[Reply]], permit: Permit) -> Reply:
+    async def _call(self, work: Callable[[Api], Awaitable[Reply]], permit: Permit) -> Reply:
         api = None
         try:
             async with self._connector.session() as api:
                 api.permit = permit
-                reply = await _elsewhere(attempt, api) or await work(api)
+                reply = await work(api)
         except Withheld:
             if not (api and api.may_have_written):
                 raise
@@ -143,20 +143,20 @@ class Kubernetes:
         return dataclasses.replace(reply, note=reply.note[:NOTE_CHARS_MAX])
 
 
-async def _elsewhere(attempt: Attempt, api: Api) -> Reply | None:
-    """Turns away an attempt that may be for another cluster. It is unsent, so it waits and does not fail."""
+async def _why_elsewhere(attempt: Attempt, api: Api) -> str | None:
+    """Says so if the attempt's target was discovered in another cluster than this one."""
     if not attempt.cluster:
         return None
     try:
         served = await cluster_uid(api)
     except ApiError as error:
-        return Reply(
-            Outcome.UNSENT, f"the actuator cannot tell which cluster it serves: {error}", error.wait_s
-        )
-    return None if served == attempt.cluster else Reply(Outcome.UNSENT, mismatch(attempt.cluster, served))
+        raise Unreachable(f"the actuator cannot tell which cluster it serves: {error}") from error
+    return None if served == attempt.cluster else mismatch(attempt.cluster, served)
 
 
 async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Reply:
+    if why := await _why_elsewhere(attempt, api):
+        return Reply(Outcome.UNSENT, why)  # So it waits and pages. A failure would let a ladder climb.
     try:
         change = _change_for(attempt, api)
         return await _despite_conflicts(partial(_make_edit, change, recognise))
@@ -186,6 +186,8 @@ def _without(what: Deleted, attempt: Attempt) -> Reply:
 
 
 async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply:
+    if why := await _why_elsewhere(attempt, api):
+        return Reply(Outcome.CANNOT_SETTLE, why)
     try:
         change = _change_for(attempt, api)
     except Declined:
