@@ -193,6 +193,7 @@ def test_the_slower_server_of_a_pair_clears_too():
 @pytest.mark.parametrize("gap_s", [1.2, 25, 60])
 def test_a_constant_skew_changes_no_run(skew_s, gap_s):
     stage, states = Stage(), []
+    stage.hardware(*[0] * 16, ago_s=-skew_s)  # Until then, a slow clock may be a backlog.
     for value in 50, 50, 0, 50, 50, 50, 0, 0, 0:
         stage.expire(after_s=gap_s)
         stage.hardware(value, gap_s=0, ago_s=-skew_s)

@@ -122,7 +122,7 @@ def test_up_outranks_a_policy_that_declares_one_exporter_a_host(signal):
 
 @each_sort
 @pytest.mark.parametrize("route", ["remote_write", "lines", "otlp"])
-@pytest.mark.parametrize("label", ["instance", "pod"])
+@pytest.mark.parametrize("label", ["container_id", "pod"])
 @pytest.mark.parametrize("follow", ["true", "always"])
 def test_a_series_with_no_job_is_followed_only_if_the_policy_declares_one_exporter_a_host(
     signal, route, label, follow

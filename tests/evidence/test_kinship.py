@@ -82,7 +82,7 @@ def test_the_test_of_a_new_disk_never_ends_that_of_a_silent_one(route, name, suc
 
 @pytest.mark.parametrize(("name", "is_heard", "succeeds"), [("sda", False, True), (LOOK_ALIKE, True, False)])
 def test_a_row_that_an_earlier_release_stored_has_its_kinship_once_it_is_heard(name, is_heard, succeeds):
-    stage = Stage()
+    stage = Stage(edited(ONE_EXPORTER_A_HOST))
     scrape(stage, {disk("sda", "old"): 50}, times=5, gap_s=15)
     send(stage, written, "hw_errors", [50] * is_heard, "sda", "old")
     assert ("clear" in send(stage, written, "hw_errors", [0] * 15, name, "new")) == succeeds

@@ -105,3 +105,14 @@ def test_more_pods_than_there_is_room_for_are_unknown_and_reported(failing):
     stage.expire()
     assert {pod.state for pod in pods(stage)} == {"unknown"}
     assert stage.seen.crowded(stage.time) == [stage.series("error_rate")]
+
+
+@pytest.mark.parametrize(("more", "is_replaced"), [({"container": "app"}, True), ({}, False)])
+def test_a_restarted_containers_series_replaces_that_of_its_last_life(more, is_replaced):
+    """cAdvisor dates its own samples, so the old series gets no stale marker."""
+    stage = Stage()
+    for life, value in [("a", 0.5)] * 4 + [("b", 0)] * 15:
+        stage.time += 15
+        labels = {"pod": "cart-0", "id": f"/kubepods/{life}", "name": life} | more
+        stage.append([Event(stage.time, "error_rate", "cart", "h0", value=value, labels=labels)])
+    assert bool(stage.seen.lost_firing(stage.time)) != is_replaced

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from galewatch.gate.state.controls import Controls
 from galewatch.gateway.api.telemetry import reader_of
 from galewatch.gateway.backend.ups import Ups
 from galewatch.ingest.series import SeriesReader
@@ -17,7 +18,7 @@ TARGET = "job=burnin instance=h7:8080"
 
 class Gateway:
     def __init__(self):
-        self.settings = SimpleNamespace(policy=POLICY, controls=SimpleNamespace(scrape_intervals_s={}))
+        self.settings = SimpleNamespace(policy=POLICY, controls=Controls())
         self.names = SimpleNamespace(directory=new_reader()._directory)
         self.siblings, self.site = SimpleNamespace(ups=Ups()), SimpleNamespace(number=0)
 
@@ -57,3 +58,21 @@ def test_a_look_alike_that_its_instance_disputes_holds_its_host_until_it_ends(up
     assert not site.has_ended("burn_in")
     restart_and_alert(up_at_the_end, is_firing=False)
     assert site.has_ended("burn_in")
+
+
+@pytest.mark.parametrize("knows_at_the_end", [False, True])
+@pytest.mark.parametrize("knows_at_the_start", [False, True])
+@pytest.mark.parametrize(("added", "own"), [("node=h0", "host=h3"), ("host=h0", "node=h3")])
+def test_a_look_alike_that_names_two_hosts_holds_both_until_it_ends(
+    added, own, knows_at_the_start, knows_at_the_end
+):
+    site, target = Site(), "job=burnin instance=10.0.0.7:8080"
+
+    def held_after(value, knows_up):
+        site.reader = SeriesReader(site.world.policy, new_reader()._directory)
+        site.scrape(*[("up", pairs(f"{target} {added}"), 1)] * knows_up)
+        site.scrape(("burn_in", pairs(f"{target} {added} {own}"), value))
+        return [host for host in ("h0", "h3") if site.seen.fact_says(site.series("burn_in", host), 1)]
+
+    assert held_after(1, knows_at_the_start) == (["h3"] if knows_at_the_start else ["h0", "h3"])
+    assert held_after(0, knows_at_the_end) == []

@@ -41,3 +41,12 @@ def test_a_host_that_dies_just_before_an_edit_is_fenced_on_time(changes, dead_fo
 
 def test_a_host_that_a_new_where_may_leave_out_is_not_fenced():
     assert not after_an_edit({"mode!=test": "mode!=spare"}, 3).acted()
+
+
+def test_a_host_that_dies_just_before_its_heartbeats_metric_changes_is_paged_until_it_is_heard():
+    site = after_an_edit({"metric: beat": "metric: pulse"}, 3, "pulse")
+    site.report("pulse", 120, 5, **{f"h{number}": 1 for number in range(1, 6)})
+    (page,) = (page for key, page in site._gate.memory.pages.listed.items() if key.startswith("unheard"))
+    assert not site.acted() and "h0 has sent no" in page.summary and not page.resolved
+    site.report("pulse", 120, 5, **{f"h{number}": 1 for number in range(6)})
+    assert all(page.resolved for page in site._gate.memory.pages.listed.values())

@@ -99,3 +99,12 @@ def test_only_a_scraper_with_no_replica_label_waits_for_lack_of_an_interval(rout
         gateway.sample(route, "errors_count", 50, 10, **labels)
         states.append(gateway.states()["bad"])
     assert 10 * states.index("firing") == wait_s
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_newest_run_that_a_repeat_or_an_undo_rests_on_holds_three_scrapes(seed):
+    interval_s, _, times_s = scrapers(random.Random(seed))
+    gateway = gateway_with(interval_s)
+    for at_s in times_s:
+        if scrape(gateway, at_s, 50) == "firing":
+            assert 1.85 <= (START + at_s - gateway.reading("h0", "bad").dated) / interval_s <= 4

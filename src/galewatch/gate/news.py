@@ -38,6 +38,10 @@ class Silence(msgspec.Struct, frozen=True):
     outlived: list[tuple[str, str]]
     """Likewise of each fact that seems to be over, and still holds an action back."""
     two_clusters: list[Doubt] = []
+    behind: list[tuple[str, str]] = []
+    """The signal and subject of each series that would fire, if its sender were not catching up."""
+    unheard: list[tuple[str, str]] = []
+    """Likewise of each heartbeat that has not come since an edit changed what it is."""
 
 
 class News(msgspec.Struct, array_like=True):
@@ -117,4 +121,6 @@ def _merged_silence(parts: list[Silence]) -> Silence:
         sorted(set(chain.from_iterable(one.crowded for one in parts))),
         sorted(set(chain.from_iterable(one.outlived for one in parts))),
         two_clusters=first_doubts(chain.from_iterable(part.two_clusters for part in parts)),
+        behind=sorted(set(chain.from_iterable(part.behind for part in parts))),
+        unheard=sorted(set(chain.from_iterable(part.unheard for part in parts))),
     )

@@ -26,6 +26,7 @@ from galewatch.ingest.series import (
     ALWAYS_LABELLED,
     COPIED,
     DISPUTED,
+    ENDS_ONLY,
     NO_MATCH,
     PLACED,
     SAMPLED,
@@ -94,7 +95,12 @@ class Collected:
         rows = index.rows(self.series, self.source, unread=self.unread, hashed=hashed)
         if rows.variants is not None:
             variants = variants | rows.variants & MARKS
-        if not all(stay := [not directory.is_leaving(name) for name in rows.unmatched_instances]):
+        ruled_out = [self.series[row] for row in np.flatnonzero(self.traits["flags"] & ENDS_ONLY).tolist()]
+        strangers = {(copy.signal, None, None, copy.tenant) for copy in ruled_out}
+        unmatched = zip(rows.unmatched, rows.unmatched_instances, strict=True)
+        if not all(
+            stay := [key not in strangers and not directory.is_leaving(name) for key, name in unmatched]
+        ):
             keys, instances = compress(rows.unmatched, stay), compress(rows.unmatched_instances, stay)
             rows = msgspec.structs.replace(rows, unmatched=list(keys), unmatched_instances=list(instances))
         provenance.tell_matches_apart(kinships := self.kinships.copy(), variants, rows.series, self.ts)
@@ -237,6 +243,8 @@ class Collector:
         is_fit = (variants & MARKS != GAP) | (
             traits["kinship"] & (provenance.METERED | provenance.DELTA) != 0
         )
+        for row in np.flatnonzero(traits["flags"] & ENDS_ONLY).tolist():
+            is_fit[row] &= not self._reader.holds_back(series[row].signal, value.item(row))
         if not is_fit.all():
             series, traits = list(compress(series, is_fit.tolist())), traits[is_fit]
             ts, value, variants = ts[is_fit], value[is_fit], variants[is_fit]

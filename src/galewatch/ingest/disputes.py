@@ -4,7 +4,8 @@
 who wrote it: Prometheus renames only the labels that clash, and a Collector stamps its own `host.name` on the
 targets that it scrapes. Two things still tell. A target's `up` has exactly the labels that the scraper adds,
 and a Collector's receiver names its target in a way of its own. Where neither does, the series is *disputed*:
-it is stored with no subject, and a person is paged. But see `Dispute.has_one_candidate`.
+it is stored with no subject, and a person is paged. A fact can only hold actions back, so it is stored
+for both subjects.
 
 Each gateway goes by the `up` series that it has seen itself: see `scrape_targets.py`.
 """
@@ -16,7 +17,7 @@ from typing import NamedTuple
 
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.scrape_targets import ScrapeTargets, target_of
-from galewatch.ingest.subjects import Reading
+from galewatch.ingest.subjects import Reading, Subjects
 from galewatch.policy.aliases import without_port
 from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, spelt
 from galewatch.policy.schema import Labels, Subject
@@ -42,16 +43,14 @@ class Dispute(NamedTuple):
     of: Subject
     labels: str
     """The two that disagree, for a person."""
-    has_one_candidate: bool
-    """An `up` can only confirm the host that it names, or leave the dispute. A fact, which can only hold
-    actions back, is then stored for that host. Its end goes there too, whatever has been heard by then."""
+    rivals: Rivals
 
     def notice(self, signal: str) -> tuple[str, str]:
         """The key and the text of the page."""
         return f"disputed {signal}", (
             f"The labels {self.labels} disagree about the {self.of} that a series of {signal[:100]!r} is"
-            " about, so it leads to no action. Drop the wrong one, or leave it out of the policy's `labels`."
-            " If a scraper adds one of them, sending its target's `up` may be enough to tell"
+            " about, so it leads to no action. Send `up`, which shows the labels that a scraper added."
+            " Or drop the wrong label, in the sender or the query, or leave it out of the policy's `labels`"
         )
 
 
@@ -90,10 +89,24 @@ class Referee:
         if not (rivals := judge(reading, of_point)):
             return None
         shown = " and ".join(f"{key}={reading.labels[key][:100]!r}" for key in rivals)
-        key, rival = rivals
-        has_one_candidate = rival == reading.roles.address and rival.count(EXPORTED) <= key.count(EXPORTED)
         about: Subject = "tenant" if of == "tenant" else "host"
-        return Dispute(target_of(reading.labels), about, shown, has_one_candidate)
+        return Dispute(target_of(reading.labels), about, shown, rivals)
+
+    def rival_readings(
+        self, of: Subject, subjects: Subjects, labels: dict[str, str], of_point: tuple[str, ...]
+    ) -> Iterator[Reading]:
+        """If a series is disputed: its reading as it stands, and one without each of the two labels."""
+        reading = subjects.reading(dict(labels), of_point)
+        if not (dispute := self.judge(of, reading, of_point)):
+            return
+        roles, consulted = reading.roles, reading.consulted
+        for left_out in None, *dispute.rivals:
+            rival = Reading(roles, self._directory, dict(labels))
+            rival.consulted += consulted
+            for role in ("tenant", "namespace") if of == "tenant" else ("host", "node", "address"):
+                if getattr(roles, role) == left_out:
+                    rival.forget(role)
+            yield rival
 
     def _about_tenant(self, reading: Reading, of_point: tuple[str, ...]) -> Rivals | None:
         """An `exported_namespace` outranks a `tenant` only if the scraper added that."""

@@ -22,15 +22,16 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.clusters import cluster_of
 from galewatch.evidence.event import Event
+from galewatch.evidence.facts.facts import rules_of
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.subject_tables import HASHER
-from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS, TargetNumbers
+from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS, TargetNumbers, unscraped
 from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped, variant
 from galewatch.evidence.sums import COUNT_LABELS, LIVE_SERIES
 from galewatch.ingest import limits, site_match
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee
-from galewatch.ingest.subjects import NOBODY, Reading, Subjects, first
+from galewatch.ingest.subjects import NOBODY, Named, Reading, Subjects, first
 from galewatch.native.events import NAMES, HashTable, greatest_at
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import lengthened
@@ -70,6 +71,8 @@ RESTS_ON_UP = 256
 """Its subject, or that of a copy, depends on its target's `up`."""
 DISPUTED = 512
 """It has a `dispute`."""
+ENDS_ONLY = 1024
+"""It is a fact's copy for a subject that `up` has ruled out, and is stored only if it holds nothing back."""
 COUNTED = 1 << 14
 """It is a query's element whose labels count the series under it."""
 
@@ -287,6 +290,8 @@ class SeriesReader:
         self._policy, self._intervals = policy, provenance.Intervals(intervals_s)
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
         self._subjects, self.referee = Subjects(policy.labels, directory), Referee(policy.labels, directory)
+        self._uninformed, self._facts = Referee(policy.labels, directory), rules_of(policy)
+        """A referee that hears no `up`, and the rules of each fact."""
         self._scrapers, self._readers = Scrapers(policy.labels), Readers(policy.signals)
         self._calm = calm_values(policy.signals, policy.conditions)
         self._always_labelled = always_labelled_signals(policy)
@@ -309,7 +314,8 @@ class SeriesReader:
             return False
         if intervals_s is not self._intervals.by_job:
             self._intervals = provenance.Intervals(intervals_s)
-        self._policy = policy
+        if policy is not self._policy:
+            self._policy, self._facts = policy, rules_of(policy)
         return True
 
     def inherit(self, earlier: "SeriesReader") -> None:
@@ -447,7 +453,7 @@ class SeriesReader:
                 fields.flags, fields.stored_target = fields.flags & ~UP, 0
         else:
             # The signal that goes first is a sampled one if any is, since decoders ask that of it alone.
-            each = [self._read_as(one, record, dict(labels)) for one in signals]
+            each = [meaning for signal in signals for meaning in self._read_as(signal, record, dict(labels))]
             (series, buckets, fields), *others = sorted(each, key=lambda one: not one[2].flags & SAMPLED)
             for copy, its_buckets, its in others:
                 copy.traits, buckets = its.packed(set()), buckets | its_buckets
@@ -468,33 +474,65 @@ class SeriesReader:
         series.traits, series.labels_of_up = fields.packed(buckets), labels_of_up
         return series
 
-    def _read_as(self, signal: str, record: _Record, sent: dict[str, str]) -> _Meaning:
-        """For one of the signals that read it."""
-        declared, (name, origin, text, of_point, scope, known, version, ts) = self._signals[signal], record
+    def _read_as(self, signal: str, record: _Record, sent: dict[str, str]) -> list[_Meaning]:
+        """For one of the signals that read it. A fact that names two subjects has a meaning for each."""
+        declared, of_point, version = self._signals[signal], record.of_point, record.version
         is_counted = bool(declared.query) and LIVE_SERIES in sent
         naming = (
             {key: value for key, value in sent.items() if key not in COUNT_LABELS}
             if is_counted
             else dict(sent)
         )
+        candidates = self._candidates(declared, naming, of_point) if declared.role == "fact" else {}
         named, reading = NOBODY, self._subjects.reading(naming, of_point)
-        reading.ts = ts
+        reading.ts = record.ts
         dispute = self.referee.judge(declared.of, reading, of_point)
         flags, version = RESTS_ON_UP * reading.rests_on_up, version if reading.lasts else _NEVER
         if dispute:
             flags, version = flags | DISPUTED, _NEVER
-        if not dispute or (declared.role == "fact" and dispute.has_one_candidate):
+        else:
             named, reading = self._subjects.read(declared.of, reading, of_point)
-        if not any(named):
+        subjects = [(named, reading, flags)] if any(named) else []
+        for other, its_reading in candidates.items():
+            if other != named:
+                subjects.append((other, its_reading, flags if dispute else flags | ENDS_ONLY))
+        if not any(named) and not (dispute and candidates):
             series, _, fields = self._unplaced(record, sent, signal, declared)
             # These were found not to be its subject, and the gate would take them for it.
             series.service, series.host, series.tenant = None if dispute else series.service, None, None
             series.instance = reading.pod_name() if declared.of == "instance" and not dispute else None
             series.dispute, fields.version = dispute, version
             fields.flags |= flags
-            return series, buckets_of(reading.consulted), fields
+            return [(series, buckets_of(reading.consulted), fields)]
+        meanings = []
+        for subject, its_reading, its_flags in subjects:
+            series, fields = self._placed(signal, record, dict(sent), subject, its_reading)
+            series.dispute, fields.version = dispute, version
+            fields.flags |= its_flags | COUNTED * is_counted
+            meanings.append((series, buckets_of([*reading.consulted, *its_reading.consulted]), fields))
+        return meanings
+
+    def _candidates(
+        self, declared: Signal, labels: dict[str, str], of_point: tuple[str, ...]
+    ) -> dict[Named, Reading]:
+        """The subjects that a fact may be about, if only an `up` can tell which. A gateway that has heard
+        none stores the fact for all of them. So its end must reach them all, whatever this one knows."""
+        candidates: dict[Named, Reading] = {}
+        for reading in self._uninformed.rival_readings(declared.of, self._subjects, labels, of_point):
+            named, read = self._subjects.read(declared.of, reading, of_point)
+            if any(named) and (declared.of == "tenant" or named[1] in self._directory.hosts):
+                candidates.setdefault(named, read)
+        return candidates
+
+    def holds_back(self, signal: str, value: float) -> bool:
+        """Whether a fact's value holds some action back."""
+        return value in self._facts[signal].holding
+
+    def _placed(
+        self, signal: str, record: _Record, sent: dict[str, str], named: Named, reading: Reading
+    ) -> tuple[Series, _Fields]:
+        declared, (name, origin, text, of_point, scope, known, _, _) = self._signals[signal], record
         fields = _fields_of(record, sent, declared, self._targets)
-        fields.flags, fields.version = fields.flags | flags | COUNTED * is_counted, version
         fields.cluster = site_match.mark_under(self._match, cluster_of(sent))
         if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
@@ -507,7 +545,11 @@ class SeriesReader:
             # One logger may report a fault and another its end, so only facts are told apart by theirs.
             own_scope = scope if origin != Origin.PLAIN or declared.role == "fact" else b""
             own_name = name if name != (declared.metric or signal) else None
-            fields.variant, fields.kinship = self._variant_of(declared, reading, origin, own_name, own_scope)
+            fields.variant, fields.kinship, address = self._variant_of(
+                declared, reading, origin, own_name, own_scope
+            )
+            if origin != Origin.ALERT and (declared.of == "host" or declared.role == "fact"):
+                fields.stored_target = fields.stored_target or unscraped(address)
             fields.kinship |= known & provenance.SCRAPE if declared.role == "sample" else 0
         service, host, tenant, instance = named
         series = Series(
@@ -521,7 +563,6 @@ class SeriesReader:
             None,
             instance,
         )
-        series.dispute = dispute
         fields.flags |= PLACED | SAMPLED if declared.role == "sample" else PLACED
         fields.size = limits.bytes_in((*named, text))
         if declared.rate_s or declared.split_by:
@@ -534,21 +575,20 @@ class SeriesReader:
         fields.kinship |= known & provenance.OF_LABELS | provenance.of_otlp(sent, of_point, scope)
         series.packed = _pack_labels(sent)
         fields.packed_size = len(series.packed)
-        return series, buckets_of(reading.consulted), fields
+        return series, fields
 
     def _variant_of(
         self, declared: Signal, reading: Reading, origin: Origin, name: str | None, scope: bytes
-    ) -> tuple[int, int]:
-        """And its kinship. Both are hashes of the labels that did not name its subject."""
+    ) -> tuple[int, int, dict[str, str]]:
+        """And its kinship. Both are hashes of the labels that did not name its subject. Last come those of
+        them that say where its sender runs."""
         labels = reading.labels
         replica = labels.pop(reading.roles.replica, None) if reading.roles.replica else None
         if name:  # Several metrics or alerts may be one signal.
             labels[NAME] = name
-        scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
-        if declared.of == "host":
-            scraper |= {key: labels.pop(key) for key in self._scrapers.users_among(labels)}
+        scraper, address = self._scrapers.take(labels, declared.of == "host", reading.roles.scraper)
         which = variant(origin, labels, replica, scraper)
-        return scoped(which, scope) if scope else which, kinship(labels, scope)
+        return scoped(which, scope) if scope else which, kinship(labels, scope), address
 
     def _unplaced(
         self, record: _Record, labels: dict[str, str], signal: str, reader: Signal | None

@@ -142,7 +142,7 @@ static inline bool lacks_interval(const struct rule *rule, int64_t variant, doub
 }
 
 // How far apart two samples must be dated to be two readings. It is never inferred from the samples.
-static inline double interval_of(const struct rule *rule, int64_t variant, double discovered_s) {
+HOT double interval_of(const struct rule *rule, int64_t variant, double discovered_s) {
     if (ORIGIN(variant) == PLAIN) return rule->is_queried ? rule->scrape_s : 0;
     if (lacks_interval(rule, variant, discovered_s)) return rule->assumed_scrape_s;
     return discovered_s ? discovered_s : rule->scrape_s;
@@ -153,27 +153,23 @@ static inline double least_gap(double interval_s) {
     return interval_s - larger(0.01 * interval_s, smaller(0.1 * interval_s, BUSY_JITTER_S));
 }
 
-// Whether the run has the samples and the span that the rule asks for, with its last sample at `ts`.
-static inline bool is_long_enough(const struct machine *m, const struct rule *rule, double ts) {
-    return m->count >= samples_toward(rule, m->leads) && ts - m->first_ts >= span_toward(rule, m->leads) - ROUNDING_S;
-}
-
 // How long the run must last to hold as many scrapes as the rule asks for samples.
-static inline double span_of_scrapes(const struct machine *m, const struct rule *rule, int64_t variant) {
+HOT double span_of_scrapes(const struct machine *m, const struct rule *rule, int64_t variant) {
     const double interval_s = interval_of(rule, variant, m->discovered_s);
     return interval_s > ONE_WRITER_S ? least_gap((samples_toward(rule, m->leads) - 1) * interval_s) : 0;
 }
 
-// Whether the run is enough to change the state.
+// Whether the run, with its last sample at `ts`, is enough to change the state.
 static inline bool is_whole(const struct machine *m, const struct rule *rule, int64_t variant, double ts) {
-    return is_long_enough(m, rule, ts) && ts - m->first_ts >= span_of_scrapes(m, rule, variant);
+    const double span_s = larger(span_toward(rule, m->leads), span_of_scrapes(m, rule, variant));
+    return m->count >= samples_toward(rule, m->leads) && ts - m->first_ts >= span_s - ROUNDING_S;
 }
 
-// When the newest whole run began, for a rule with a span. The run in progress ends at `ts`, and is long enough.
+// When the newest whole run began, if it must last for `span_s`. The run in progress ends at `ts`, and is whole.
 // If the row no longer has that sample's date, this is early by at most the run's longest gap.
-static inline double start_of_span(const struct machine *m, const struct rule *rule, const double *ts) {
+static inline double start_of_span(const struct machine *m, const struct rule *rule, const double *ts, double span_s) {
     const int64_t gaps = samples_toward(rule, m->leads) - 1;
-    const double latest = *ts - span_toward(rule, m->leads) + ROUNDING_S;
+    const double latest = *ts - span_s + ROUNDING_S;
     for (int64_t back = gaps; back <= rule->earlier && back < m->count; back++)
         if (ts[-back] <= latest) return ts[-back];
     const double start = larger(m->first_ts, smaller(latest - m->longest_gap_s, *ts - gaps * (double)m->longest_gap_s));
@@ -223,15 +219,16 @@ static inline bool step_out_of(struct machine *m, const struct rule *rule, int64
 // Takes any other sample. True if the run is whole and agrees with the state.
 static inline bool step_in_run(struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
     const int leads = m->leads;
-    const bool is_timed = span_toward(rule, leads) > 0, leads_away = leads != NEITHER && leads != m->state;
+    const double span_s = larger(span_toward(rule, leads), span_of_scrapes(m, rule, variant));
+    const bool is_timed = span_s > 0;
     m->longest_gap_s = is_timed && m->count > 1 ? larger(m->longest_gap_s, gap_before(ts)) : 0;
-    if (leads_away && is_whole(m, rule, variant, *ts)) {
+    if (leads == NEITHER || !is_whole(m, rule, variant, *ts)) return false;
+    if (leads != m->state) {
         become(m, leads, *ts);
         m->proof_first = m->first_position, m->proof_last = m->last_position, m->window = 0;
     }
-    if (leads != m->state || !is_long_enough(m, rule, *ts)) return false;
     const int64_t samples = samples_toward(rule, leads);
-    if (is_timed) m->dated = start_of_span(m, rule, ts);
+    if (is_timed) m->dated = start_of_span(m, rule, ts, span_s);
     else if (samples - 1 <= rule->earlier) m->dated = ts[1 - samples];
     else m->dated = m->first_ts, m->count = 0;  // Runs too long to look back on go end to end.
     return true;
@@ -261,8 +258,9 @@ HOT void step(
     if (position > m->last_position) m->last_position = position;
     m->count += m->count < UINT16_MAX;
     // A short cut for nearly every sample. `step_in_run` would do the same.
-    if (rule->is_usual && leads == m->state && !m->stands_in) {
-        m->longest_gap_s = 0, m->window = 0;
+    const double span_s = span_of_scrapes(m, rule, variant);
+    if (rule->is_usual && leads == m->state && !m->stands_in && (!span_s || *ts - ts[1 - rule->samples] >= span_s)) {
+        m->longest_gap_s = span_s && m->count > 1 ? larger(m->longest_gap_s, gap_before(ts)) : 0, m->window = 0;
         if (m->count >= rule->samples) m->dated = ts[1 - rule->samples];
     } else {
         step_by_rule(m, rule, variant, ts, value);

@@ -8,7 +8,7 @@ import msgspec
 from galewatch.native.layouts import ALWAYS, PATTERN, RATE
 from galewatch.native.succession import MOVES
 from galewatch.native.table import Rule
-from galewatch.policy.schema import Condition, Policy, Threshold
+from galewatch.policy.schema import QUERY_EVERY_S, Condition, Policy, Threshold
 
 DEFAULT_SCRAPE_S = 60.0
 """Prometheus's default interval."""
@@ -102,7 +102,7 @@ def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[
         scrape_s=policy.scrape_interval_s or 0.0,
         assumed_scrape_s=assumed_scrape_s(policy),
         is_queried=bool(declared.query),
-        late_s=LATE_S + (declared.every_s or 0.0) if declared.query else LATE_S,
+        late_s=LATE_S + (declared.every_s or QUERY_EVERY_S) if declared.query else LATE_S,
         unknown_after_s=policy.unknown_after_s,
         window_s=declared.window_s,
         exporters_move=declared.of in ("host", "instance"),

@@ -17,6 +17,7 @@ STRANGERS_MIN = 6
 STRANGERS_FOR_S = 30.0
 """They must also go on for this long, since one scrape may well bring many new variants."""
 BEHIND_PAGE_S = 60.0
+UNHEARD_PAGE_S = 86400.0
 LONG_AGO = 1.0
 _PIECE = 8192
 """Columns for so many instances stay in the cache, and need no fresh pages."""
@@ -63,6 +64,18 @@ def behind(tables: Tables, time: float) -> list[int]:
     series, for_s = tables.world.series, min(BEHIND_PAGE_S, tables.world.policy.unknown_after_s / 2)
     slots = ((signal, table.behind(time, for_s)) for signal, _, table in tables)
     return sorted({number for signal, found in slots for number in series[signal][found].tolist()})
+
+
+def unheard(tables: Tables, time: float) -> list[int]:
+    """The heartbeats that are overdue, and were last heard before an edit changed what they are. Such a
+    subject has no row to fire in, since it may have been left out on purpose."""
+    found = set[int]()
+    for condition, table in tables.of_silence.items():
+        due = time - table.rule.silent_for_s
+        slots = table.recorded_at_least("heard", due - UNHEARD_PAGE_S)
+        slots = slots[(table.first[slots] == 0) & (table.recorded("heard", slots) < due)]
+        found.update(tables.world.series[tables.world.policy.conditions[condition].signal][slots].tolist())
+    return sorted(found)
 
 
 def crowded(tables: Tables, time: float) -> list[int]:

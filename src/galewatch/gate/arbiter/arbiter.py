@@ -4,6 +4,7 @@ import msgspec
 
 from galewatch.evidence.deploys.redeploys import Repeat
 from galewatch.gate import records
+from galewatch.gate.arbiter import series_pages
 from galewatch.gate.arbiter.aftermath.aftercare import Aftercare
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
 from galewatch.gate.arbiter.aftermath.ladders import Ladders
@@ -186,25 +187,18 @@ class Arbiter:
             signal, subject = loss.signal, loss.subject
             rollbacks = self.targets[target_key("service", subject)].rollbacks
             if not any(rollback.time >= loss.fired_ts for rollback, pretended in rollbacks if not pretended):
-                summary = f"A series of {signal} on {subject} stopped reporting while it was firing"
+                summary = series_pages.LOST.format(signal=signal, subject=subject)
                 causes[f"silence {signal}\n{subject}"] = Cause(f"lost {signal}", summary, {"target": subject})
-        for signal, subject in silence.crowded:
-            summary = (
-                f"Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label "
-                "differs on every sample, or it has too many series. Drop that label. Or they are totals "
-                "under ever new start times, which may or may not be resets: send deltas, or keep one start"
-            )
-            causes[f"silence crowded {signal}\n{subject}"] = Cause(
-                f"crowded {signal}", summary, {"target": subject}
-            )
-        for signal, subject in silence.outlived:
-            summary = (
-                f"An action on {subject} is held back only by a series of {signal} that is silent or in "
-                "doubt. If that fact is over, say so under the same labels, or retract it"
-            )
-            causes[f"silence outlived {signal}\n{subject}"] = Cause(
-                f"outlived {signal}", summary, {"target": subject}
-            )
+        for key, text, found in (
+            ("crowded", series_pages.CROWDED, silence.crowded),
+            ("outlived", series_pages.OUTLIVED, silence.outlived),
+            ("behind", series_pages.BEHIND, silence.behind),
+            ("unheard", series_pages.UNHEARD, silence.unheard),
+        ):
+            for signal, subject in found:
+                causes[f"silence {key} {signal}\n{subject}"] = Cause(
+                    f"{key} {signal}", text.format(signal=signal, subject=subject), {"target": subject}
+                )
         has_match = self._controls.setting("match") is not None
         for is_quiet, subject in silence.two_clusters:
             if not (is_quiet and has_match):  # The site's own cluster may say nothing until there is a fault.

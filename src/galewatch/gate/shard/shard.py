@@ -591,4 +591,6 @@ class Shard:
             sorted(set(crowded)),
             sorted(set(outlived)),
             two_clusters=seen.clusters.targets_in_doubt(self.owns),
+            behind=sorted({subject_of(series, seen) for series in silence.behind(seen.tables, time)}),
+            unheard=sorted({subject_of(series, seen) for series in silence.unheard(seen.tables, time)}),
         )

@@ -1,0 +1,26 @@
+"""The texts of the pages about one subject's series. Each names the input that would settle its doubt."""
+
+LOST = (
+    "A series of {signal} on {subject} stopped reporting while it was firing. If its exporter has moved,"
+    " send `up`, or set `follow_exporters: always`"
+)
+CROWDED = (
+    "Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label differs on"
+    " every sample, or it has too many series. Drop that label. Or they are totals that may or may not have"
+    " been reset. If they keep falling, set `scrape_interval_s`. If their start times keep changing, send"
+    " deltas"
+)
+OUTLIVED = (
+    "An action on {subject} is held back only by a series of {signal} that is silent or in doubt. If that"
+    " fact is over, say so under the same labels, or retract it. Send `up` to show that its exporter answers"
+    " or has moved"
+)
+BEHIND = (
+    "{signal} on {subject} reads bad, but its sender is still catching up with a backlog, so newer samples"
+    " may say otherwise. Nothing is done until they come. Prometheus's `sample_age_limit` shortens such a"
+    " wait"
+)
+UNHEARD = (
+    "{subject} has sent no {signal} since an edit changed that signal, so its silence leads to no action."
+    " It may be dead, or may not send the new series. If it is left out on purpose, this page ends in a day"
+)
