@@ -1,4 +1,7 @@
-"""What a sender says after its fast clock has been put back is taken for a lagging copy."""
+"""What a sender says after its fast clock has been put back is taken for a lagging copy.
+
+This is a limit: the two have the same dates. `fast_clock` pages while the clock is still fast.
+"""
 
 from tests.evidence.facts.test_facts import state, under
 from tests.evidence.stage import Stage

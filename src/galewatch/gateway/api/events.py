@@ -41,6 +41,7 @@ from galewatch.gateway.http.http import (
     read_json,
 )
 from galewatch.gateway.intake.columns import Columns, numbers_of
+from galewatch.gateway.intake.fast_clocks import warn_if_ahead
 from galewatch.gateway.intake.intake import BODY_BYTES_MAX
 from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
 from galewatch.log.ledger.basis import Basis, Outdated
@@ -96,6 +97,7 @@ async def post_events(request: web.Request) -> web.Response:
         except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
             if not (stored := await first_answer(basis)):
                 raise
+        await warn_if_ahead(backend, rows)
         return Stored(stored.first, batch.count - count_copies(rows.kinships))
 
     async def first_answer(basis: Basis) -> Stored | None:

@@ -32,6 +32,7 @@ from galewatch.gateway.http.http import (
     authorize_sender,
     current_names,
 )
+from galewatch.gateway.intake.fast_clocks import warn_if_ahead
 from galewatch.gateway.intake.intake import Intake
 from galewatch.ingest import site_match
 from galewatch.ingest.alertmanager import decode_alerts
@@ -199,5 +200,6 @@ async def store(backend: Backend, intake: Intake, sender: int, collected: Collec
             rows = collected.rows(backend.names.index, backend.names.directory)
             stored = await intake.store_rows(sender, rows, Batch(len(collected.series)), collected.size)
         collected.labelling.confirm(stored.first)
+        await warn_if_ahead(backend, rows)
     for key, summary in collected.notices.items():
         await backend.warn(key, summary)
