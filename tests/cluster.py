@@ -86,8 +86,13 @@ class Cluster(LocalCluster):
             raise
 
     def json(self, method, path, body=None, **options):
-        """For a request that must succeed. A resume or a mode names the head, as a client's does."""
-        if path == "/v1/resume" or (path == "/v1/mode" and body["mode"] != "shadow"):
+        """For a request that must succeed. An order that may lift another names the head, like a client's."""
+        is_timed_hold = path == "/v1/hold" and "expires_s" in body
+        if (
+            path in ("/v1/resume", "/v1/release")
+            or is_timed_hold
+            or (path == "/v1/mode" and body["mode"] != "shadow")
+        ):
             body = {"prefix": self.json("GET", "/v1/head", on=options.get("on"))["position"]} | (body or {})
         status, text = self.ask(method, path, body, **options)
         assert status == 200, text

@@ -93,7 +93,11 @@ def test_an_action_whose_target_left_waits_for_a_person(console, cluster):
     cluster.json("PATCH", "/v1/inventory", {"remove": {"hosts": ["spare"]}})
     console.sign_in(cluster.access["token"])
     console.shows("#waiting", "drain_host spare\nIts target left the inventory")
-    console.click("#waiting button", "It ran")
+    console.click("#waiting button", "No effect is left")
+    console.shows("#confirm", "it never ran, or you have undone all that it did")
+    console.await_confirm_button()
+    console.click("#confirm-back", "Go back")
+    console.click("#waiting button", "It is done")
     console.confirm()
     eventually(lambda: not cluster.json("GET", "/v1/overview")["departed"], "it to be resolved")
 
@@ -209,3 +213,28 @@ def test_no_machine_is_green_while_the_pages_own_gateway_hangs(console, cluster)
         console.shows("#banners", "This page is out of date: this machine has yet to answer")
         assert console.all("[data-state=ready]") == []
     console.shows("#health", "n2 is ready")
+
+
+def test_the_dialogs_say_what_an_order_would_take_away(console, cluster):
+    """Bugs 3002 and 3003."""
+    eventually(lambda: galewatch(cluster, "status").code == 0, "the cluster to decide")
+    other = ok(cluster, "token", "create", "second", "--role", "operate").strip()
+    ok(cluster, "stop", "-m", "migration", "--token", other)
+    ok(cluster, "stop", "-m", "incident")
+    ok(cluster, "hold", "--rack", "r7", "-m", "new switch")
+    console.sign_in(cluster.access["token"])
+    console.shows("#banners", "second stopped all actions: migration\nadmin stopped all actions: incident")
+    console.click("#switch button", "Resume")
+    console.shows("#confirm-title", "Lift all 2 stops? second: migration · admin: incident")
+    console.confirm()
+    eventually(lambda: not cluster.json("GET", "/v1/controls")["stops"], "both stops to be lifted")
+
+    console.open("#/controls")
+    console.shows("#holds", "new switch")
+    console.click("#hold", "Place a hold")
+    console.click("[name=by] option", "A rack")
+    console.all("[name=which]")[0].send_keys("r7")
+    console.shows("#replaces", "admin: new switch · Until released")
+    console.confirm()
+    eventually(lambda: any(hold["expires"] for hold in cluster.json("GET", "/v1/controls")["holds"]), "it")
+    ok(cluster, "release", "--rack", "r7")

@@ -35,7 +35,9 @@ def test_an_approver_may_read_and_rule_on_what_awaits_approval_and_nothing_else(
         200
     ] * 3
     assert (cluster.ended(wanted), cluster.ended(unwanted)) == ("done", "cancelled")
-    refused = [f"{first}/cancel", f"{first}/resolve", "/v1/stop", "/v1/mode", "/v1/tokens", "/v1/events"]
+    too_late, text = cluster.ask("POST", f"{first}/cancel", token=token)
+    assert (too_late, b"Its state is done: it ran" in text) == (409, True)
+    refused = [f"{first}/resolve", "/v1/stop", "/v1/mode", "/v1/tokens", "/v1/events"]
     assert {status("GET", "/v1/tokens"), *(status("POST", path, {}) for path in refused)} == {403}
 
 

@@ -209,7 +209,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             went_ts=self.went_ts,
             is_blind=is_unknown and not is_unsettled,
             last_heard=ailments.last_heard(found) if is_unknown and not is_unsettled else QUIET.last_heard,
-            leavers_heard=self.leavers_heard if is_unproven else QUIET.leavers_heard,
+            leavers_heard=self._leavers_heard(found) if is_unproven else QUIET.leavers_heard,
             unsettled_since=min(self.told.unsettled_since, found.time) if is_unsettled else NEVER,
             other_causes=other_causes(found) if symptoms else (),
             look_alike=because,
@@ -229,6 +229,12 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             items=items,
             ailed_ts=self._look(found, shows),
         )
+
+    def _leavers_heard(self, found: Premises) -> float:
+        """A later sample from an instance that has stayed shows just as well that the host was up."""
+        if self.leavers_heard > -math.inf and (heard := ailments.last_heard(found)) < NEVER:
+            return max(heard, self.leavers_heard)
+        return self.leavers_heard
 
     def _is_plainly_well(self, found: Premises) -> bool:
         """For a rollback, as after most deploys. That takes no census to tell."""
