@@ -1,0 +1,63 @@
+# Every kind that takes something out of service has a cap, and a budget counts what it says
+
+## The problem
+
+Model-run testers wrote ordinary runbooks, and the limits that they relied on did not bind.
+
+| bug | what they saw | cause |
+|---|---|---|
+| 3019 | A renamed rollback took 100 of 100 services. With no rule, drains took 40 of 40 hosts | Implied caps were looked up by two kinds' names, and drains had none |
+| 3020 | All three zones were shifted away in 2 s, under a budget that showed "1 of 1" | A budget counted targets, and the zones were parameters of one tenant |
+| 3021 | One zone's outage power-cycled its 100 hosts | The brake wanted 51% of the fleet healthy, and 67% was |
+| 3022 | "unknown field `select`. Did you mean `select`?" | The advice searched the fields of every type of rule |
+
+## Caps
+
+`policy/caps.py` gives a cap by what a kind does: it takes a host out of service, rolls back a deploy, or restricts a tenant until an undo.
+
+**My first guess was too strict, twice.** I gave hosts 15% and at least one, unless the policy had a budget for the *fleet*. Eight of the project's own tests then failed, for two reasons that users would meet too.
+
+| first guess | what went wrong | now |
+|---|---|---|
+| Only a budget for the fleet replaces the cap | A policy that allows 20% of each rack got 15%, from a rule that its writer had never seen | Any declared budget that counts the kind replaces it |
+| At least one host | Under 14 hosts that is one. A host that stays broken holds its place, so it blocked every other repair | Five, but at most half of the hosts, and never fewer than one |
+
+With both changes the eight passed unchanged. A plain `at_least: 5` was no option, since it is no cap for five hosts.
+
+One cap shared by all kinds on hosts would be truer to "15% out of service". But a page would then name one kind for another's actions, and a stuck reboot would block drains. Each kind has its own, as a declared budget would.
+
+Restarts of services and actions on instances get no cap. Nothing in a policy says whether they take anything out of service, and to guess from a name is what this bug was.
+
+The default policy declares all its budgets and has no brake, so the benchmark meets none of this.
+
+## Places in a budget
+
+A target now takes one place for each item that it has in force. With `within_s`, it takes one for each action. Three things still count once, because that is what is true of them or was promised:
+
+- A drain or a throttle with several causes, since the target is drained only once.
+- A host under the implied cap, which is about hosts out of service.
+- A service's rollbacks, each of which reverts another deploy.
+
+The limit is still a share of the *targets*, since nobody knows how many zones or volumes there are.
+
+## Brakes for a rack
+
+A rack's hosts lie in all shards, and a shard that restarts must say the same as one that did not.
+
+| option | |
+|---|---|
+| Each shard sends every rack's counts in every round | Not built. The cost grows with the racks even when all is well |
+| Each shard sends changes | Not built. A halted shard counts without sending, so the sums would drift |
+| **Each shard sends how many hosts are unwell, only for the racks that have any. The arbiter knows each rack's size** | Kept. A healthy fleet sends an empty table |
+
+The arbiter judges only the racks whose counts or hosts changed, or whose brake is about to lift. A rack of fewer than five hosts is never braked, since two ordinary faults would be most of it.
+A pool is named by `Brake.pool_of` from a subject's labels, so other pools than racks need only a way to list their hosts.
+
+## The tests
+
+`tests/gate/actions/test_caps.py` checks at every step of 16 random histories that a budget allows, and shows, exactly its limit. `tests/runbooks/test_rack_brakes.py` does so for racks, while hosts fail, move, change labels and leave.
+`tests/operations/test_restraints.py` has each bug on real processes.
+
+## The cost
+
+A policy that relied on having no cap must now declare `share: 1`. A rack's brake also holds back the repair of a rack in which half of the hosts really are broken, and pages.
