@@ -197,15 +197,16 @@ def test_labels_give_racks_groups_and_tenants(plane):
         eventually(lambda: any("podIP" in pod["status"] for pod in pods_in(plane, "data")), "the pod")
 
     (pod,) = pods_in(plane, "data")
+    cluster = {"galewatch.io/cluster": plane.get("namespace/kube-system")["metadata"]["uid"]}
     instance = Instance("data/db-0", "labelled", "12", aliases=(f"{pod['status']['podIP']}:8080",))
     for query, rack, group, tenant in [
         ("", "east", "storage", "data"),
         ("?rack=absent,row&group=team&tenant=customer", "7", "blue", "acme"),
     ]:
         found = asyncio.run(read_once(plane.actuator_url + query, None))
-        labels = {"customer": "acme", "kubernetes.io/metadata.name": "data"}
+        labels = {"customer": "acme", "kubernetes.io/metadata.name": "data"} | cluster
         assert Tenant(tenant, by_label=bool(query), labels=labels) in found.tenants
-        labels = {"topology.kubernetes.io/zone": "east", "row": "7"}
+        labels = {"topology.kubernetes.io/zone": "east", "row": "7"} | cluster
         assert Host("labelled", rack, ("10.0.0.9",), ready=False, labels=labels) in found.hosts
         (db,) = (service for service in found.services if service.id == "data/db")
         assert (db.group, db.tenant, db.depends_on) == (group, tenant, ("data/disk", "a/b"))

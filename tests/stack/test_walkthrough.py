@@ -67,12 +67,13 @@ def test_a_bad_host_is_drained_once_while_the_leader_dies_and_undrained_when_it_
 
         cluster.wait_ready()
         assert [each for each in cluster.decisions(on=leader) if each["outcome"] == "act"] == [drain, undrain]
-        # Every write that the API server took: the taint, the end of the drain, and the undrain.
+        # Every write that the API server took: the taint, the end of the drain, and the undrain, which
+        # then hands the node's other taints back.
         assert [
             (is_tainted(node), node["metadata"]["annotations"]["galewatch.io/action"])
             for node in plane.agent_writes("node-1")
         ] == [
             (True, f"drain_host {drain['action']['id']}: running"),
             (True, f"drain_host {drain['action']['id']}: done"),
-            (False, f"undrain_host {undrain['action']['id']}: done"),
+            *[(False, f"undrain_host {undrain['action']['id']}: done")] * 2,
         ]
