@@ -15,14 +15,14 @@ Model-run testers wrote ordinary runbooks, and the limits that they relied on di
 
 `policy/caps.py` gives a cap by what a kind does: it takes a host out of service, rolls back a deploy, or restricts a tenant until an undo.
 
-**My first guess was too strict, twice.** I gave hosts 15% and at least one, unless the policy had a budget for the *fleet*. Eight of the project's own tests then failed, for two reasons that users would meet too.
+**My first guess was too strict, twice.** I gave hosts 15% and at least one, unless the policy had a budget for the *fleet*. Nine of the project's own tests then failed, for two reasons that users would meet too.
 
 | first guess | what went wrong | now |
 |---|---|---|
 | Only a budget for the fleet replaces the cap | A policy that allows 20% of each rack got 15%, from a rule that its writer had never seen | Any declared budget that counts the kind replaces it |
 | At least one host | Under 14 hosts that is one. A host that stays broken holds its place, so it blocked every other repair | Five, but at most half of the hosts, and never fewer than one |
 
-With both changes the eight passed unchanged. A plain `at_least: 5` was no option, since it is no cap for five hosts.
+With both changes the nine passed unchanged. A plain `at_least: 5` was no option, since it is no cap for five hosts.
 
 One cap shared by all kinds on hosts would be truer to "15% out of service". But a page would then name one kind for another's actions, and a stuck reboot would block drains. Each kind has its own, as a declared budget would.
 

@@ -1,5 +1,6 @@
 """What each shard tells the arbiter in a round, and how that adds up to what one whole shard would tell."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
 from operator import itemgetter
@@ -60,6 +61,8 @@ class News(msgspec.Struct, array_like=True):
     """For each `brake` rule: how many subjects are healthy, and how many it selects. Every step has it."""
     tallies: dict[Need, Tally | None] = {}
     """In place of `levels`, for needs with symptoms of which only the votes have changed. In any order."""
+    unwell: dict[str, dict[str, int]] = {}
+    """For each `brake` rule that has pools: how many subjects are not healthy, in each pool that has any."""
     departures: dict[Need, list[Item]] = {}
     """The failing instances that have left the inventory, each as the item that names it."""
 
@@ -87,12 +90,20 @@ def merged(news: Sequence[News]) -> News:
         news[0].silence and _merged_silence([one.silence for one in news if one.silence]),
         {name: _sums([one.health[name] for one in news]) for name in news[0].health},
         _joined(one.tallies for one in news),
+        {name: _totals(one.unwell[name] for one in news) for name in news[0].unwell},
         _in_order(one.departures for one in news),
     )
 
 
 def _sums(pairs: list[tuple[int, int]]) -> tuple[int, int]:
     return sum(first for first, _ in pairs), sum(second for _, second in pairs)
+
+
+def _totals(parts: Iterable[dict[str, int]]) -> dict[str, int]:
+    totals = Counter[str]()
+    for part in parts:
+        totals.update(part)
+    return dict(totals)
 
 
 def _joined(parts: Iterable[dict[Need, T]]) -> dict[Need, T]:

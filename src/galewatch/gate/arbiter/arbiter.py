@@ -119,7 +119,7 @@ class Arbiter:
         if news.tallies:
             self.cases.hear_votes(news.tallies)
         if news.health:
-            self._brakes.hear(news.health)
+            self._brakes.hear(news.health, news.unwell)
         if news.hosts:
             self._hear_silent_hosts(set(news.hosts.silent.values()))
         if news.silence:
@@ -247,6 +247,7 @@ class Arbiter:
             else:
                 self.retitled.add(key)  # It may be back, or have other replicas.
         self.commons.follow(change)
+        self._brakes.follow()
         if change.details and self.routing.receivers("pages"):
             self.pages.follow_labels({self.outline.fleet.name_at(of, slot) for of, slot, _ in change.details})
         if self._controls.holds:

@@ -9,7 +9,7 @@ Nothing here is stored. A gate that starts outlines its world again.
 import sys
 from array import array
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import get_args
 
 import msgspec
@@ -83,6 +83,7 @@ class Fleet:
         self.rack_of: dict[str, str] = {}
         self.ready_in_rack = Counter[str]()
         self._hosts_in: dict[str, set[str]] = {}
+        self._changed_racks: set[str] = set()
         self.pool_of: dict[str, str] = {}
         self._services_in: dict[str, set[str]] = {}
         for piece in pieces:
@@ -117,12 +118,15 @@ class Fleet:
                 sort.services[slot] = one.services
         for of, slot, details in change.details:
             self._sorts[of].details[slot] = details
+            if of == "host" and (rack := rack_of.get(self.name_at(of, slot))):
+                self._changed_racks.add(rack)
 
     def _place(self, host: str, rack: str, is_ready: bool) -> None:
         """A host that is not in the inventory has no rack."""
         old, was_ready = self.rack_of.get(host), host not in self.unready_hosts
         if old == rack and was_ready == is_ready:
             return
+        self._changed_racks.update(filter(None, (old, rack)))
         if old:
             del self.rack_of[host]
             self.ready_in_rack[old] -= was_ready
@@ -146,6 +150,18 @@ class Fleet:
     def with_pool(self, service: str) -> list[str]:
         """The service, and those that stand in for it."""
         return sorted(self._services_in[self.pool_of[service]]) if service in self.pool_of else [service]
+
+    @property
+    def racks(self) -> Collection[str]:
+        return self._hosts_in.keys()
+
+    def hosts_in(self, rack: str) -> Collection[str]:
+        return self._hosts_in.get(rack, ())
+
+    def take_changed_racks(self) -> set[str]:
+        """Returns the racks whose hosts, or their hosts' labels, have changed since the last call."""
+        changed, self._changed_racks = self._changed_racks, set()
+        return changed
 
     def name_at(self, of: Target, slot: int) -> str:
         return self._sorts[of].names[slot]

@@ -4,6 +4,7 @@ The tables say whose health may have changed, so a round costs only what it touc
 stored: a count that was kept says the same as a new one would.
 """
 
+from collections import Counter
 from collections.abc import Collection
 
 import numpy as np
@@ -29,6 +30,13 @@ class Health:
         self._is_counted, self._is_healthy = np.zeros((2, 0), np.bool_)
         self._changed: list[Integers] = []
         self._counts = 0, 0
+        self._rule, self.has_pools = rule, rule.per != "fleet"
+        self._pool_of: dict[int, str] = {}
+        """By slot, for a rule that has pools."""
+        self._unwell_in: dict[int, str] = {}
+        """The pool in which each slot is counted as `unwell`."""
+        self.unwell: dict[str, int] = {}
+        """As in `News`, as of the last `count`."""
         self._choose(self._world.topology.live(self._of))
         for table in self._tables:
             table.tell_of_changes(self)
@@ -62,6 +70,10 @@ class Health:
             for name in world.named(of, targets)
         ]
         self._is_counted[slots] = np.array(chosen, np.bool_).take(places)
+        if self.has_pools:  # Its subjects are hosts.
+            own = slots[self._is_counted[slots]]
+            for slot, name in zip(own.tolist(), world.named(of, own), strict=True):
+                self._pool_of[slot] = self._rule.pool_of(world.topology.labels_of(of, name))
         self.before_change(slots)
 
     def count(self, time: float) -> tuple[int, int]:
@@ -73,7 +85,22 @@ class Health:
             worst = np.maximum.reduce([table.health(slots, time) for table in self._tables])
             self._is_healthy[slots] = (worst == HEALTHY) & self._is_counted[slots]
             self._counts = int(np.count_nonzero(self._is_healthy)), int(np.count_nonzero(self._is_counted))
+            if self.has_pools:
+                self._count_pools(slots)
         return self._counts
+
+    def _count_pools(self, slots: Integers) -> None:
+        """Recounts these slots. Most are healthy and were before, and cost no step of Python."""
+        is_unwell = self._is_counted[slots] & ~self._is_healthy[slots]
+        if not (self._unwell_in or is_unwell.any()):
+            return
+        unwell = Counter(self.unwell)
+        for slot in self._unwell_in.keys() & slots.tolist():
+            unwell[self._unwell_in.pop(slot)] -= 1
+        for slot in set(slots[is_unwell].tolist()):
+            pool = self._unwell_in[slot] = self._pool_of[slot]
+            unwell[pool] += 1
+        self.unwell = dict(sorted((+unwell).items()))
 
 
 def health_by_rule(tables: Tables, own: Collection[int]) -> dict[str, Health]:

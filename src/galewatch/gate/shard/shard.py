@@ -540,6 +540,7 @@ class Shard:
         news = self.news(levels)
         news.tallies = tallies
         news.health = self._count_health()
+        news.unwell = {name: health.unwell for name, health in self._health.items() if health.has_pools}
         if before // HOSTS_EVERY_S != time // HOSTS_EVERY_S:
             news.hosts = self._hosts_heard()
             if (before - SILENCE_OFFSET_S) // SILENCE_EVERY_S != (time - SILENCE_OFFSET_S) // SILENCE_EVERY_S:
