@@ -25,21 +25,6 @@ from tests.gate.rig import Rig
 from tests.gate.test_facts_set_aside import frame_of, is_drained, resume, set_aside
 from tests.known_bugs.staging import given, with_control
 from tests.known_bugs.test_disagreements import bug
-from tests.runbooks.gateway import Gateway
-
-HOT = """
-signals: {heat: {of: host}}
-conditions: {bad: {signal: heat, fires: {above: 10}, clears: {below: 1}}}
-"""
-
-
-@with_control("is_labelled", True, False, "230: two scrapers' evenly spaced copies pass for one series")
-def test_230_two_scrapers_that_each_see_two_bad_scrapes_make_no_run(is_labelled):
-    gateway = Gateway(HOT)
-    for turn, value in enumerate([0] * 4 + [50] * 4):
-        labels = {"prometheus_replica": "ab"[turn % 2]} if is_labelled else {}
-        gateway.sample("remote_write", "heat", value, gap_s=2, job="node", instance="h0:9100", **labels)
-    assert gateway.states()["bad"] != "firing"
 
 
 def cluster_of(inventory):

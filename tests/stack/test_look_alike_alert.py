@@ -37,7 +37,7 @@ def test_failed_scrapes_do_not_end_a_burn_in_and_its_end_does(tmp_path):
             "rule_files": [str(tmp_path / "rules.yml")],
             "alerting": {"alertmanagers": [{"static_configs": [{"targets": [peer]}]}]},
             "scrape_configs": [job],
-        }
+        } | stack.example("prometheus.yml", tmp_path / "server", "n2")
         running.enter_context(prometheus(tmp_path / "server", config))
 
         def notified(errors=50):

@@ -43,6 +43,7 @@ VERSION_3 = {"Content-Type": 'application/x-protobuf; Proto="io.prometheus.write
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     folder, policy = tmp_path_factory.mktemp("senders"), yaml.safe_load(default_policy_text())
+    policy["scrape_interval_s"] = 1
     policy["labels"] = {"signals": {"host:hw_errors:max": "hw_errors"}}
     (folder / "policy.yaml").write_text(yaml.safe_dump(policy))
     extra = ["--policy", folder / "policy.yaml"]

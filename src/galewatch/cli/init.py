@@ -152,6 +152,8 @@ def init(
         mode = f" Each action in {folder / 'policy.yaml'} is in shadow mode, so it will decide and not act."
     typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")
     _warn_of_hosts(fleet, parsed)
+    if not (source and targets.PATH in source):
+        _ask_for_scrape_interval(parsed, folder / "policy.yaml")
     if not prometheus and any(signal.query for signal in parsed.signals.values()):
         typer.echo("The policy's queries will fail until `galewatch settings set prometheus URL`.", err=True)
 
@@ -160,6 +162,15 @@ def _targets_of(prometheus: str, policy: Policy) -> str:
     settings.check("prometheus", prometheus, policy, "first")
     base = parse_http_url(prometheus, "prometheus")
     return str((base / targets.PATH.removeprefix("/")).with_query(base.query))
+
+
+def _ask_for_scrape_interval(policy: Policy, path: Path) -> None:
+    is_sent = any(signal.role == "sample" and not signal.query for signal in policy.signals.values())
+    if is_sent and not policy.scrape_interval_s:
+        typer.echo(
+            f"If Prometheus will send samples, set `scrape_interval_s` in {path} before the first start."
+            " Otherwise a server with no replica label counts as scraping once a minute."
+        )
 
 
 def _warn_of_hosts(fleet: Inventory, policy: Policy) -> None:

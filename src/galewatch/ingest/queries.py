@@ -19,7 +19,7 @@ from galewatch.evidence.frames.index import QUERIES
 from galewatch.evidence.frames.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.scrape_dates import Element, Measurement, Query
-from galewatch.ingest.series import DISPUTED, Series, SeriesReader, traits_of
+from galewatch.ingest.series import Series, SeriesReader, traits_of
 from galewatch.native.library import Integers
 
 T = TypeVar("T")
@@ -95,11 +95,6 @@ def decode_answer(
     times = np.array([*(one.ts for one in measured), asked_at], np.float64)
     keys = np.array([hash((QUERIES, signal, *one.labels.items())) for one in measured], np.int64)
     series, traits = reader.look_up(keys, times[:-1], values[:-1], read)
-    if disputed := np.flatnonzero(traits["flags"] & DISPUTED).tolist():
-        # An answer brings no `up`. Only its series together, and with their times, show a central exporter.
-        for one in (measured[row] for row in disputed):
-            reader.read(signal, dict(one.labels), Origin.PLAIN, keep=False, signals=[signal], ts=one.ts)
-        series, traits = reader.look_up(keys, times[:-1], values[:-1], read)
     traits["kinship"] |= provenance.of_spans(np.array([one.span_s for one in measured]))
     marks = np.array([measurement.mark for measurement in measured], np.int64)
     traits["cluster"] = np.where(traits["cluster"] == 0, marks, traits["cluster"])

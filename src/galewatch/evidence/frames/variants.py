@@ -103,6 +103,11 @@ def origin_of(variant: _Variants) -> _Variants:
     return variant & 3
 
 
+def replica_of(variant: _Variants) -> _Variants:
+    """The hash of its replica label, or 0 if it has none."""
+    return variant >> 2 & 0x3FFF
+
+
 def identity_of(variant: _Variants) -> _Variants:
     """What tells it from the other variants of its series."""
     return variant & 0xFFFFFFFFFFFC

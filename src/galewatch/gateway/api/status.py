@@ -17,6 +17,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate import records
 from galewatch.gateway.api.controls import settings_at_head
+from galewatch.gateway.backend import unpaced
 from galewatch.gateway.backend.backend import UNLISTED, Backend
 from galewatch.gateway.backend.settings import differences
 from galewatch.gateway.backend.unmatched import UnmatchedView
@@ -101,6 +102,9 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
     troubles |= {trouble.key: trouble for part in parts if part for trouble in part.troubles}
     controls = backend.settings.controls if backend.configured else None
     stops = _last_known_stops(backend, log) if may_read else []
+    warnings = differences(backend.site.cluster, controls) if controls else []
+    if backend.configured:
+        warnings += unpaced.warnings(await backend.siblings.unpaced(), backend.settings.policy)
     return Status(
         node=backend.site.machine.name,
         ready=waiting_for is None,
@@ -117,7 +121,7 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         first_position=log.expired.position + 1 if log else 1,
         archive_moving=True,
         troubles=list(troubles.values()),
-        warnings=differences(backend.site.cluster, controls) if controls else [],
+        warnings=warnings,
         unmatched=await backend.siblings.unmatched(may_read),
         stop=stops[-1] if stops else None,
         stops=stops,

@@ -22,6 +22,7 @@ from galewatch.gateway.backend.settings import founding
 from galewatch.gateway.backend.siblings import Siblings
 from galewatch.gateway.backend.tokens import TokenCopy
 from galewatch.gateway.backend.unmatched import Unmatched
+from galewatch.gateway.backend.unpaced import Unpaced
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
@@ -69,7 +70,8 @@ class Backend:
         self.decision_readers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
         self.tokens = TokenCopy(site, self.log)
         self.unmatched = Unmatched()
-        self.siblings = Siblings(site, self.supervisor, self.unmatched)
+        self.unpaced = Unpaced()
+        self.siblings = Siblings(site, self.supervisor, self.unmatched, self.unpaced)
         self._warned_at: dict[str, float] = {}
         self._bell = Bell()
 

@@ -179,7 +179,8 @@ class Aftercare:
                 or (force.item and self._is_stranded(Need(kind, target), force))
             ):
                 summary = (
-                    f"{target} has stopped reporting since its {kind}, so the agent cannot tell if it is well"
+                    f"{target} has stopped reporting since its {kind}, so the agent cannot tell if it is"
+                    " well. If an alert has resolved, send `up` and one ordinary metric of its subject"
                 )
                 causes.append(Cause(f"silent under {kind}", summary, details))
             elif self._clock.time >= page_at:
