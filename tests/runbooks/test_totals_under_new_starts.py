@@ -58,3 +58,10 @@ def test_2696_a_fault_ends_only_if_the_rate_is_healthy_either_way(total, state):
     gateway = Gateway(POLICY)
     assert states_over(gateway, [10], 0, 300)[-1] == "firing"
     assert states_over(gateway, [1] * 20, total, 0)[-1] == state
+
+
+def test_a_person_is_told_within_seconds_of_a_checker_that_restarts_every_second():
+    gateway = Gateway(POLICY.replace("rate_s: 60", "rate_s: 3"))
+    for _ in range(10):
+        send(gateway, "otlp_json", gateway.time + 1, 20, gateway.time + 0.01)
+    assert crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")]

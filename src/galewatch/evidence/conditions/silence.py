@@ -88,9 +88,11 @@ def crowded(tables: Tables, time: float) -> list[int]:
         if not len(slots) and not len(full):
             continue
         first, last = (table.recorded(name, slots) for name in ("strangers_from", "strangers_to"))
-        is_lasting = (last - first >= min(STRANGERS_FOR_S, unknown_after_s / 2)) & (
-            time <= last + unknown_after_s
+        # One doubtful step of a counter is over after a window.
+        lasting_s = min(
+            STRANGERS_FOR_S, unknown_after_s / 2, table.rule.window_s if table.rule.meter else math.inf
         )
+        is_lasting = (last - first >= lasting_s) & (time <= last + unknown_after_s)
         found.update(tables.world.series[signal][slots[is_lasting]].tolist())
         if table.rule.meter:  # It cannot tell which of the counters that find no room are bad.
             found.update(tables.world.series[signal][full].tolist())
