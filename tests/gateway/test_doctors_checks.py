@@ -11,7 +11,9 @@ from aiohttp.test_utils import RawTestServer
 from galewatch.evidence.conditions.heard import last_heard, merged
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.executor import probes
+from galewatch.gate.state.page import Page
 from galewatch.gateway.api.doctor import checks
+from galewatch.gateway.backend.unmatched import UnmatchedView
 from galewatch.log.ledger.tokens import Grant
 from tests.runbooks.gateway import ROUTES, Gateway
 from tests.runbooks.site import policy_of
@@ -151,3 +153,17 @@ def test_doctor_reports_a_password_that_is_refused(tmp_path, status):
             return await probes.probe_all(tmp_path, {"actuator": f"http://:wrong@127.0.0.1:{server.port}/"})
 
     assert asyncio.run(probe())["actuator"]
+
+
+def test_a_query_that_has_begun_to_fail_and_a_second_cluster_are_problems_with_their_cures():
+    policy, strays = (
+        policy_of("signals: {free: {of: host, query: free}}\nconditions: {}"),
+        UnmatchedView(0, 0, []),
+    )
+    assert checks.signals(policy, {"free": 1.0}, strays, {"free": ""}, 1000)["ok"]
+    failing = checks.signals(policy, {"free": 1.0}, strays, {"free": "Let your proxy pass a POST."}, 1000)
+    assert not failing["ok"] and "pass a POST" in failing["detail"]
+    mixed = checks.signals(
+        policy, {"free": 999.0}, strays, {}, 1000, [Page("two_clusters", "Set match", {}, 0)]
+    )
+    assert not mixed["ok"] and "Set match" in mixed["detail"]

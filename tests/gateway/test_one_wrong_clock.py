@@ -79,10 +79,12 @@ def test_2202_a_querys_answers_count_against_the_version_that_was_running(slow_s
             backend = client.app[BACKEND]
             backend.catch_up = mock.AsyncMock()
             backend.head_index = mock.AsyncMock()
-            monkeypatch.setattr(type(backend.settings.controls), "setting", mock.Mock())
+            monkeypatch.setattr(
+                type(backend.settings.controls), "setting", lambda _, name: {"prometheus": "set"}.get(name)
+            )
             backend.gates = SimpleNamespace(ask_any=mock.AsyncMock(return_value={}))
             queries = promql.Queries(backend, client.app[INTAKE])
-            queries._queries = lambda: {"error_rate": query}
+            monkeypatch.setattr(promql, "queries_of", lambda _: {"error_rate": query})
             for _ in range(int(SLOW_S / SCRAPE_S) + 5):
                 web.wait(SCRAPE_S)
                 if web.proposed:

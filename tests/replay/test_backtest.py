@@ -93,6 +93,8 @@ def command(tmp_path, monkeypatch, capsys):
     """Runs it at the time `NOW`, with a stand-in for the cluster. Returns its status, output and errors."""
 
     async def request(method, path, **_):
+        if (method, path) == ("GET", "/v1/settings"):
+            return b"{}"
         assert (method, path) == ("GET", "/v1/replay/world")
         return World.of(parse_policy(policy({"metric": "celsius"}, above=90)), FLEET).pack()
 

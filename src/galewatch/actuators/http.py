@@ -28,17 +28,12 @@ CONNECT_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 10.0
 ANSWER_BYTES_MAX = 16 << 20
 QUOTED_MAX = 300
+REDACTED_MAX = 64 << 10
 SECRET_CHARS_MIN = 4
 CONNECTIONS_MAX = 2048  # Further calls wait for a place, and count as unsent if none comes in time.
 
 _BLANK_LINE = b"\r\n\r\n"
 _RUN = re.compile(r"[A-Za-z0-9]+")
-
-
-def shortened(text: str, length: int) -> str:
-    """Cuts out the middle of a long text. A server may quote the whole request before it gives its cause."""
-    end = length // 2
-    return text if len(text) <= length else f"{text[: length - end - 3]}...{text[-end:]}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,9 +51,16 @@ class Answer:
     @property
     def quoted(self) -> str:
         """The status and both ends of the body, for a person."""
-        # Cutting comes last, so that it cannot leave half a password.
-        words = self.redact(self.body[: 64 << 10].decode(errors="replace")).split()
-        return f"{self.status}: {shortened(' '.join(words), QUOTED_MAX)}" if words else str(self.status)
+        words = self.excerpt(self.body[: 2 * REDACTED_MAX].decode(errors="replace"), QUOTED_MAX)
+        return f"{self.status}: {words}" if words else str(self.status)
+
+    def excerpt(self, text: str, length: int) -> str:
+        """Returns both ends of a text, redacted. A server may quote the request before it gives its cause."""
+        # Cutting comes last, so that it cannot leave half a password. So a huge text loses its end.
+        words, end = " ".join(self.redact(text[:REDACTED_MAX]).split()), length // 2
+        if len(words) <= length or len(text.encode(errors="replace")) > REDACTED_MAX:
+            return words[:length]
+        return f"{words[: length - end - 3]}...{words[-end:]}"
 
     def redact(self, text: str) -> str:
         """Error pages and redirects often repeat the request, and what we quote from them is logged.

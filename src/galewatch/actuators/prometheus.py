@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import FormData
 from yarl import URL
 
-from galewatch.actuators.http import Answer, Caller, shortened
+from galewatch.actuators.http import Answer, Caller
 from galewatch.errors import InvalidInput
 from galewatch.policy.promql_text import union_of
 
@@ -29,6 +29,7 @@ _WHOLE_ANSWERS = {"partial_response": "false", "deny_partial_response": "1"}
 
 _QUOTATION = re.compile(r'"(?:[^"\\]|\\.)*+"')
 _QUOTATION_MAX = 80
+_FAILURE_BYTES_MAX = 256 << 10
 
 
 class _Failure(msgspec.Struct):
@@ -76,11 +77,10 @@ def read_answer(answer: Answer, base: URL, read: Callable[[bytes], T]) -> T:
     answer = replace(answer, url=base)  # The query's own words must stay readable.
     if answer.status != 200:
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            cause = msgspec.json.decode(answer.body, type=_Failure).error[: 256 << 10]
+            cause = msgspec.json.decode(answer.body[:_FAILURE_BYTES_MAX], type=_Failure).error
             answer = replace(answer, body=_QUOTATION.sub(_unless_long, cause).encode())
         raise InvalidInput(f"{base.origin()} answered {answer.quoted}")
     try:
         return read(answer.body)
     except (InvalidInput, ValueError) as error:
-        # Cutting comes last, so that it cannot leave half a password.
-        raise InvalidInput(shortened(answer.redact(str(error)[: 64 << 10]), CAUSE_MAX)) from None
+        raise InvalidInput(answer.excerpt(str(error), CAUSE_MAX)) from None

@@ -8,6 +8,7 @@ from galewatch.actuators.receivers import setting as receiver
 from galewatch.client.checks import Check, CheckName, check
 from galewatch.evidence.conditions.heard import LastHeard
 from galewatch.gate.records import SettingName, role_of
+from galewatch.gate.state.page import Page
 from galewatch.gateway.backend.unmatched import UnmatchedView
 from galewatch.log.ledger.tokens import Grant
 from galewatch.matchers import Matcher
@@ -24,16 +25,25 @@ Probed = Mapping[str, Mapping[SettingName, str | None] | None]
 
 
 def signals(
-    policy: Policy, heard: LastHeard, strays: UnmatchedView, queried: Mapping[str, str], now: float
+    policy: Policy,
+    heard: LastHeard,
+    strays: UnmatchedView,
+    queried: Mapping[str, str],
+    now: float,
+    pages: Iterable[Page] = (),
 ) -> Check:
     """`queried` says what is wrong with the answers to some queries."""
     examples = {example.signal: example for example in strays.examples}
     samples = {name: one for name, one in policy.signals.items() if one.role == "sample"}
-    problems, notes = [], []
+    problems = [page.summary for page in pages if page.key == "two_clusters" and not page.resolved]
+    notes = []
     for name, signal in samples.items():
         if ts := heard.get(name):
             if now - ts > policy.unknown_after_s:
-                notes.append(f"{name} was last heard at {clock(ts)}.")
+                cause = queried.get(name, "")
+                (problems if cause else notes).append(
+                    f"{name} was last heard at {clock(ts)}. {cause}".strip()
+                )
         elif name in examples:
             cause = f"What is sent matches nothing, such as {examples[name]}: see `unmatched`."
             problems.append(f"{name} has never arrived for any {signal.of} in the inventory. {cause}")

@@ -57,9 +57,11 @@ async def get_doctor(request: web.Request) -> web.Response:
     await backend.names.reach_settings(index := head_of(request).index)
     async with backend.large_answers:
         heard = await backend.gates.ask_any(api.HEARD, index)
+        pages = (await backend.gates.ask_any(api.OVERVIEW, index)).pages
     policy, listed, grants = backend.settings.policy, backend.settings.machines, backend.tokens.listed()
     values = {name: one.value for name, one in backend.settings.controls.settings.items() if one.value}
-    barren = [(name, one) for name, one in promql.queries_of(backend).items() if not heard.get(name)]
+    silent_since = time.time() - policy.unknown_after_s
+    barren = [pair for pair in promql.queries_of(backend).items() if (heard.get(pair[0]) or 0) < silent_since]
     statuses, probes, queried = await asyncio.gather(
         asyncio.gather(*(_status(request, machine) for machine in listed)),
         asyncio.gather(*(_probe(backend, machine, values) for machine in listed)),
@@ -71,7 +73,7 @@ async def get_doctor(request: web.Request) -> web.Response:
     now, may_operate = time.time(), any(one.name == asker and one.may("operate") for one in grants)
     found = [
         machines(statuses),
-        checks.signals(policy, heard, strays, queried, now),
+        checks.signals(policy, heard, strays, queried, now, pages),
         checks.unmatched(strays, [one["node"] for one in statuses if "unmatched" not in one]),
         checks.actuators(policy, values, probed),
         checks.prometheus(policy, values, {one.name: probed[one.name] for one in listed if one.holds_log}),
@@ -124,7 +126,8 @@ async def _try_queries(backend: Backend, queries: dict[str, Query]) -> dict[str,
             return f"Its query fails: {error}."
         except TimeoutError:
             return f"Its query got no answer within {PROBE_PATIENCE_S:g} s: see `prometheus`, or simplify it."
-        return "Its query's answer has no value. Mend the query, or have Prometheus scrape what it reads."
+        limit = f" Only series that match {', '.join(query.match)} are read." if query.match else ""
+        return f"Its query's answer has no value. Mend it, or have Prometheus scrape what it reads.{limit}"
 
     try:
         return dict(zip(queries, await asyncio.gather(*map(problem, queries.values())), strict=True))
