@@ -19,8 +19,8 @@ ANSWER_BYTES_MAX = 1 << 20
 BYTES_PER_TOKEN = 2
 """For the estimate that a call is charged until its answer says better. JSON with figures is near three."""
 CONTEXT_TOKENS_MIN = 512
-"""Ollama cuts a long prompt to fit its context, and only its count of tokens shows that. No context is
-shorter than this, so a lower count is that of a server which leaves out what it had cached."""
+"""No context is shorter, so a lower count is that of a server which leaves out what it had cached."""
+USUAL_CONTEXTS = 2048, 4096, 8192
 
 for _library in "openai", "httpx", "httpx2":
     logging.getLogger(_library).setLevel(logging.WARNING)  # They log each URL, whose query may hold a key.
@@ -98,11 +98,11 @@ class ChatModel:
             raise Abstention("failed", f"it cannot be reached: {type(error.__cause__).__name__}") from None
         if (usage := completion.usage) and usage.prompt_tokens > 0:
             charge.settle(usage.prompt_tokens, max(0, usage.completion_tokens))
-            if CONTEXT_TOKENS_MIN <= usage.prompt_tokens < (least := prompt.tokens_at_least()):
+            if _may_be_cut(prompt, usage.prompt_tokens):
                 raise Abstention(
                     "failed",
-                    f"it read {usage.prompt_tokens:,} tokens of a question of over {least:,}: give it a"
-                    " longer context, as with OLLAMA_CONTEXT_LENGTH=16384",
+                    f"it read {usage.prompt_tokens:,} tokens, which may be only part of the question: give it"
+                    " a longer context, as with OLLAMA_CONTEXT_LENGTH=16384",
                 )
         return self._read(question, completion)
 
@@ -172,6 +172,11 @@ class ChatModel:
             return read_answer(question, content, self._name)
         except Unusable as error:
             raise Abstention("malformed", str(error)) from None
+
+
+def _may_be_cut(prompt: Prompt, tokens_read: int) -> bool:
+    """Ollama cuts a long prompt to its context, or to half of that, and only its count of tokens shows it."""
+    return tokens_read in USUAL_CONTEXTS or CONTEXT_TOKENS_MIN <= tokens_read < prompt.tokens_at_least()
 
 
 _HINTS = {

@@ -36,7 +36,7 @@ def signals(
     examples = {example.signal: example for example in strays.examples}
     samples = {name: one for name, one in policy.signals.items() if one.role == "sample"}
     problems = [page.summary for page in pages if page.key == "two_clusters" and not page.resolved]
-    notes = []
+    notes: list[str] = []
     for name, signal in samples.items():
         if ts := heard.get(name):
             if now - ts > policy.unknown_after_s:
