@@ -45,6 +45,8 @@ class Unpaced:
 
 def warnings(signals: Collection[str], policy: Policy) -> list[Trouble]:
     """A signal whose conditions each go by a single sample has nothing to wait for."""
+    if not signals or policy.scrape_interval_s:
+        return []
     waiting = {
         condition.signal
         for condition in policy.conditions.values()
@@ -56,4 +58,4 @@ def warnings(signals: Collection[str], policy: Policy) -> list[Trouble]:
         f"Senders of {', '.join(sorted(waiting))} wait {assumed_scrape_s(policy):g} s for each reading,"
         " because nothing says how often they scrape. Set `scrape_interval_s` in the policy."
     )
-    return [Trouble(WARNING_KEY, summary)] if waiting and not policy.scrape_interval_s else []
+    return [Trouble(WARNING_KEY, summary)] if waiting else []
