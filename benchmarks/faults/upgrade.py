@@ -1,4 +1,4 @@
-"""Upgrades a cluster under load from an earlier release, a machine at a time, as docs/upgrading.md says.
+"""Upgrades a cluster under load from the last release, a machine at a time, as docs/upgrading.md says.
 
     python -m benchmarks.faults.upgrade OLD/bin/galewatch [WAY]
 
@@ -6,7 +6,7 @@
     members-first  every log member, and 20 s later the other machines
     members-last   the other way round
     half-done      left for 20 s with two zones upgraded, and again with three
-    one-down       the same, while the last member is dead. Only 0.8.0 and later can do this
+    one-down       the same, while the last member is dead.
     member-killed  an upgraded member that does not lead is killed in the hand-over
     leader-killed  the leader is killed in the hand-over, and an upgraded member too if it is not one
     back           two zones are upgraded and go back, and then all are upgraded

@@ -1,0 +1,58 @@
+# A release shares a log only with the one before it
+
+Bugs 2290, 2084, 2206 and 2410. The last section has the missed actions 235, 2260 and 458.
+
+## The problem
+
+[Sharing a log](two-releases-one-log.md) lets a cluster upgrade with a machine down. But each release that may write to the log brings its own habits, and each needed a guard: 0.8.0's workers joined without a gate,
+its leader went on sending queries, and only its leader sent them. One scrape could still count twice (2290). Releases before it did not share the log at all, so one death in mid-upgrade stopped decisions (2084).
+
+## The rule
+
+0.10.0 shares a log with 0.9.0, and with nothing older. An upgrade from 0.8.0 or earlier stops every machine first. Every released folder still opens.
+
+0.8.0 and 0.9.0 greet alike at the log's ports, byte for byte, which is what made this hard.
+
+| option | verdict |
+|---|---|
+| Raise the log's wire version | It shuts out 0.9.0 too |
+| Refuse the hand-over while an old gate answers | The two releases would still share the log until then, and a machine that returns later is not covered |
+| Only refuse to start beside an old machine | One forgotten machine could then keep an upgraded member from restarting. And one that returns later still joins the log, so no guard could go |
+| Shut out a machine once one of its ports shows an old version | A starting machine's log process connects before its other ports listen |
+| **Admit a machine only once one of its other ports has shown the last release's version, and refuse to start beside an old majority** | Chosen |
+
+The check is in `Link._dial` alone. A server dials back any instance that it does not know, so that covers calls in both directions. From this release on, the greeting's answer carries the release's version, so the next one needs no second port.
+The refusal at the start (`wire/releases.py`) is only for clarity: without it the cluster would split in two, which is safe.
+
+That deleted the recognition of 0.8.0's workers by their sessions' names, the rule that a waiting member gives up the lead, and the choice of a leader's heir by who waits.
+
+Four things that look like such guards stay. The way in which a failure on a set-aside entry is logged, and the complement in a frame's catalog version, are stored formats that 0.9.0 reads too.
+The folder in place of the lock file keeps 0.5.0 out of upgraded data. And `cluster.json` still omits three unset fields, since 0.9.0 refuses `null` for them.
+
+## What 0.8.0 did not record
+
+The plan for 2410 was to page in place of any rollback whose notice is dated before the upgrade. That would withhold right rollbacks, and the log holds the answer.
+
+- **A rollback's version (2410).** The history of actions has each finished rollback with its parameters. The upgrade reads back as far as the longest `reverts_deploy_within_s`, names the versions, and restores the rollbacks of services that had left.
+- **A receipt for an order that was set aside (2206).** The ledger lists those entries, so the upgrade reads each and leaves the refusal that 0.9.0 would have. An entry that has expired, or is in an archive that is down, is passed over, since it must not bar the upgrade.
+
+Both run for a log of 0.9.0 too, which may have inherited the gap. Both were tested on a gate in one process, with 0.8.0's behaviour patched in, and not with the real 0.8.0.
+
+## Tests and cost
+
+`tests/wire/test_releases.py`, and in `tests/formats/test_beside_a_release.py` the real 0.9.0, 0.8.0 and 0.5.0.
+
+RUNS
+
+Each process dials three more ports, once, for each instance of a 0.9.0 machine. A machine of 0.9.0 whose gate, replicas and executor are all down when it is first met stays out of the log until one of them is up.
+A start waits for three members' gates to answer or refuse, and for 2 s at most.
+
+## Missed actions that remain
+
+| bug | who is told |
+|---|---|
+| 235: log time stays ahead after three fast clocks, and a stop waits behind writes that three full disks cannot take | `blind` and `disk_full` already paged. [The attempts at a fix](bug-235-clocks-full-disks-and-gates-down.md) stand |
+| 458: a few OTLP series of 0.6.0 start afresh | `lost` already paged |
+| 2260: a sender whose fast clock is put back goes unheard | Nobody was. Its events then have the same dates as late copies of what it sent before, so no rule can hear one and not the other. A gateway now pages `fast_clock` while a series is dated over 15 s ahead, which is before the harm |
+
+COST
