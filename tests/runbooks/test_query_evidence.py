@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from galewatch.evidence.deploys import stays, unlisted
 from galewatch.evidence.event import Event
-from galewatch.evidence.frames.provenance import SCRAPE
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer
 from galewatch.ingest.scrape_dates import Measurement
@@ -88,27 +87,6 @@ def test_no_undo_while_a_members_query_fails_and_one_as_soon_as_it_says_that_the
         site.answer("kernel", ({"host": "h0"}, float(second < 10)))
         site.answer("raid", failure="many-to-many" * (second < 60))
     assert list(site.acted()) == ["drain h0", "undrain h0"] and site.acted()["undrain h0"] > 60
-
-
-@pytest.mark.parametrize("restarts", [False, True])
-def test_the_answers_of_a_leader_of_0_8_0_count_only_until_an_upgraded_member_has_answered(restarts):
-    gateway = Gateway(EITHER)
-
-    def answer(*values, is_old=False):
-        gateway.time += 1
-        measured = [Measurement({"host": "h0"}, one, gateway.time, 0) for one in values]
-        collected = decode_answer("raid", measured, gateway.reader, gateway.time)
-        if is_old:
-            collected.kinships[:] &= ~SCRAPE
-            collected.value[-1] = float("nan")
-        gateway.take(collected)
-        if restarts:
-            gateway.restart()
-        return gateway.states()["degraded"]
-
-    assert [answer(1, is_old=True) for _ in range(3)][-1] == "firing"
-    assert {answer(0, is_old=is_old) for is_old in (False, True, False, True)} == {"firing"}
-    assert (answer(is_old=True), answer(0)) == ("firing", "clear")
 
 
 def test_that_a_query_is_failing_outlives_a_restart():

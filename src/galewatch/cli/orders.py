@@ -147,8 +147,7 @@ def release(
 ) -> None:
     """Lift a hold, by its target or by the same matchers in any order. A veto is a hold on one kind."""
     order = _covered(target or [], rack or [], select or [], of, Matchers) | {"kind": kind, "reason": reason}
-    if placed_by is not None:  # 0.8.0 refuses the field, and serves in the first half of an upgrade.
-        order["placed_by"] = placed_by
+    order["placed_by"] = placed_by
     try:
         held = ask(cluster, token, "POST", "/v1/release", order)
     except InvalidInput as error:

@@ -35,7 +35,6 @@ from galewatch.evidence.facts.book import FactBook
 from galewatch.evidence.facts.early import WaitingRoom
 from galewatch.evidence.facts.facts import Facts
 from galewatch.evidence.fleet import FleetView
-from galewatch.evidence.frames.provenance import has_span
 from galewatch.evidence.frames.resolver import Resolver
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.rations import Rations
@@ -277,8 +276,6 @@ class Observations(Readings):
 
     def _hear_latecomer(self, samples: Samples, at: int, time: float) -> None:
         position, series = samples.positions.item(at), samples.series.item(at)
-        if self.world.signal_of(series) in self.dated_signals and not has_span(samples.kinships, at):
-            return
         ts, value = min(samples.ts.item(at), time), samples.value.item(at)
         variant = 0 if samples.variants is None else samples.variants.item(at)
         if not self.deploys.latecomer(series, variant, ts, value, position, time):
@@ -320,7 +317,7 @@ class Observations(Readings):
             self.clusters.forget(old.series[signal].tolist())
         queried = {name for name, one in world.policy.signals.items() if one.query}
         self.tables = edits.carry_tables(self.tables, world, position, self.time)
-        self.set_answers({name: one for name, one in self.answers.items() if name in queried})
+        self.answers = {name: answered for name, answered in self.answers.items() if name in queried}
         self.world, self.histories = world, Histories(world, self.rations)
         kept = (one for one in self.facts.items() if old.signal_of(one[0]) not in gone)
         self._equip(FactBook(world, self._exporters, kept))
@@ -404,7 +401,7 @@ class Observations(Readings):
         running must stand where the parts were captured. The watcher is not told."""
         for saved in parts:
             self.time = saved.time
-            self.set_answers(saved.answers or self.answers)
+            self.answers = saved.answers or self.answers
             self.tables.restore(saved.tables, saved.records, self.numbers)
             self.tables.set_time(saved.time)
             for series, its in self._owned(saved.facts):

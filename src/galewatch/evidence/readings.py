@@ -32,14 +32,7 @@ class Readings:
         """`changed_at`, by series."""
         self.labels: dict[int, Kept] = {}
         """By series. A variant's are kept until a change makes them needless."""
-        self.set_answers({})
-
-    def set_answers(self, answers: Answers) -> None:
-        """A leader of 0.8.0 goes on sending queries after the log has been taken over. Its answers have no
-        spans, and would count each scrape again. So they are ignored once a signal has had one with spans."""
-        self.answers, self.dated_signals = answers, {name for name, one in answers.items() if one.ts}
-        for signal, _, table in self.tables:
-            table.native.wants_spans = signal in self.dated_signals
+        self.answers: Answers = {}
 
     # Conditions
 

@@ -91,15 +91,13 @@ class Statements:
     def _end_answer(self, signal: str, end: Early) -> None:
         seen, position, spared_from = self._seen, end.position, end.sent_ts
         was = now = seen.answers.get(signal, Answered())
-        if math.isnan(end.value) and signal in seen.dated_signals:
-            return
         if not math.isnan(end.value):
             now = (
                 Answered(was.ts, was.failing_since or position)
                 if end.value == FAILED
                 else Answered(end.sent_ts)
             )
-            seen.set_answers(dict(sorted((seen.answers | {signal: now}).items())))
+            seen.answers = dict(sorted((seen.answers | {signal: now}).items()))
             spared_from = math.inf
         numbers, changed = self._world.series[signal], set[int]()
         members = {name for one in self._world.policy.conditions.values() for name in one.any}

@@ -947,7 +947,6 @@ HOT int take_routed(const struct cursor *c, const struct route *route, int64_t m
     // A gateway may lag behind an edit of the signal, and a counter must never be read as a level.
     const bool is_metered = (*tables)->rule.meter;
     if (is_metered != (known >> METERED_SHIFT & 1)) return END;
-    if ((*tables)->wants_spans && !(sample.scrape_ms && ORIGIN(variant) == PLAIN)) return END;
     const bool counts = !is_metered || measure(tables, route->slot, &sample, mark, &news);
     for (struct table *const *t = tables + is_metered; counts && *t; t++) {
         if (end - t > TABLES_AHEAD) prefetch_rows(t + TABLES_AHEAD, route->slot, 1);

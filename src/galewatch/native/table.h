@@ -99,7 +99,6 @@ struct table {
     int64_t is_full;  // The fleet had too many of those at its last survey. See evidence/fleet.py.
     int64_t last_found;
     int64_t names_all;  // Healthy rows are NAMED too.
-    int64_t wants_spans;  // Its samples count only if they have a span. See `Readings.set_answers`.
     int64_t records_used, records_free;
     struct series *records;  // With room for one a slot. Record 0 stays blank. A free one has the next in `recovered`.
     struct frozen *frozen;  // The captures that are still being read. See frozen.c.

@@ -95,7 +95,6 @@ class _Table(ctypes.Structure):
                 "is_full",
                 "last_found",
                 "names_all",
-                "wants_spans",
                 "records_used",
                 "records_free",
             )

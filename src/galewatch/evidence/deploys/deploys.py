@@ -239,9 +239,7 @@ class Deploys:
 
     def strays(self, samples: Samples, start: int, stop: int) -> None:
         """Keeps those among some rows that may be of instances which are about to be listed."""
-        self._histories.unlisted.hear(
-            samples, start, stop, self._symptom_signals, self._seen.dated_signals, self._world
-        )
+        self._histories.unlisted.hear(samples, start, stop, self._symptom_signals, self._world)
 
     def retract(self, retraction: Retraction, position: int) -> None:
         world, histories = self._world, self._histories

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.ledger import KEPT_S
 from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_in, unknown_until_a_run, unread
 from galewatch.evidence.facts.early import NAME_CHARACTERS_MAX
-from galewatch.evidence.frames.provenance import has_span
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import MARKS, Origin, origin_of
 from galewatch.evidence.rations import COMMON, Rations
@@ -138,11 +137,9 @@ class Unlisted:
         start: int,
         stop: int,
         signals: Container[str],
-        dated: Container[str],
         world: World,
     ) -> None:
-        """Takes the strays of these signals among some rows, which have been resolved. For `dated`, see
-        `Readings.set_answers`."""
+        """Takes the strays of these signals among some rows, which have been resolved."""
         # Rows without frames were dealt, and whoever dealt them asked this of the whole fleet.
         if not samples.stray_instances or (samples.frames and not world.topology.listed):
             return
@@ -159,8 +156,6 @@ class Unlisted:
             spent = set[int]()
             for row, name, host in _named(samples, rows[first:end].tolist(), signals, world):
                 if (partition := partition_of("service", name[1])) in spent:
-                    continue
-                if name[0] in dated and not has_span(samples.kinships, row):
                     continue
                 variant = 0 if samples.variants is None else samples.variants.item(row)
                 ts, value = min(samples.ts.item(row), time), samples.value.item(row)

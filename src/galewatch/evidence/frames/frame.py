@@ -87,8 +87,7 @@ class Rows(msgspec.Struct, frozen=True):
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
     format: Literal[1, 2]
     catalog_version: int
-    """Its complement, if there are `label_tables`. A machine of 0.8.0 that shares the log would pass over
-    those, and give samples without their labels. This way it finds no such catalog, and answers 503."""
+    """Its complement, if there are `label_tables`, as 0.9.0 began to store it."""
     sources: list[str | None]
     columns: bytes
     details: bytes

@@ -106,10 +106,6 @@ def of_spans(spans_s: Floats) -> Integers:
     return np.array(np.fmin(np.rint(1000 * spans_s) + 1, most), np.int64) << _SCRAPE_SHIFT
 
 
-def has_span(known: Integers | None, row: int) -> bool:
-    return known is not None and known.item(row) & SCRAPE != 0
-
-
 def of_text(text: str, labels: Mapping[str, str] | None, is_match: bool) -> int:
     """All the bits of a row for a pattern. A match has a hash, so that it counts once if it is sent again."""
     hashed = xxhash.xxh32_intdigest(msgspec.msgpack.encode((text, labels))) if is_match else None

@@ -280,16 +280,6 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         kept = (pair for pair in self.rollbacks if pair not in oldest)
         return msgspec.structs.replace(self, rollbacks=(*kept, (rollback, pretended)))
 
-    def undone_by(self, rollback: Rollback, pretended: str | None) -> str:
-        """The version. Releases before 0.9.0 kept it only in the action's parameters."""
-        versions = (
-            str(one.params.get("from", ""))
-            for one in reversed(self.past)
-            if one.finished and one.finished.time <= rollback.time
-            if (one.params.get("to"), one.shadow) == (rollback.to, bool(pretended))
-        )
-        return rollback.version or next(versions, "")
-
     @property
     def has_aftermath(self) -> bool:
         """Whether any action that has finished is still remembered."""
@@ -565,10 +555,7 @@ class Targets(Standings):
         left = TargetState(
             act,
             past,
-            rollbacks=tuple(
-                (one._replace(has_left=True, version=state.undone_by(one, kind)), kind)
-                for one, kind in state.rollbacks
-            ),
+            rollbacks=tuple((rollback._replace(has_left=True), kind) for rollback, kind in state.rollbacks),
             has_left=bool(act),
             departures=tuple(departures.values()),
             spent=spent,
