@@ -10,7 +10,7 @@ from galewatch.lab.check import api
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE, Kind
 from tests.check.rehearsed import rehearse
-from tests.check.scene import INVENTORY
+from tests.check.scene import INVENTORY, Scene
 from tests.check.test_stories import Story
 
 ON_ERRORS = [replace(REFERENCE.actions["rollback_deploy"].when[0], on_more_than=0.4)]
@@ -68,6 +68,83 @@ def after_a_return(healthy):
 @pytest.mark.parametrize("healthy", ["a neighbour", "another series", "the series that fired"])
 def test_no_sample_ends_a_veto_once_its_failing_instance_has_left(healthy):
     assert after_a_return(healthy).taken() == []
+
+
+@pytest.mark.parametrize(
+    ("leaver", "leaves", "is_lifted"),
+    [
+        ("the failing instance", "before the drain", True),
+        ("the failing instance", "before the veto", False),
+        ("the failing instance", "under the veto", False),
+        ("a healthy instance", "under the veto", True),
+    ],
+)
+def test_a_recovery_ends_a_veto_only_if_no_failing_instance_has_left(leaver, leaves, is_lifted):
+    """A drain after that recovery is faulted if the veto stands, and its absence is if it does not."""
+
+    def broken(is_drained_again):
+        undo = Kind("host", [replace(ON_ERRORS[0], state="clear")], undoes="drain_host")
+        actions = {"drain_host": Kind("host", [replace(ON_ERRORS[0], on_more_than=0)]), "undrain_host": undo}
+        scene = Scene(policy=replace(REFERENCE, actions=actions, rules={}))
+
+        def read(service, value):
+            scene.send(*[{"signal": "error_rate", "service": service, "host": "h0", "value": value}] * 3)
+
+        scene.patch(services=[replace(PAIR, hosts=["h0", *PAIR.hosts])])
+        read("pair", 0.1 * (leaver == "the failing instance"))
+        read("web", 0.1)
+        steps = [
+            lambda: scene.act("drain_host", "h0"),
+            lambda: scene.act("undrain_host", "h0", operator=True),
+        ]
+        place = ["before the drain", "before the veto", "under the veto"].index(leaves)
+        steps.insert(place, lambda: scene.patch(services=[PAIR]))
+        for step in steps:
+            step()
+        read("web", 0.0)
+        read("web", 0.1)
+        if is_drained_again:
+            scene.act("drain_host", "h0")
+        scene.wait(20)
+        return scene.judge().broken.keys() & {"ADMISSIBLE", "NEED_MET"}
+
+    assert (broken(True), broken(False)) == ((set(), {"NEED_MET"}) if is_lifted else ({"ADMISSIBLE"}, set()))
+
+
+@pytest.mark.parametrize("leaves", [False, True])
+def test_no_recovery_ends_a_veto_once_its_target_has_left(leaves):
+    scene = Scene(policy=replace(REFERENCE, rules={}))
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
+    scene.act("undrain_host", "h19", operator=True)
+    if leaves:
+        scene.patch(remove=api.Removed(hosts=["h19"]))
+        scene.patch(hosts=[INVENTORY.hosts[19]])
+    scene.hardware("h19", 0, 0, 0)
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
+    assert ("ADMISSIBLE" in scene.judge().broken) == leaves
+
+
+def test_a_veto_that_came_after_its_failing_instance_had_left_outlasts_that_instances_return():
+    """The symptom seemed gone when the person undid the drain, and the instance then came back unchanged."""
+    undo = Kind("host", [replace(ON_ERRORS[0], state="clear")], undoes="drain_host")
+    actions = {"drain_host": Kind("host", ON_ERRORS), "undrain_host": undo}
+    story = Story(replace(REFERENCE, actions=actions, rules={}))
+    story.order(records.Hold("host", "h0", True, "undrain_host"))
+    place(story, "h0")
+    story.errors(0.0)
+    errors_of_pair(story, 0.1)
+    story.until("drain_host", "done")
+    place(story)
+    story.errors(0.0)
+    story.request("undrain_host", "h0")
+    story.wait(5)
+    place(story, "h0")
+    for _ in range(30):
+        errors_of_pair(story, 0.1, count=1)
+        story.wait(0.9)
+    assert story.taken() == [("drain_host", "h0"), ("undrain_host", "h0")]
 
 
 def after_a_reboot(came_back):

@@ -2095,6 +2095,28 @@ def kept_an_event_from_a_signal_that_reads_it(scene):
     scene.send({"tenant": "t", "signal": "used", "value": 0})
 
 
+@breaks(Check.QUIET_SHADOW)
+def paged_for_a_kind_that_has_only_been_in_shadow(scene):
+    scene.run = replace(scene.run, pager=True)
+    scene.configure(
+        policy=replace(REFERENCE, actions=REFERENCE.actions | {"reboot": REFERENCE.actions["drain_host"]})
+    )
+    scene.wait(2)
+    scene.paged("attempts reboot")
+
+
+@breaks(Check.CONTROLS_CURRENT)
+def showed_only_the_newest_of_two_stops(scene):
+    for author in "ada", "bob":
+        scene.order(Stop(True, author=author))
+    bobs = Stop(True, author="bob")
+    scene.seen.append(
+        ControlsRead("n1", scene.time + 1, scene.time + 2, 200, ControlsView(bobs, [], {}, [bobs]))
+    )
+    scene.read_log(scene.head, 1, 1)
+    scene.wait(3)
+
+
 def test_the_undoctored_run_passes():
     assert honest().judge().violations == []
 

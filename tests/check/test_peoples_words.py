@@ -1,8 +1,12 @@
-"""The checker catches a gate that lets a colleague's order end a hold or a veto."""
+"""The checker catches a gate that ends a person's stop, hold or veto without their word."""
 
 import pytest
+from msgspec.structs import replace
 
-from galewatch.lab.check.api import Hold
+from galewatch.lab.check.api import ActionState, Approve, Hold, SetMode, Stop
+from galewatch.lab.check.policy import REFERENCE
+from galewatch.lab.check.promises import Findings
+from galewatch.lab.check.reading.log import Log
 from tests.check.scene import Scene
 
 
@@ -45,3 +49,65 @@ def test_a_veto_outlasts_a_colleagues_hold(releaser, broken):
     for held in True, False:
         scene.order(hold(releaser, held, kind="drain_host"))
     assert broken_by_a_drain(scene) == broken
+
+
+@pytest.mark.parametrize(("saw", "broken"), [("both", set()), ("her own", {"HELD"}), ("nothing", {"HELD"})])
+def test_a_resume_lifts_only_the_stops_that_its_sender_saw(saw, broken):
+    scene = Scene()
+    scene.order(Stop(True, author="ada"))
+    hers = scene.head
+    scene.order(Stop(True, author="bob"))
+    prefix = hers if saw == "her own" else scene.head
+    scene.order(Stop(False, author="ada", prefix=prefix, saw="nothing" if saw == "nothing" else None))
+    assert broken_by_a_drain(scene) == broken
+
+
+def test_an_older_stop_is_lifted_though_a_newer_one_stays():
+    scene = Scene()
+    scene.order(Stop(True, author="ada"))
+    hers = scene.head
+    scene.order(Stop(True, author="bob"))
+    scene.order(Stop(False, author="ada", prefix=hers))
+    assert Log(scene.record(), 1, Findings()).orders.at(scene.head).stops == {"bob"}
+
+
+@pytest.mark.parametrize("lift", [hold("ada", False), hold("ada", expires_s=5)])
+@pytest.mark.parametrize(("saw", "broken"), [("it", set()), ("too little", {"HELD"}), ("nothing", {"HELD"})])
+def test_a_hold_is_released_or_cut_short_only_with_a_prefix_that_shows_it(lift, saw, broken):
+    scene = Scene()
+    scene.order(hold("ada"))
+    prefix = scene.head - (saw == "too little")
+    scene.order(replace(lift, prefix=prefix, saw="nothing" if saw == "nothing" else None))
+    assert broken_by_a_drain(scene) == broken
+
+
+def under_two_drains():
+    """Both kinds have drained h19, and its errors have gone."""
+    actions = {"evict": REFERENCE.actions["drain_host"]}
+    actions["unevict"] = replace(REFERENCE.actions["undrain_host"], undoes="evict")
+    scene = Scene(policy=replace(REFERENCE, actions=REFERENCE.actions | actions, rules={}))
+    scene.fail("h19")
+    for kind in "drain_host", "evict":
+        scene.act(kind, "h19")
+    scene.hardware("h19", 0, 0, 0)
+    return scene
+
+
+@pytest.mark.parametrize("mode", ["live", "shadow"])
+def test_an_undo_waits_for_one_in_shadow_whose_work_it_would_do(mode):
+    scene = under_two_drains()
+    scene.order(SetMode("unevict", mode))
+    scene.act("undrain_host", "h19")
+    assert ("OTHER_CAUSE" in scene.judge().broken) == (mode == "shadow")
+
+
+@pytest.mark.parametrize("is_undone_by_a_person", [False, True])
+def test_a_persons_undo_lifts_the_veto_on_each_undo_whose_work_it_does(is_undone_by_a_person):
+    scene = under_two_drains()
+    unevict = scene.decide("unevict", "h19")
+    scene.order(Approve(unevict.action.id, False))
+    scene.read_action(ActionState(unevict.action.id, "cancelled", 1, scene.time, scene.head))
+    if is_undone_by_a_person:
+        scene.act("undrain_host", "h19", operator=True)
+    scene.act("unevict", "h19")
+    assert ("ADMISSIBLE" in scene.judge().broken) != is_undone_by_a_person

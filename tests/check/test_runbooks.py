@@ -48,6 +48,13 @@ honest_verdict_on = cache(verdict_on)
         ("items ladders", "IN_TURN OUTCOME NEED_MET"),
         ("items undos instances", "ADMISSIBLE OUTCOME NEED_MET"),
         ("holds", "HELD NEED_MET"),
+        ("people holds", "HELD NEED_MET"),
+        ("caps rivals", "COMPATIBLE LIMIT_PAGES NEED_MET"),
+        ("caps items", "COMPATIBLE LIMIT_PAGES NEED_MET"),
+        ("racks", "COMPATIBLE LIMIT_PAGES NEED_MET"),
+        ("shadows", "QUIET_SHADOW SHADOW"),
+        ("undated", "ADMISSIBLE NEED_MET"),
+        ("backlogs", "ADMISSIBLE NEED_MET"),
     ],
 )
 def test_the_gate_and_the_checker_agree(options, checks):
@@ -81,6 +88,15 @@ def misread(section, field, change):
 
 def ignored(section, field):
     return misread(section, field, lambda _: None)
+
+
+def without_racks_in_brakes():
+    def parse(text):
+        policy = msgspec.json.decode(text)
+        policy["rules"].get("rack_storm", {}).pop("per", None)
+        return parse_policy(msgspec.json.encode(policy))
+
+    return mock.patch("tests.check.rehearsed.parse_policy", parse)
 
 
 def replaced(rule, answer):
@@ -142,6 +158,17 @@ BUGS = {
     "a brake asks too little": ("brakes", "COMPATIBLE", misread("rules", "min_healthy", lambda its: its / 2)),
     "a brake lifts at once": ("brakes", "COMPATIBLE", misread("rules", "lifts_after_s", lambda _: 0)),
     "a brake lifts late": ("brakes", "NEED_MET", misread("rules", "lifts_after_s", lambda s: s + 60)),
+    "a rack's brake counts the fleet": ("racks", "COMPATIBLE", without_racks_in_brakes()),
+    "no cap is implied": (
+        "caps rivals",
+        "COMPATIBLE",
+        mock.patch("galewatch.policy.caps.implied_caps", return_value={}),
+    ),
+    "an undated notice is a deploy": (
+        "undated",
+        "ADMISSIBLE",
+        mock.patch("tests.check.rehearsed.UNDATED", 0),
+    ),
     "a silence fires early": (
         "silences",
         "ADMISSIBLE",

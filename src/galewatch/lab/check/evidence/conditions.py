@@ -86,8 +86,10 @@ def _least(span_s: float) -> float:
 class Fold:
     """One condition over one history."""
 
-    veil = Veil.NONE
-    """Under a veil it reads unknown, though its samples go on counting."""
+    ended = _behind = Veil.NONE
+    """Under either veil it reads unknown, though its samples go on counting."""
+    _has_ailed = Veil.NONE
+    """Whether it has been other than clear since its sender fell behind."""
     undos_wait = Veil.NONE
     """For an alert that has resolved: whether that is still no proof enough for an undo."""
     is_resolved = False
@@ -123,9 +125,28 @@ class Fold:
     @property
     def possible(self) -> int:
         states = self._readings[-1].state | self._doubts
-        if self.veil:
-            return State.UNKNOWN if self.veil is Veil.SURE else states | State.UNKNOWN
+        if self.ended or self._behind:
+            return State.UNKNOWN if self._veil is Veil.SURE else states | State.UNKNOWN * bool(self._veil)
         return states
+
+    @property
+    def _veil(self) -> Veil:
+        """A series that has been clear throughout is not held back for being late."""
+        may_be_reset = self.state is State.CLEAR and self.condition.reset_by_deploy
+        return max(
+            self.ended, min(self._behind, self._has_ailed, Veil.POSSIBLE if may_be_reset else Veil.SURE)
+        )
+
+    def expect_late_sample(self) -> None:
+        if self.state | self._doubts != State.CLEAR:
+            self._has_ailed = max(self._has_ailed, Veil.POSSIBLE)
+
+    def follow_wait(self, behind: Veil) -> None:
+        self._behind, states = behind, self.state | self._doubts
+        if behind is Veil.NONE:
+            self._has_ailed = Veil.NONE
+        elif states != State.CLEAR:
+            self._has_ailed = max(self._has_ailed, Veil.POSSIBLE if states & State.CLEAR else Veil.SURE)
 
     def set_interval(self, interval_s: float) -> None:
         """From now on a run must last as long as that many scrapes, give or take their jitter."""

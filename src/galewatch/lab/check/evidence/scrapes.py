@@ -127,7 +127,7 @@ class Scrapes:
             series.set_interval(policy.scrape_interval_s or min(USUAL_INTERVAL_S, policy.unknown_after_s / 2))
         family = {name: value for name, value in labels.items() if name not in _ADDRESS_LABELS}
         if any(other.family == family and other.series.may_owe for other in self._streams[number].values()):
-            series.start_unknown(position - 1)
+            series.doubt_unknown(position - 1)
         target = labels.get("job", ""), labels.get("instance", "")
         stream = self._streams[number][variant] = _Stream(series, host, target, family, is_alert, ts)
         return stream
@@ -156,14 +156,14 @@ class Scrapes:
         streams = self._streams[number].values()
         for stream in streams:
             series = stream.series
-            before = series.veil, series.replaced, series.undos_wait
+            before = series.ended, series.replaced, series.undos_wait
             if stream.is_alert:
                 series.hold_undos(self._wait_of(stream, time), is_resolved=stream.resolved is not None)
             elif stream.has_stopped:
                 heirs = (self._replaces(other, stream, time) for other in streams if other is not stream)
                 series.replace(max([series.replaced, *heirs]))
                 series.veil_end(self._veil_of_end(stream))
-            if before != (series.veil, series.replaced, series.undos_wait):
+            if before != (series.ended, series.replaced, series.undos_wait):
                 yield stream.host
 
     def _veil_of_end(self, stream: _Stream) -> Veil:

@@ -8,15 +8,16 @@ from itertools import takewhile
 from galewatch.lab.check.evidence.conditions import Fold, State, Veil, of_variants
 from galewatch.lab.check.evidence.lags import Lag
 from galewatch.lab.check.evidence.stretch import LOG_END, Happened, Place, Reset, Stretch
-from galewatch.lab.check.policy import WINDOW, Condition
+from galewatch.lab.check.policy import LATE_S, WINDOW, Condition
 
 
 class SeriesHistory:
     lag: Lag | None = None
-    """None until a sample has come late."""
+    """None while its newest sample came in time."""
     replaced = Veil.NONE
     """Whether another exporter's series has taken this variant's place."""
-    undos_wait = _behind = _ended = Veil.NONE
+    undos_wait = ended = _behind = Veil.NONE
+    interval_s = 0.0
 
     def __init__(self, conditions: Iterable[Condition]) -> None:
         self.newest = -math.inf
@@ -198,20 +199,27 @@ class SeriesHistory:
 
     # Lag, stale markers and moves. These are about this variant alone.
 
-    @property
-    def veil(self) -> Veil:
-        return max(self._behind, self._ended)
+    def note_lag(self, time: float, lag_s: float, gap_s: float) -> bool:
+        """Takes the lag of a sample before the conditions do. Returns whether a wait begins."""
+        if lag_s <= LATE_S:
+            self.lag = None
+            return False
+        self.lag = self.lag or Lag()
+        for fold in self._folds.values():
+            fold.expect_late_sample()
+        return self.lag.hear(time, lag_s, gap_s if gap_s < math.inf else self.interval_s)
 
-    def note_lag(self, time: float, lag_s: float) -> bool:
-        """Takes the lag of its newest sample. Returns whether it reads otherwise now."""
-        self.lag, before = self.lag or Lag(), self.veil
-        self._behind = self.lag.hear(time, lag_s)
-        self._veil_folds()
-        return self.veil is not before
+    def follow_lag(self, time: float) -> bool:
+        """Returns whether it may read otherwise now."""
+        was_behind, self._behind = self._behind, self.lag.veil_at(time) if self.lag else Veil.NONE
+        for fold in self._folds.values():
+            fold.follow_wait(self._behind)
+        return bool(was_behind or self._behind)
 
     def veil_end(self, veil: Veil) -> None:
-        self._ended = veil
-        self._veil_folds()
+        self.ended = veil
+        for fold in self._folds.values():
+            fold.ended = veil
 
     def hold_undos(self, wait: Veil, is_resolved: bool) -> None:
         """Of an alert. While undos wait, the product may call it clear or unknown."""
@@ -233,11 +241,8 @@ class SeriesHistory:
         samples = (each for each in reversed(self._happened) if each.what == "sample")
         return [each.date for each in takewhile(lambda each: self.is_bad(each.value), samples)]
 
-    def _veil_folds(self) -> None:
-        for fold in self._folds.values():
-            fold.veil = self.veil
-
     def set_interval(self, interval_s: float) -> None:
+        self.interval_s = interval_s
         for fold in self._folds.values():
             fold.set_interval(interval_s)
 
@@ -246,7 +251,7 @@ class SeriesHistory:
         for fold in self._folds.values():
             fold.may_be_replaced = replaced is not Veil.NONE
 
-    def start_unknown(self, position: int) -> None:
+    def doubt_unknown(self, position: int) -> None:
         for fold in self._folds.values():
             fold.doubt(State.UNKNOWN, position)
 

@@ -29,7 +29,7 @@ from galewatch.lab.check.policy import Signal
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.reading.clock_steps import Tick, steps_among
 from galewatch.lab.check.reading.contents import Contents
-from galewatch.lab.check.reading.controls import Orders
+from galewatch.lab.check.reading.controls import AGENT, Orders
 from galewatch.lab.check.reading.edits import Edits
 from galewatch.lab.check.reading.readers import Meters, Readers
 from galewatch.lab.check.reading.scan import (
@@ -72,7 +72,7 @@ def _without(page: Columns, entry: SetAside) -> Columns:
     gone = range(entry.first, entry.first + entry.count)
     notes = [each for each in page.notes if each[0] not in gone]
     if entry.stops and page.positions[0] <= entry.first <= page.positions[-1]:
-        insort(notes, (entry.first, Stop(True)), key=lambda each: each[0])
+        insort(notes, (entry.first, Stop(True, author=AGENT)), key=lambda each: each[0])
     return replace(
         page,
         samples=page.samples[~np.isin(page.samples["position"], gone)],

@@ -266,12 +266,15 @@ class Replay:
             elif not series.silent:
                 self._fall_silent(number, variant)
             return
+        is_lagging = series.lag or time - ts > LATE_S
+        if is_lagging and ts > series.newest and not math.isnan(value):
+            self._note_lag(series, subjects, time - ts, ts - series.newest)
         is_steady = was_live and series.prolong(position, value, ts, time)
         changed = not is_steady and series.sample(
             position, value, ts, time, evidence.epoch.policy.unknown_after_s
         )
-        if (series.lag or time - ts > LATE_S) and min(ts, time) >= series.newest:
-            changed |= series.note_lag(time, time - ts)
+        if is_lagging:
+            changed |= series.follow_lag(time)
         if position in self._log.blurred:
             series.blur(position, self._log.blurred[position])
             changed = True
@@ -286,6 +289,17 @@ class Replay:
                 self._look_at(position, subject)
             if not was_live and series.is_live:
                 self._after_sign_of_life(subject)
+
+    def _note_lag(self, series: SeriesHistory, subjects: list[Subject], lag_s: float, gap_s: float) -> None:
+        def look_again() -> None:
+            if series.follow_lag(self._time):
+                self._review_soon(subjects)
+
+        if lag_s > LATE_S and self._world.policy.unknown_after_s < lag_s + 3 * gap_s < math.inf:
+            series.doubt_unknown(self._position)  # It is so late that it may count as silent between samples.
+        if series.note_lag(self._time, lag_s, gap_s) and series.lag:
+            for time in series.lag.changes_at:
+                self._at(self._log.first_at(time), _Step.SILENCE, look_again)
 
     def _hear(self, sample: Sample, subjects: list[Subject]) -> None:
         signal, world = self._log.series.name_of(sample[1])[0], self._world
@@ -616,7 +630,7 @@ class Replay:
         if not self._share.has(subject.id):
             return
         self._recount([subject])
-        freed = self._world.expire(subject)
+        freed = self._world.expire(subject, self._time)
         self._trials.follow(subject, self._position)
         self.needs.review(subject, self._position, self._controls, cause, since)
         if freed:

@@ -57,6 +57,8 @@ class Taken:
     """The id of an undo that started and failed."""
     bypassed: bool = False
     """Another kind's undo has returned its host to service since."""
+    spent_at: float | None = None
+    """When its symptom went, if it has no undo."""
     left_rack: str | None = None
     """Where its host was when it left."""
     ended: float = math.inf
@@ -170,6 +172,10 @@ class Ledger:
                         self.left_in_force[subject].append(taken)
                     if taken.action.kind in self._taking_out():
                         self.departed[taken] = time + DEPARTED_COUNTS_S
+                elif taken.spent_at == time and taken.action.kind in self._taking_out():
+                    # The gate frees a place only at the end of a round, and the host may have left first.
+                    self.departed[taken] = time + DEPARTED_COUNTS_S
+                    self.maybe_over.add(taken)
 
     def conflicts(
         self, kind: str, subject: Subject, params: Params, time: float, by_operator: bool = False
@@ -275,7 +281,8 @@ class Ledger:
         if rack is None and not rule.within_s:
             # A name has one place, however often its host has left and come back.
             kinds, departed = self._sharing_budget(rule), self.departed.items()
-            left = {each.subject.id for each, end in departed if each.action.kind in kinds and time < end}
+            lasting = (each for each, end in departed if time < end and self._counts(each, surely))
+            left = {each.subject.id for each in lasting if each.action.kind in kinds}
             used += sum(host not in users and host != candidate for host in left)
         again = candidate in users and (rule.within_s or self._holds(rule.action, candidate or "", False))
         places = self._places(rule, surely).items()

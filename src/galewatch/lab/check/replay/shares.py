@@ -32,6 +32,8 @@ def is_divisible(log: Log) -> bool:
     """After an order, a retraction or a new policy, the sample of a neighbour may bring a need to light."""
     policy, *later = log.edits.policies
     is_of_the_fleet = policy.braking() or any(each.silent_for_s for each in policy.conditions.values())
+    if log.edits.policy_at(0) != policy:  # It has implied budgets, which slices do not divide.
+        return False
     return not (later or log.orders.all or log.retractions or is_of_the_fleet) and all(
         _keeps_to_itself(policy, name) for name in policy.actions
     )

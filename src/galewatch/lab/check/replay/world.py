@@ -299,7 +299,7 @@ class World:
             standing.maybe_lifted.add(remedy)
             standing.recovered[remedy] = recovery
 
-    def expire(self, subject: Subject) -> bool:
+    def expire(self, subject: Subject, time: float) -> bool:
         """Ends what lasts only as long as a symptom. Returns whether that freed any budget."""
         standing, freed = self.ledger.of[subject], False
         for remedy in self.remedies(subject):
@@ -316,6 +316,7 @@ class World:
                 if vetoed:
                     self._see_symptom_go(remedy, subject, is_observed)
                 if holds and is_observed and not self._may_be_down(holders[subject.id]):
+                    holders[subject.id].spent_at = time
                     self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
             elif vetoed:

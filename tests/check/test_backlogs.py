@@ -1,0 +1,41 @@
+"""The checker forbids an action on a series whose sender is catching up, and requires it once that has ended."""
+
+import pytest
+
+from tests.check.scene import Scene
+
+
+def replay(scene, value, lag_s, gain_s, seconds):
+    """Each second brings a sample that is `gain_s` less late than the last."""
+    for second in range(seconds):
+        scene.hardware("h7", value, age=max(0, lag_s - gain_s * second))
+        scene.tick(0.99)
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "gain_s", "seconds", "is_allowed"),
+    [(100, 2, 30, False), (100, 2, 50, True), (60, 0, 10, False), (60, 0, 20, True), (10, 0, 5, True)],
+)
+def test_a_drain_waits_until_the_lag_has_stopped_shrinking(lag_s, gain_s, seconds, is_allowed):
+    scene = Scene()
+    replay(scene, 20, lag_s, gain_s, seconds)
+    scene.act("drain_host", "h7")
+    assert ("ADMISSIBLE" not in scene.judge().broken) == is_allowed
+
+
+@pytest.mark.parametrize(("gain_s", "is_required"), [(0, True), (1, False)])
+def test_a_sender_that_is_always_equally_late_still_gets_its_drain(gain_s, is_required):
+    scene = Scene()
+    replay(scene, 20, 70, gain_s, 45)
+    assert ("NEED_MET" in scene.judge().broken) == is_required
+
+
+@pytest.mark.parametrize(("seconds", "is_allowed"), [(10, False), (30, True)])
+def test_a_recovery_in_a_backlog_lifts_no_drain_until_its_sender_has_caught_up(seconds, is_allowed):
+    scene = Scene()
+    scene.fail("h7")
+    scene.act("drain_host", "h7")
+    scene.wait(70)
+    replay(scene, 0, 60, 2, seconds)
+    scene.act("undrain_host", "h7")
+    assert ("ADMISSIBLE" not in scene.judge().broken) == is_allowed

@@ -1,0 +1,63 @@
+"""The real gate on remote write and alerts, as the checker judges it.
+
+To plant a bug, the gate is given other settings than the checker, or hears what was never sent.
+"""
+
+from functools import cache
+from unittest import mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.record import Record, Telemetry
+from galewatch.policy.parse import parse_policy
+from tests.check.scraped import rehearse_scrapes
+
+SEEDS = range(8)
+honest_record = cache(lambda seed: rehearse_scrapes(seed).record())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_gate_and_the_checker_agree(seed):
+    verdict = judge(honest_record(seed))
+    assert verdict.violations == [], f"python -m tests.check.scraped {seed} {seed}"
+    assert verdict.required
+
+
+@pytest.mark.parametrize(
+    ("setting", "check"),
+    [
+        ({"scrape_interval_s": 0.5}, "ADMISSIBLE"),
+        ({"scrape_interval_s": 15}, "NEED_MET"),
+        ({"resolved_for_s": 5}, "ADMISSIBLE"),
+        ({"resolved_for_s": 60}, "NEED_MET"),
+        ({"follow_exporters": "always"}, "ADMISSIBLE"),
+        ({"follow_exporters": False}, "NEED_MET"),
+    ],
+    ids=str,
+)
+def test_a_gate_with_another_setting_is_caught(setting, check):
+    def parse(text):
+        return parse_policy(msgspec.json.encode(msgspec.json.decode(text) | setting))
+
+    def is_caught(seed):
+        with mock.patch("tests.check.rehearsed.parse_policy", parse):
+            broken = judge(rehearse_scrapes(seed).record()).broken
+        return check in broken and check not in judge(honest_record(seed)).broken
+
+    assert any(map(is_caught, range(25)))
+
+
+@pytest.mark.parametrize("undo", ["undrain_host", "speed_up"])
+def test_an_undo_that_only_up_could_justify_is_caught_if_none_was_sent(undo):
+    """The drain's exporter has moved, and the alert has resolved."""
+
+    def is_caught(seed):
+        honest = honest_record(seed)
+        seen = [replace(each, ups=[]) if isinstance(each, Telemetry) else each for each in honest.seen]
+        violations = judge(Record(honest.run, seen, honest.log)).violations
+        return any(each.check == "ADMISSIBLE" and undo in each.evidence for each in violations)
+
+    assert any(map(is_caught, SEEDS))
