@@ -1,4 +1,4 @@
-"""The checker forbids an action on a series whose sender is catching up, and requires it once that has ended."""
+"""The checker forbids an action while a sender is catching up, and requires it afterwards."""
 
 import pytest
 

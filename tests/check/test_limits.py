@@ -1,4 +1,4 @@
-"""The checker catches a gate that exceeds an implied cap, a budget or a rack's brake, and one that is too strict."""
+"""The checker catches a gate that is too lax or too strict with a cap, a budget or a brake."""
 
 import pytest
 from msgspec.structs import replace

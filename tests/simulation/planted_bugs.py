@@ -430,7 +430,7 @@ BUGS = [
         "disasters",
         "the agent went on after a disaster",
         "gate/arbiter/orders.py",
-        {'        self.stop_unasked(f"generation {order.generation}", order.cause)\n': ""},
+        {'        self.stop_unasked(f"generation {order.generation}", cause)\n': ""},
     ),
     Bug(
         "take a restore for a restart",
