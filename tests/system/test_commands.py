@@ -28,6 +28,7 @@ def init(tmp_path, *arguments):
     ("arguments", "cause"),
     [
         (["--nodes", "3"], "at least 5 machines"),
+        (["--nodes", "5", "--name", "[east]"], "cannot name a cluster"),
         (["--node", "a=host"], "is not NAME=HOST:PORT"),
         ([f"--node=n{n}=127.0.0.1:{7000 + n}" for n in range(5)], "20 ports apart"),
         (["--nodes", "5", "--reasoner-median", "3", "--reasoner-p99", "1"], "at most its p99"),
