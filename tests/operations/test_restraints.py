@@ -71,7 +71,7 @@ def test_a_drain_by_another_name_is_capped(cluster):
     eventually(lambda: len(set().union(*decided(cluster, "evacuate").values())) == 40, "all to be decided")
     eventually(lambda: len(decided(cluster, "evacuate").get("act", ())) >= 6, "six drains")
     found = decided(cluster, "evacuate")
-    assert (len(found["act"]), found.keys()) == (6, {"act", "host_budget"})
+    assert (len(found["act"]), found.keys()) == (6, {"act", "host_budget_evacuate"})
 
 
 def test_a_budget_of_one_shifts_one_zone(cluster):
