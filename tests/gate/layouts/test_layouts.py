@@ -101,7 +101,7 @@ def test_every_layout_gives_the_same_marks_and_seals(seed):
 
 
 def test_the_logs_exhaust_every_ration_and_hold_every_sort_of_entry(shortages):
-    rigs = [recorded(seed)[0] for seed in range(4)]
+    rigs = [recorded(seed)[0] for seed in range(8)]
     assert shortages.keys() == RATIONS.keys()
     kinds = {act.kind for rig in rigs for act in rig.acts.values()}
     assert kinds >= {"drain_host", "undrain_host", "rollback_deploy", "throttle_tenant", "scale_up"}

@@ -94,7 +94,7 @@ def shrink_limits(monkeypatch):
     watch(
         Table,
         "follow_fleet",
-        lambda _, its, __, is_full: is_full and len(its.recorded_at_least("overflowed", 0)) and "variants",
+        lambda _, its, is_full: is_full and len(its.recorded_at_least("overflowed", 0)) and "variants",
     )
     return short
 
