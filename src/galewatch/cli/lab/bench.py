@@ -210,6 +210,7 @@ def bench_report(
 ) -> None:
     """Check a benchmark's record and print its figures. Exits with 1 if the run failed."""
     verdict, result = check_run(record, program)
+    (record / "verdict.json").write_bytes(msgspec.json.encode(verdict))
     console = Console(highlight=False)
     console.print(render(verdict), "", report.table(result), "")
     print(*report.processes(result), report.summary_line(result), sep="\n")
