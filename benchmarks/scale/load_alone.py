@@ -86,6 +86,7 @@ def main():
     parser.add_argument("--scale", type=float, default=10)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=30)
+    parser.add_argument("--burst", type=float, default=10)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--processes", type=int)
     parser.add_argument("--sinks", type=int, default=2)
@@ -93,7 +94,12 @@ def main():
     options = parser.parse_args()
     folder, gauge_s = options.folder.resolve(), gauge()
     workload = make_plan(
-        options.scenario, seed=options.seed, scale=options.scale, reasoner=None, duration_s=options.duration
+        options.scenario,
+        seed=options.seed,
+        scale=options.scale,
+        reasoner=None,
+        duration_s=options.duration,
+        burst_factor=options.burst,
     ).workload
     start_record(folder, Run(1, Inventory([], [], []), "shadow", []))
     listener = socket.create_server(("127.0.0.1", 0))

@@ -30,6 +30,8 @@ PAGE_TIMEOUT_S = 60.0
 GIVE_UP_S = 120.0
 READERS_EACH = 2
 """For each machine."""
+ACTION_READERS = 200
+"""Each read waits for a round of the log, so a few readers would take minutes over a large run's actions."""
 
 Read = TypeVar("Read", bound=Call)
 
@@ -217,7 +219,7 @@ class Observer:
                 if read.view and read.view.state in ("pending", "claimed"):
                     running.append(id_)
 
-        await asyncio.gather(*(reader() for _ in range(self._readers)))
+        await asyncio.gather(*(reader() for _ in range(ACTION_READERS)))
         return running
 
     async def _find_head(self) -> int:
