@@ -175,3 +175,32 @@ def test_a_wrong_or_outdated_replacement_changes_nothing(cluster):
         answer = cluster.ask("PUT", f"/v1/policy{query}", text.encode())
         assert (answer[0], cause in answer[1].decode()) == (status, True), answer
     assert version(cluster) == now
+
+
+def test_what_a_repeated_key_or_a_respelt_number_would_change_is_refused(cluster):
+    before = version(cluster)
+    patch = b'{"hosts": [{"id": "twice", "rack": "r0", "protected": true, "protected": false}]}'
+    policy = WITH_FANS.replace("{value: 1}", "{value: 1.10}").encode()
+    for method, path, body, cause in (
+        ("PATCH", "/v1/inventory", patch, b"twice"),
+        ("POST", "/v1/hold", b'{"target": "h1", "target": "h2"}', b"twice"),
+        ("PUT", f"/v1/policy?replaces={before}", policy, b"1.10 is ambiguous"),
+    ):
+        status, answer = cluster.ask(method, path, body)
+        assert (status, cause in answer) == (400, True), answer
+    assert version(cluster) == before
+
+
+def test_the_log_can_be_read_without_its_events(cluster):
+    first = cluster.send(samples("hw_errors", 0, 5, host="h0"))["first"]
+    start = max(1, first - 1000)
+    span = f"/v1/log?from={start}&limit={first + 3 - start}"
+    whole, outline = cluster.lines(span), cluster.lines(f"{span}&events=0")
+    assert outline[-1]["type"] == "events" and outline[-1]["position"] + outline[-1]["count"] == first + 3
+    assert [line for line in outline if line["type"] != "events"] == [
+        line for line in whole if line["type"] != "event"
+    ]
+    runs = (line for line in outline if line["type"] == "events")
+    assert [(run["position"] + nth, run["time"]) for run in runs for nth in range(run["count"])] == [
+        (line["position"], line["time"]) for line in whole if line["type"] == "event"
+    ]

@@ -43,3 +43,30 @@ def test_a_negative_number_reaches_a_command_but_text_like_it_does_not():
     assert command.arguments(Request("a", 1, 1, "scale", "s", {"by": -1.0})) == ["/bin/scale", "-1"]
     with pytest.raises(InvalidInput, match="begins with -"):
         command.arguments(Request("a", 1, 1, "scale", "s", {"by": "-1"}))
+
+
+def with_parameter(written):
+    text = POLICY.replace("PARAM", written)
+    for mark in PLACES:
+        text = text.replace(mark, "role=db")
+    return text.encode()
+
+
+@pytest.mark.parametrize("written", ["1.10", "0.50", "007", "1234e5", "0x1f", "1_000", "+1"])
+def test_a_parameter_that_would_lose_its_spelling_is_refused_unless_it_is_quoted(written):
+    with pytest.raises(InvalidInput, match=r"actions\.cool\.params\.by: .* is ambiguous"):
+        parse_policy(with_parameter(written))
+    assert parse_policy(with_parameter(f'"{written}"')).actions["cool"].params["by"].value == written
+    assert isinstance(
+        parse_accepted_policy(with_parameter(written)).actions["cool"].params["by"].value, float
+    )
+
+
+@pytest.mark.parametrize("written", ["1.1", "2", "2.0", "-0.5", "0.00001", "1000000000000000"])
+def test_a_plainly_written_number_is_a_number(written):
+    assert parse_policy(with_parameter(written)).actions["cool"].params["by"].value == float(written)
+
+
+def test_a_no_break_space_is_named_with_its_line():
+    with pytest.raises(InvalidInput, match="Line 1 has a no-break space"):
+        parse_policy(with_parameter("1").replace(b"format: ", "format:\N{NO-BREAK SPACE}".encode()))

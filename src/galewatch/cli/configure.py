@@ -78,8 +78,8 @@ def diff_policy(
     file: File, cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False
 ) -> None:
     """Show what a file would change."""
-    new = parse_accepted_policy(file.read_bytes())
-    (say_json if json else _say_changes)(_edits(_world(cluster, token), new))
+    new = parse_accepted_policy(text := file.read_bytes())
+    (say_json if json else _say_changes)(_edits(_world(cluster, token), new, text))
 
 
 @policy.command("apply")
@@ -88,7 +88,7 @@ def apply_policy(
 ) -> None:
     """Show what a file changes, ask, and apply it to the running cluster."""
     new = parse_accepted_policy(text := file.read_bytes())
-    _apply("policy", text, lambda world: _edits(world, new), yes, cluster, token)
+    _apply("policy", text, lambda world: _edits(world, new, text), yes, cluster, token)
     controls = msgspec.json.decode(_get(cluster, token, "/v1/controls"))
     for kind, set_to in controls["modes"].items():
         if controls["actuator"] and (lacks := set_to.get("lacks")):
@@ -109,7 +109,7 @@ def test_policy(
     json: JsonOption = False,
 ) -> None:
     """Replay stored evidence under a file, and show what it would have done. The cluster is only read."""
-    candidate = parse_accepted_policy(file.read_bytes())
+    candidate = parse_accepted_policy(text := file.read_bytes())
     if last < 1:
         raise typer.BadParameter("--last must be at least 1 s")
 
@@ -122,7 +122,7 @@ def test_policy(
         async with connect(cluster, token) as client:
             window = await last_seconds(client, last)
             world = await read_world(client)
-            check_as_written(candidate, world.policy)
+            check_as_written(candidate, text, world.policy)
             trial = Trial(world, candidate, window, match)
             task = progress.add_task("Replaying", total=window.last - window.first + 1)
             async for entry in read_entries(client, window):
@@ -134,7 +134,7 @@ def test_policy(
     async def from_prometheus(base: URL) -> Findings:
         async with connect(cluster, token) as client:
             world = await read_world(client)
-        check_as_written(candidate, world.policy)
+        check_as_written(candidate, text, world.policy)
         task, now = progress.add_task("Replaying", total=last), round(time.time(), 3)
         return await backtest(
             base,
@@ -224,8 +224,8 @@ def _world_and_generation(cluster: Path, token: str | None) -> tuple[World, int 
     return asyncio.run(read())
 
 
-def _edits(world: World, new: Policy) -> list[Change]:
-    check_as_written(new, world.policy)
+def _edits(world: World, new: Policy, text: bytes) -> list[Change]:
+    check_as_written(new, text, world.policy)
     return policy_changes(world.policy, new)
 
 

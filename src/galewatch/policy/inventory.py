@@ -9,6 +9,7 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from galewatch.errors import InvalidInput
+from galewatch.json_text import decode_written
 from galewatch.policy.schema import Policy, Target
 
 INVENTORY_BYTES_MAX = 256 << 20
@@ -266,9 +267,11 @@ def _decode(text: bytes, shape: type[Parsed]) -> Parsed:
     if not text.strip():
         raise InvalidInput("inventory: the file is empty")
     try:
-        return msgspec.json.decode(text.removeprefix(codecs.BOM_UTF8), type=shape)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InvalidInput(f"inventory: {error}") from None
+        return decode_written(text, shape)
+    except msgspec.DecodeError as error:
+        is_object = text.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"{")
+        advice = "" if is_object else ". It must be one JSON object in UTF-8, and not CSV, YAML or Markdown"
+        raise InvalidInput(f"inventory: {error}{advice}") from None
 
 
 def _checked_ids(patch: Patch) -> dict[Target, set[str]]:
@@ -286,6 +289,9 @@ def _checked_ids(patch: Patch) -> dict[Target, set[str]]:
                     raise InvalidInput(
                         f"inventory: the {of}s {owner!r} and {item.id!r} share the alias {alias!r}"
                     )
+    for number, host in enumerate(patch.hosts):
+        if host.rack != host.rack.strip():  # It would look like another rack, and have a budget of its own.
+            raise InvalidInput(f"inventory: hosts[{number}]: the rack {host.rack!r} has a space at one end")
     for number, service in enumerate(patch.services):
         for cause in _problems(service):
             raise InvalidInput(f"inventory: services[{number}] ({service.id}): {cause}")

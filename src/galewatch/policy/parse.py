@@ -7,7 +7,9 @@ from importlib import resources
 from typing import Any, cast, get_args
 
 import msgspec
+import numpy as np
 from ruamel.yaml import YAML
+from ruamel.yaml.constructor import SafeConstructor
 from ruamel.yaml.error import YAMLError
 
 from galewatch.errors import InvalidInput
@@ -66,11 +68,11 @@ def load_yaml(text: bytes, *, as_text: bool = False) -> object:
 def parse_policy(text: bytes) -> Policy:
     """For a policy that is not an edit of a cluster's."""
     policy = parse_accepted_policy(text)
-    check_as_written(policy, None)
+    check_as_written(policy, text, None)
     return policy
 
 
-def check_as_written(policy: Policy, in_force: Policy | None) -> None:
+def check_as_written(policy: Policy, text: bytes, in_force: Policy | None) -> None:
     """Refuses what may not mean what its writer thinks, though an earlier release may have accepted it.
 
     A name that the cluster has already may stay. Events that are not from Prometheus can have any.
@@ -85,6 +87,34 @@ def check_as_written(policy: Policy, in_force: Policy | None) -> None:
         for name, param in action.params.items():
             if cause := inexact(param.value):
                 raise InvalidInput(f"policy: actions.{kind}.params.{name}: {cause}")
+    for place, cause in _respelt_parameters(policy, text):
+        raise InvalidInput(f"policy: {place}: {cause}")
+
+
+class _NumbersAsWritten(SafeConstructor):
+    """Reads each number as its node, whose `value` is the text that was written."""
+
+
+for _tag in "int", "float":
+    _NumbersAsWritten.add_constructor(f"tag:yaml.org,2002:{_tag}", lambda _, node: node)
+
+
+def _respelt_parameters(policy: Policy, text: bytes) -> Problems:
+    """Finds the numbers that an actuator would not get as they were written, such as the version 1.10."""
+    numbers = [
+        (kind, name, param.value)
+        for kind, action in policy.actions.items()
+        for name, param in action.params.items()
+        if isinstance(param.value, float)
+    ]
+    yaml = YAML(typ="safe", pure=True)
+    yaml.Constructor = _NumbersAsWritten
+    document = yaml.load(text) if numbers else {}
+    for kind, name, number in numbers:
+        written = document["actions"][kind]["params"][name]["value"].value
+        if written not in (repr(number), plain := np.format_float_positional(number, trim="-")):
+            cause = f'{written} is ambiguous: write "{written}" for text, or {plain} for the number'
+            yield f"actions.{kind}.params.{name}", cause
 
 
 def _matcher_lists(policy: Policy) -> Iterator[tuple[str, tuple[str, ...]]]:
@@ -107,6 +137,9 @@ def parse_accepted_policy(text: bytes) -> Policy:
         document = load_yaml(text)
     except YAMLError as error:
         advice = "\nPut a query that has braces in single quotes." * ("but got '{'" in str(error))
+        if (offset := text.find("\N{NO-BREAK SPACE}".encode())) >= 0:
+            line = text.count(b"\n", 0, offset) + 1
+            advice += f"\nLine {line} has a no-break space, which YAML does not take for a space."
         raise InvalidInput(f"policy: {error}{advice}") from None
     if document is None:
         raise InvalidInput("policy: the file is empty")

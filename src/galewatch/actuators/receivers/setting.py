@@ -11,6 +11,7 @@ from galewatch.actuators import credentials
 from galewatch.actuators.api import Credentials
 from galewatch.actuators.urls import parse_http_url
 from galewatch.errors import InvalidInput
+from galewatch.json_text import decode_written
 from galewatch.matchers import as_typed, compiled
 
 RECEIVERS_MAX = 64
@@ -48,7 +49,7 @@ def place_of(name: str, logged: str) -> str:
 
 def _decode(text: str) -> Receiver:
     try:
-        return msgspec.json.decode(text, type=Receiver)
+        return decode_written(text.encode(), Receiver)
     except msgspec.DecodeError as error:
         raise InvalidInput(f'a receiver is JSON such as {{"type": "slack", "url": "URL"}}: {error}') from None
 

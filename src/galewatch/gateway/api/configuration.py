@@ -123,7 +123,7 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
         return await _leave_as_it_is(request, backend.configure(replaces, author), key, settings.version)
     assert configure.policy
     try:
-        check_as_written(configure.policy, settings.policy)
+        check_as_written(configure.policy, text, settings.policy)
         check_kinds(settings.controls.setting, configure.policy)
         await fleet_jobs.run(fleet_jobs.try_edit, await _packed_world(backend), configure)
     except InvalidInput as error:

@@ -18,6 +18,7 @@ from galewatch.gate.records import Role
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
 from galewatch.gateway.intake.intake import Intake
+from galewatch.json_text import decode_written
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Lack, Outdated, OutdatedCopy
 
@@ -255,6 +256,6 @@ def query_limit(request: web.Request, default: int, most: int) -> int:
 
 async def read_json(request: web.Request, shape: type[T], limit: int = JSON_BYTES_MAX) -> T:
     try:
-        return msgspec.json.decode(await read_body(request, limit), type=shape)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        return decode_written(await read_body(request, limit), shape)
+    except (msgspec.DecodeError, RecursionError) as error:
         raise InvalidInput(str(error)) from None
