@@ -12,7 +12,7 @@ Each has a twin: a history with the same samples, labels and dates, in which the
 
 A stale marker's timing does not help: a rebooted host's old address also fails its scrapes before discovery drops it.
 
-**The attempt.** `experiments/doubt-without-up.patch` follows no move, and believes no resolved alert, of a target whose `up` was never heard. With it the expected failures of 363, 359 and 511 pass.
+**The attempt,** which [0.10.0 took in](only-up-proves-an-exporter.md), follows no move, and believes no resolved alert, of a target whose `up` was never heard. With it the expected failures of 363, 359 and 511 pass.
 But on real processes, a repaired host whose exporter had moved was then never undrained, and a faulty host whose test had ended was never drained. Both paged (one run each).
 By the same rule, no look-alike that is an alert with `job` and `instance` would ever end. That trades a fault that needs two coincidences for one at every repair, so it was not merged.
 `follow_exporters: false` already makes that choice for moves.

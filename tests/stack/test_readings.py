@@ -51,7 +51,7 @@ def status_and_doctor_ask_for_the_interval_until_it_is_set(cluster, tmp_path):
 
     write(cluster, "heat", time.time(), h0=0)
     eventually(lambda: "no_scrape_interval" in warnings(cluster), "the warning")
-    assert "scrape_interval_s" in signals()
+    assert "scrape_interval_s" in signals() and "Send `up`" in signals()
     (edited := tmp_path / "edited.yaml").write_text(f"{POLICY}scrape_interval_s: 1\n")
     ok(cluster, "policy", "apply", edited, "--yes")
     eventually(lambda: "no_scrape_interval" not in warnings(cluster), "the warning to end")

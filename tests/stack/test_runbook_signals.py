@@ -13,6 +13,7 @@ from tests.programs import eventually
 POLICY = """
 format: 1
 unknown_after_s: 15
+scrape_interval_s: 1
 signals:
   unit_failed: {of: host, metric: node_systemd_unit_state, where: [state=failed, name=~app-.*]}
   unit_active: {of: host, metric: node_systemd_unit_state, where: [state=active]}

@@ -34,6 +34,7 @@ from tests.ingest.decoding import write_request, write_request_2
 from tests.monitoring import prometheus
 from tests.programs import eventually
 
+REPLICA = {"prometheus_replica": "a"}
 PROTOBUF, JSON = {"Content-Type": "application/x-protobuf"}, {"Content-Type": "application/json"}
 SNAPPY, GZIP = {"Content-Encoding": "snappy"}, {"Content-Encoding": "gzip"}
 VERSION_2 = {"Content-Type": "application/x-protobuf;proto=io.prometheus.write.v2.Request"}
@@ -43,7 +44,6 @@ VERSION_3 = {"Content-Type": 'application/x-protobuf; Proto="io.prometheus.write
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     folder, policy = tmp_path_factory.mktemp("senders"), yaml.safe_load(default_policy_text())
-    policy["scrape_interval_s"] = 1
     policy["labels"] = {"signals": {"host:hw_errors:max": "hw_errors"}}
     (folder / "policy.yaml").write_text(yaml.safe_dump(policy))
     extra = ["--policy", folder / "policy.yaml"]
@@ -128,7 +128,7 @@ def test_a_healthy_disk_does_not_hide_a_failing_one_and_a_quick_rule_does_not_tr
     }
     with pages() as (texts, address):
         config = {
-            "global": {"scrape_interval": "2s", "evaluation_interval": "200ms"},
+            "global": {"scrape_interval": "2s", "evaluation_interval": "200ms", "external_labels": REPLICA},
             "rule_files": [str(tmp_path / "rules.yml")],
             "scrape_configs": [{"job_name": "hosts", "static_configs": [{"targets": [address]}]}],
             "remote_write": [write],
@@ -158,7 +158,7 @@ def test_a_central_exporter_is_not_blamed_and_a_rule_that_keeps_its_targets_labe
     with pages() as (texts, address):
         target = {"targets": [address], "labels": {"node": "h70"}}
         config = {
-            "global": {"scrape_interval": "2s", "evaluation_interval": "500ms"},
+            "global": {"scrape_interval": "2s", "evaluation_interval": "500ms", "external_labels": REPLICA},
             "rule_files": [str(tmp_path / "rules.yml")],
             "scrape_configs": [{"job_name": "central", "static_configs": [target]}],
             "remote_write": [write],

@@ -6,9 +6,9 @@ from unittest import mock
 
 from galewatch.gateway.api.status import read_status
 from galewatch.gateway.backend import siblings
+from galewatch.gateway.backend.scrapers import Scrapers
 from galewatch.gateway.backend.siblings import Report, Siblings, Tally
 from galewatch.gateway.backend.unmatched import Example, Unmatched, UnmatchedView, joined
-from galewatch.gateway.backend.unpaced import Unpaced
 from tests.wire.test_rpc import make_site
 
 
@@ -42,7 +42,7 @@ def test_a_series_that_came_to_two_gateways_is_one_example():
 
 def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypatch):
     async def scenario():
-        second, replies = Siblings(make_site(tmp_path), None, Unmatched(), Unpaced()), asyncio.Queue()
+        second, replies = Siblings(make_site(tmp_path), None, Unmatched(), Scrapers()), asyncio.Queue()
         second._first = SimpleNamespace(call=lambda *_: replies.get())
         reporting, waits = asyncio.create_task(second.keep_reporting(dict)), []
         for is_answered in True, False, True:
@@ -62,7 +62,7 @@ def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypa
 
 def test_a_silent_gateway_is_named_before_it_is_restarted(tmp_path):
     async def scenario():
-        first = Siblings(make_site(tmp_path), mock.AsyncMock(), Unmatched(), Unpaced())
+        first = Siblings(make_site(tmp_path), mock.AsyncMock(), Unmatched(), Scrapers())
         await first._on_report(report(1, 0, 0))
         for _ in range(siblings.MISSED_REPORTS_MAX):
             await first.keep(2)

@@ -17,8 +17,8 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate import records
 from galewatch.gateway.api.controls import settings_at_head
-from galewatch.gateway.backend import unpaced
 from galewatch.gateway.backend.backend import UNLISTED, Backend
+from galewatch.gateway.backend.scrapers import ScrapersView, interval_warnings
 from galewatch.gateway.backend.settings import differences
 from galewatch.gateway.backend.unmatched import UnmatchedView
 from galewatch.gateway.http.http import BACKEND, authorize, check_tokens_if_able, json_response
@@ -60,6 +60,7 @@ class Status(msgspec.Struct):
     """These do not page."""
     unmatched: UnmatchedView
     """Telemetry of a declared signal whose subject is not in the inventory."""
+    scrapers: ScrapersView
     stop: records.Stop | None
     """The newest of the `stops`."""
     stops: list[records.Stop]
@@ -103,8 +104,9 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
     controls = backend.settings.controls if backend.configured else None
     stops = _last_known_stops(backend, log) if may_read else []
     warnings = differences(backend.site.cluster, controls) if controls else []
+    sent = await backend.siblings.scrapers()
     if backend.configured:
-        warnings += unpaced.warnings(await backend.siblings.unpaced(), backend.settings.policy)
+        warnings += interval_warnings(sent.without_interval, backend.settings.policy)
     return Status(
         node=backend.site.machine.name,
         ready=waiting_for is None,
@@ -123,6 +125,7 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         troubles=list(troubles.values()),
         warnings=warnings,
         unmatched=await backend.siblings.unmatched(may_read),
+        scrapers=sent,
         stop=stops[-1] if stops else None,
         stops=stops,
         gate=gate,

@@ -186,7 +186,7 @@ async def _take(
         except TooLarge as error:
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
     del body
-    backend.unpaced.hear(collected, backend.settings.policy, time.monotonic())
+    backend.scrapers.hear(collected, backend.settings.policy, time.monotonic())
     if intake.pace.gateways > 1:
         backend.siblings.ups.hear(_ups_in(collected), backend.site.number)
     authorize_sender(request)  # Again, by the copy of the tokens that the batch's basis speaks of.

@@ -18,11 +18,11 @@ from galewatch.gate.client import GateClient
 from galewatch.gateway.backend.names import SLOW_S as SLOW_S
 from galewatch.gateway.backend.names import Names
 from galewatch.gateway.backend.polls import DecisionPolls
+from galewatch.gateway.backend.scrapers import Scrapers
 from galewatch.gateway.backend.settings import founding
 from galewatch.gateway.backend.siblings import Siblings
 from galewatch.gateway.backend.tokens import TokenCopy
 from galewatch.gateway.backend.unmatched import Unmatched
-from galewatch.gateway.backend.unpaced import Unpaced
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
@@ -70,8 +70,8 @@ class Backend:
         self.decision_readers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
         self.tokens = TokenCopy(site, self.log)
         self.unmatched = Unmatched()
-        self.unpaced = Unpaced()
-        self.siblings = Siblings(site, self.supervisor, self.unmatched, self.unpaced)
+        self.scrapers = Scrapers()
+        self.siblings = Siblings(site, self.supervisor, self.unmatched, self.scrapers)
         self._warned_at: dict[str, float] = {}
         self._bell = Bell()
 

@@ -15,8 +15,8 @@ import msgspec
 
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
+from galewatch.gateway.backend.scrapers import Scrapers, ScrapersView, together
 from galewatch.gateway.backend.unmatched import Unmatched, UnmatchedView, joined
-from galewatch.gateway.backend.unpaced import Unpaced
 from galewatch.gateway.backend.ups import Up, Ups
 from galewatch.wire.machine import MachineClient
 from galewatch.wire.rpc import Link, Method, Server
@@ -43,12 +43,12 @@ class Report(msgspec.Struct, frozen=True):
     ups: list[Up] = []
     starts_over: bool = False
     """It is this gateway's first, or the last one got no answer."""
-    unpaced: list[str] = []
+    scrapers: ScrapersView = ScrapersView()
 
 
 REPORT: Method[Report, list[Up]] = Method("gateway.report", Report, list[Up])
 UNMATCHED: Method[bool, UnmatchedView] = Method("gateway.unmatched", bool, UnmatchedView)
-UNPACED: Method[None, list[str]] = Method("gateway.unpaced", None, list[str])
+SCRAPERS: Method[None, ScrapersView] = Method("gateway.scrapers", None, ScrapersView)
 METRICS: Method[None, bytes] = Method("gateway.metrics", None, bytes)
 
 
@@ -70,8 +70,10 @@ class Tally:
 
 
 class Siblings:
-    def __init__(self, site: Site, supervisor: MachineClient, unmatched: Unmatched, unpaced: Unpaced) -> None:
-        self._unpaced = unpaced
+    def __init__(
+        self, site: Site, supervisor: MachineClient, unmatched: Unmatched, scrapers: Scrapers
+    ) -> None:
+        self._scrapers = scrapers
         self._site, self._supervisor, self._unmatched = site, supervisor, unmatched
         self._first = Link(site, site.machine, Port.FIRST_GATEWAY)
         self._started_at = time.monotonic()
@@ -102,13 +104,13 @@ class Siblings:
         events = own.events + int(self.tally.counts.get(_UNMATCHED, 0))
         return joined([own, *others], events, with_examples)
 
-    async def unpaced(self) -> list[str]:
-        """The signals that this machine has lately been sent with no scrape interval."""
+    async def scrapers(self) -> ScrapersView:
+        """The machine's, as `unmatched` is."""
         if self._site.number:
             with contextlib.suppress(Unavailable):
-                return await self._first.call(UNPACED, None, _PATIENCE_S)
-        others = (self.tally.newest[number].unpaced for number in self._missed_reports)
-        return sorted(set(self._unpaced.signals(time.monotonic())).union(*others))
+                return await self._first.call(SCRAPERS, None, _PATIENCE_S)
+        others = (self.tally.newest[number].scrapers for number in self._missed_reports)
+        return together([self._scrapers.view(time.monotonic()), *others])
 
     # The first gateway
 
@@ -117,7 +119,7 @@ class Siblings:
         server = Server(self._site)
         server.on(REPORT, self._on_report)
         server.on(UNMATCHED, self.unmatched)
-        server.on(UNPACED, lambda _: self.unpaced())
+        server.on(SCRAPERS, lambda _: self.scrapers())
         server.on(METRICS, lambda _: scrape())
         await server.serve(Port.FIRST_GATEWAY)
 
@@ -149,8 +151,8 @@ class Siblings:
         while True:
             view, ours = self._unmatched.view(with_examples=True), self.ups.take(0, _UPS_AT_ONCE)
             counted = counts() | {_UNMATCHED: view.events}
-            unpaced = self._unpaced.signals(time.monotonic())
-            report = Report(self._site.number, self._started_at, counted, view, ours, starts_over, unpaced)
+            scrapers = self._scrapers.view(time.monotonic())
+            report = Report(self._site.number, self._started_at, counted, view, ours, starts_over, scrapers)
             try:
                 theirs, starts_over = await self._first.call(REPORT, report, _LONG_PATIENCE_S), False
             except Unavailable:

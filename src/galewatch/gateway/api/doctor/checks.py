@@ -9,6 +9,7 @@ from galewatch.client.checks import Check, CheckName, check
 from galewatch.evidence.conditions.heard import LastHeard
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.page import Page
+from galewatch.gateway.backend.scrapers import ScrapersView, interval_warnings
 from galewatch.gateway.backend.unmatched import UnmatchedView
 from galewatch.log.ledger.tokens import Grant
 from galewatch.matchers import Matcher
@@ -17,6 +18,7 @@ from galewatch.times import clock
 
 WEEK_S = 7 * 86400
 TOKENS_NAMED_MAX = SERVICES_NAMED_MAX = 20
+_NOTHING_SCRAPED = ScrapersView()
 
 Values = Mapping[SettingName, str]
 """The settings that are set, as the log has them: without their credentials."""
@@ -31,12 +33,19 @@ def signals(
     queried: Mapping[str, str],
     now: float,
     pages: Iterable[Page] = (),
+    scrapers: ScrapersView = _NOTHING_SCRAPED,
 ) -> Check:
     """`queried` says what is wrong with the answers to some queries."""
     examples = {example.signal: example for example in strays.examples}
     samples = {name: one for name, one in policy.signals.items() if one.role == "sample"}
     problems = [page.summary for page in pages if page.key == "two_clusters" and not page.resolved]
+    problems += [warning.summary for warning in interval_warnings(scrapers.without_interval, policy)]
     notes: list[str] = []
+    if scrapers.with_targets and not scrapers.has_up and policy.follow_exporters != "always":
+        notes.append(
+            f"No `up` comes with {', '.join(scrapers.with_targets)}, so an exporter that moves, or an alert"
+            " that resolves, will page and undo nothing. Send `up`."
+        )
     for name, signal in samples.items():
         if ts := heard.get(name):
             if now - ts > policy.unknown_after_s:

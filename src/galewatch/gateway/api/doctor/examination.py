@@ -23,6 +23,7 @@ from galewatch.gate.records import role_of
 from galewatch.gateway.api import neighbours, promql
 from galewatch.gateway.api.doctor import checks
 from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.scrapers import ScrapersView, together
 from galewatch.gateway.backend.unmatched import UnmatchedView, joined
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, takes_turns
 from galewatch.ingest.queries import ANSWER_BYTES_MAX
@@ -70,10 +71,11 @@ async def get_doctor(request: web.Request) -> web.Response:
     probed = {machine.name: its for machine, its in zip(listed, probes, strict=True)}
     views = [msgspec.convert(one["unmatched"], UnmatchedView) for one in statuses if "unmatched" in one]
     strays = joined(views or [await backend.siblings.unmatched(True)], 0, with_examples=True)
+    sent = (msgspec.convert(status.get("scrapers", {}), ScrapersView) for status in statuses)
     now, may_operate = time.time(), any(one.name == asker and one.may("operate") for one in grants)
     found = [
         machines(statuses),
-        checks.signals(policy, heard, strays, queried, now, pages),
+        checks.signals(policy, heard, strays, queried, now, pages, together(sent)),
         checks.unmatched(strays, [one["node"] for one in statuses if "unmatched" not in one]),
         checks.actuators(policy, values, probed),
         checks.prometheus(policy, values, {one.name: probed[one.name] for one in listed if one.holds_log}),
