@@ -1,6 +1,7 @@
 """A bad deploy whose pods are replaced as they fail, so that most never fire at once."""
 
 import random
+from collections import Counter
 
 import pytest
 
@@ -169,14 +170,18 @@ def test_however_failing_pods_are_replaced_their_deploy_is_rolled_back_or_paged(
     warm_up, lives = draw.choice([0, 0, 1, 4]), draw.choice([(1, 2), (3, 3), (2, 5), (3, 12)])
     ages = [draw.randint(0, warm_up + lives[0] - 1) for _ in names]
     limits = [warm_up + draw.randint(*lives) for _ in names]
-    for _ in range(150):
+    due, sent_bad = web.time + 300, Counter()
+    while web.time <= due:
         bad = [name for name, age in zip(names, ages, strict=True) if age >= warm_up]
         web.scrape([name for name in names if name not in bad], bad, times=1)
         if web.proposed or paged(web):
             return
+        sent_bad.update(bad)
+        if not warm_up and 2 * sum(sent_bad[name] >= 3 for name in names) > len(names):
+            due = min(due, web.time + 62)  # Most fire, and no pod will ever be well.
         for at in range(len(names)):
             ages[at] += 1
             if ages[at] >= limits[at]:
                 swap(web, names, at, is_one_patch)
                 ages[at], limits[at] = 0, warm_up + draw.randint(*lives)
-    pytest.fail("five minutes of failures brought neither a rollback nor a page")
+    pytest.fail("neither a rollback nor a page came in time")

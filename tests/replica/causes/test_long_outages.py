@@ -64,3 +64,13 @@ def test_a_dependency_that_looks_well_stays_blamed_while_services_with_no_deploy
     shop = after_a_long_outage(Shop(within_s=WITHIN_S), failing=USERS)
     shop.run(WITHIN_S)
     assert not shop.rolled_back()
+
+
+@pytest.mark.parametrize("outage_s", [60, 100, 135, 270])
+@pytest.mark.parametrize("is_bad", [False, True])
+def test_services_that_have_recovered_delay_no_rollback_however_long_their_outage_was(outage_s, is_bad):
+    shop = Shop(within_s=WITHIN_S)
+    shop.deploy("user0")
+    shop.run(outage_s, failing=["db", *USERS])
+    shop.run(15, failing=["user0"] * is_bad)
+    assert [decision.outcome for decision in shop.decisions] == ["no_action", *["act"] * is_bad]

@@ -7,7 +7,7 @@ with no deploy. The second is the yardstick for every witness.
 import math
 import operator
 import weakref
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -32,7 +32,7 @@ from galewatch.replica.causes.witnesses import (
 Flags = NDArray[np.bool_]
 
 ONSET_GRAIN_S = 0.25
-"""Surveys of about one onset share a look. The grain grows with the onset's age."""
+"""Surveys of about one onset share a look. The grain of each of its times grows with that time's age."""
 
 SHARES = np.array([0.001, 0.004, 0.015, 0.05, 0.15, 0.3, 0.5, 0.7, 0.95])
 CHANCES = np.array([0.6, 0.2, 0.08, 0.04, 0.03, 0.02, 0.01, 0.01, 0.01])
@@ -140,10 +140,8 @@ class Panorama:
     def look(self, onset: Onset, service: int, harmless_until: float) -> "Look":
         """For a failing service, or `BLANK`. What it may have broken itself is no witness for it: whatever
         depends on it, unless that failed well before it could have done harm."""
-        age_s = max(self.witnesses.time - onset.ts, 1.0)
-        grain_s = ONSET_GRAIN_S * 2 ** int(math.log2(age_s))
-        ts = math.ceil(onset.ts / grain_s) * grain_s
-        shared = Onset(ts, max(ts, math.floor(onset.lately / grain_s) * grain_s), is_wary=onset.is_wary)
+        ts = self._rounded(onset.ts, math.ceil)
+        shared = Onset(ts, max(ts, self._rounded(onset.lately, math.floor)), is_wary=onset.is_wary)
         if (look := self._looks.get((shared, BLANK))) is None:
             look = self._looks[shared, BLANK] = Look(self, shared, (), ())
         if service == BLANK or not look.failing:
@@ -163,6 +161,11 @@ class Panorama:
             apart, alone = (downstream - earlier, alone) if is_most else (downstream, set())
             self._looks[shared, service] = Look(self, shared, apart, alone)
         return self._looks[shared, service]
+
+    def _rounded(self, ts: float, rounding: Callable[[float], int]) -> float:
+        """Rounds a time by a quarter of its own age at most."""
+        grain_s = ONSET_GRAIN_S * 2 ** int(math.log2(max(self.witnesses.time - ts, 1.0)))
+        return rounding(ts / grain_s) * grain_s
 
 
 class Look:
