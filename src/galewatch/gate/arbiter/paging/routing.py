@@ -18,7 +18,7 @@ _PHRASES = (
     *("notices dropped", "set aside", "silent under", "unsettled under"),
 )
 """The keys that begin with several fixed words. A test checks every key in the source against these."""
-_CULPRITS: dict[str, Target] = {"dependency": "service", "host": "host"}
+_CULPRITS: dict[str, Target] = {"dependency": "service", "cycle": "service", "host": "host"}
 
 
 @lru_cache(2 * STANDING_MAX)  # Each patch of the inventory asks about every standing page.
