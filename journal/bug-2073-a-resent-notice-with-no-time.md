@@ -18,3 +18,5 @@ The tester's script passes on real processes, as does its control, and fails on 
 
 **Cost.** A real redeploy within 15 minutes, with no time and no sign in the inventory, is paged and not rolled back. A copy that comes later than that still passes for a deploy.
 The checker does not know which notices had no time, and its workloads send none. CPU was not timed: the work is one pass over a service's notices, for a notice with no time.
+
+**Since 0.10.0,** [one rule for rollbacks](the-true-rollback-or-none.md) covers what was left.

@@ -20,3 +20,5 @@ If the inventory lags until the outage, a harmless deploy is not known to have s
 **What is left.** If a service lists only hosts and its `version` does not follow, two histories have one log. In one, v2 arrives 10 s after its notice and breaks the cycle.
 In the other, it arrives with its notice and serves until s11 breaks, which is bug 231's scene. Both page, and neither is rolled back: the only date in the log says that v2 served, and a person can still roll back.
 The first is an expected failure in `tests/known_bugs/test_undated_arrivals.py`.
+
+**Since 0.10.0,** [one rule for rollbacks](the-true-rollback-or-none.md) covers what was left.

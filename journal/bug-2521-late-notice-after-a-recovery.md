@@ -26,3 +26,5 @@ An inventory that names no versions is taken to be on time. If it shows a versio
 **More seeds.** Before and after, `tests.evidence.histories 2660000 2664000 120` gave the same on each seed: 3,976 right, 14 paged, 10 late, and none wrong or silent.
 Of seeds 2700000 to 2799999, 1,100 have unready pods with no version. Each ran with long lags, with short lags and with a hole. None was wrong or silent, and the fix turned one page into the right rollback.
 `benchmarks/causes.py --seeds 266001-266006` gave the same on 0.8.0, before, and after this and bugs 2570 and 2410: no innocent deploy of 104 rolled back, 1 guilty of 30 missed, and 18 pages.
+
+**Since 0.10.0,** [one rule for rollbacks](the-true-rollback-or-none.md) covers what was left.

@@ -17,3 +17,5 @@
 
 **Cost.** With a window of 45 s and an outage of 60 s, the tester's script saw no rollback in 100 s before, and one after 7 s with the fix. Its control with a short outage took 6 s both times. That is one run each, at a load average of about 50.
 A bulletin reads the history of each excused service whose plain window has passed.
+
+**Since 0.10.0,** [one rule for rollbacks](the-true-rollback-or-none.md) covers what was left.

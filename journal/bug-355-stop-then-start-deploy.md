@@ -37,3 +37,5 @@ JSON Lines with no labels is now awaited for two minutes, like one with no alias
 after the new version fails. In one the old version had been failing too, so the rollback is a look-alike. Timely samples from the successors were
 considered as a sign that nothing is late. They are none, since each pod may have a sender or a queue of its own. Waiting, with a page at 60 s, is the default that never acts wrongly.
 Nor is the rollback right either way: had the old version been failing, it would be no better, and the deploy would be blamed for errors that began before it.
+
+**Since 0.10.0,** [one rule for rollbacks](the-true-rollback-or-none.md) covers what was left.
