@@ -164,7 +164,7 @@ class Panorama:
 
     def _rounded(self, ts: float, rounding: Callable[[float], int]) -> float:
         """Rounds a time by a quarter of its own age at most."""
-        grain_s = ONSET_GRAIN_S * 2 ** int(math.log2(max(self.witnesses.time - ts, 1.0)))
+        grain_s: float = ONSET_GRAIN_S * 2 ** int(math.log2(max(self.witnesses.time - ts, 1.0)))
         return rounding(ts / grain_s) * grain_s
 
 
