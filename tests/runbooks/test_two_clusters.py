@@ -9,6 +9,8 @@ import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.clusters import MIXED, OWN, mark_of
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.sums import LIVE_SERIES
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.ingest import otlp, site_match
@@ -19,9 +21,14 @@ from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.scrape_dates import Measurement, Query
 from galewatch.ingest.series import SeriesReader
+from galewatch.log.entries import Kind
+from galewatch.log.ledger.rounds import ends_round
 from galewatch.policy.promql_text import limited
+from tests.gate.layouts.test_layouts import sections_of
+from tests.gate.rig import Rig
 from tests.ingest.decoding import metrics, write_request
 from tests.runbooks.asking import START, measure, serving
+from tests.runbooks.gateway import Gateway
 from tests.runbooks.site import DRAINS, Site
 
 POLICY = """
@@ -131,6 +138,57 @@ def test_a_gate_that_restarts_remembers_a_cluster_that_has_fallen_silent():
     restored = Gate(saved := site._gate.checkpoint())
     assert restored.checkpoint() == saved
     assert restored.shard.seen.clusters.contested == site._gate.shard.seen.clusters.contested != set()
+
+
+def test_a_fact_is_the_same_before_and_after_its_cluster_is_named():
+    site = Gateway("signals: {burn_in: {of: host, role: fact}}\nconditions: {}")
+    kinships = set()
+    for match in (), ("cluster=prod",):
+        site.reader = SeriesReader(site.world.policy, Directory(), match=match)
+        site.sample("remote_write", "burn_in", 1, cluster="prod")
+        kinships |= {fact.kinship for fact in site.seen.facts[site.series("burn_in")]}
+    assert len(kinships) == 1
+
+
+LAYOUTS = """
+format: 1
+scrape_interval_s: 5
+unknown_after_s: 30
+signals: {errors: {of: host, query: errors}, load: {of: host}, burn_in: {of: host, role: fact}}
+conditions: {bad: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}}
+actions: {drain: {target: host, when: [{condition: bad, is: firing}], unless: [{fact: burn_in, because: b}]}}
+"""
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_clusters_and_sums_are_judged_alike_in_any_layout_and_across_restarts(seed):
+    rng, rig, hosts = random.Random(seed), Rig(LAYOUTS.encode()), [f"h{number}" for number in range(6)]
+    for step in range(40):
+        rig.wait(5)
+        reader = SeriesReader(rig.gate.world.policy, Directory(), match=("cluster=prod",) * (step > 25))
+        clusters = ["prod"] * 12 + ["staging"] * (step <= 25)
+        measured = [
+            Measurement(
+                of(rng.choice(clusters), host, **{LIVE_SERIES: rng.choice("2223")}), value, rig.time, 0
+            )
+            for host in hosts
+            for value in [int((step + 3 * hosts.index(host)) % 14 < 8)]
+        ]
+        pushed = rng.choice(["load", "burn_in"]), of(rng.choice(["prod", "staging"]), rng.choice(hosts)), [0]
+        for collected in (
+            decode_answer("errors", measured, reader, rig.time),
+            decode_remote_write(write_request(pushed, start=rig.time), reader, RuleDetector()),
+        ):
+            rows = collected.rows(rig.index(), Directory())
+            rig.append(Kind.EVENTS, pack_frame([rows]), len(rows.series))
+    rig.wait(1)
+    assert rig.gate.shard.seen.clusters.contested
+    ends = [done for done, entry in enumerate(rig.entries, 1) if ends_round(entry)]
+    sliced, start = Gate(shards=3), 0
+    for stop in [*sorted(rng.sample(ends[5:-1], 6)), len(rig.entries)]:
+        sliced.apply(rig.entries[start:stop])
+        sliced, start = Gate(sliced.checkpoint(), shards=rng.choice([1, 2, 5])), stop
+    assert (sliced.digest, sections_of(sliced)) == (rig.gate.digest, sections_of(rig.gate))
 
 
 @pytest.fixture(scope="module")

@@ -101,7 +101,7 @@ class Query(NamedTuple):
     thresholds: frozenset[Threshold] = frozenset()
     """Of all the conditions that read it."""
     host_labels: frozenset[str] = frozenset()
-    """The labels that may name an element's host. It is empty unless the signal is a host's."""
+    """The labels that may name an element's host. It is empty unless the signal is a host's sample."""
     match: Match = ()
 
     @classmethod
@@ -119,7 +119,7 @@ class Query(NamedTuple):
                 signal.every_s or QUERY_EVERY_S,
                 *timing,
                 frozenset(thresholds[name]),
-                host_labels if signal.of == "host" else frozenset(),
+                host_labels if (signal.of, signal.role) == ("host", "sample") else frozenset(),
                 match,
             )
             for name, signal in policy.signals.items()

@@ -48,6 +48,7 @@ MAY_BE_RULE = 1 << 42
 """Its sender evaluates recording rules."""
 DELTA = 1 << 51
 """It is OTLP's count or change in one interval, and so no counter."""
+CLUSTER_MARK = 0xFFFF << _POINT_SHIFT
 COUNTED = 1 << 59
 """Its labels say how many series lie under it. See `evidence/sums.py`."""
 COPY = 1 << 60
@@ -96,7 +97,7 @@ def of_marks(marks: Integers) -> Integers:
 
 
 def marks_in(known: Integers) -> Integers:
-    return known >> _POINT_SHIFT & 0xFFFF
+    return (known & CLUSTER_MARK) >> _POINT_SHIFT
 
 
 def of_spans(spans_s: Floats) -> Integers:
