@@ -31,4 +31,4 @@ With none, the value is missing. With only overdue ones, it is dated by those. N
 
 **Cost.** A ratio of two rates over 10,000 disks, asked and decoded four times at a load average of 100, took 1.4-2.0 s before and 1.4-2.3 s after. Its request grew from 534 to 1,133 characters.
 
-**Limit.** A label that is made from `__name__` is not followed. A sum that has both an ended series and a live one that count still falls as the range slides on.
+**Limit.** A label that is made from `__name__` is not followed. A sum that has both an ended series and a live one that count still falls as the range slides on. For a host, [0.10.0 ends that](queries-and-whose-series.md).

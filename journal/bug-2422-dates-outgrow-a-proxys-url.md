@@ -25,4 +25,6 @@ With a real Prometheus behind a proxy that takes GETs of 8 KiB, a query of 7,000
 
 **Cost.** Up to two more refused requests and some repeated pieces for each answer. Beside an ended series, the value waits until Prometheus drops that, which takes up to five minutes. Not timed.
 
-**Left.** The questions about a join under a sum also hold a copy of it, and cannot be left out without [bug 2420](bug-2420-joined-query-undrains-a-dead-host.md). The fix of that bug's remainder added one for arithmetic on ranges: `tests/known_bugs/test_remainders.py`.
+**Left.** The questions about a join under a sum also hold a copy of it, and cannot be left out without [bug 2420](bug-2420-joined-query-undrains-a-dead-host.md). The fix of that bug's remainder added one for arithmetic on ranges.
+
+**Since 0.10.0** these retries are gone, and [length alone decides](queries-and-whose-series.md).

@@ -66,8 +66,7 @@ class Clusters:
         self._seen = seen
         self.marks: dict[int, Marks] = {}
         """By series. This is all that is stored."""
-        self.contested = set[int]()
-        """The series of contested subjects."""
+        self._contested: set[int] | None = None
         self._latest = np.zeros(0, np.uint16)
         """Each series' latest mark, by which most rows are known at once to bring nothing new."""
 
@@ -91,19 +90,25 @@ class Clusters:
 
     def forget(self, series: Iterable[int]) -> None:
         for number in series if self.marks else ():
-            self.contested.discard(number)
+            if self._contested:
+                self._contested.discard(number)
             if self.marks.pop(number, None) and number < len(self._latest):
                 self._latest[number] = 0
 
     def review(self) -> None:
-        """Finds the contested subjects afresh, after `marks` have been restored or signals have changed."""
-        self.contested, self._latest = set(), np.zeros(0, np.uint16)
-        if _are_of_two_clusters(set[int]().union(*set(self.marks.values()))):
-            for series in self.marks:
-                if series not in self.contested and self._is_contested(
-                    found := self._series_of_subject(series)
-                ):
-                    self.contested.update(found)
+        """Drops what was worked out from `marks`, after those have been restored or signals have changed."""
+        self._contested, self._latest = None, np.zeros(0, np.uint16)
+
+    @property
+    def contested(self) -> set[int]:
+        """The series of contested subjects. They are found when first asked for, and not at each restore."""
+        if self._contested is None:
+            self._contested = found = set()
+            has_two = _are_of_two_clusters(set[int]().union(*set(self.marks.values())))
+            for series in self.marks if has_two else ():
+                if series not in found and self._is_contested(siblings := self._series_of_subject(series)):
+                    found.update(siblings)
+        return self._contested
 
     def is_in_doubt(self, series: int) -> bool:
         """Whether a series may speak of another cluster's subject.
