@@ -9,6 +9,7 @@ import pytest
 from galewatch.actuators.api import Troubles
 from galewatch.errors import Unavailable
 from galewatch.gateway.api import status
+from galewatch.gateway.backend.scrapers import ScrapersView
 from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.log.archive_setting import Archives
 from galewatch.log.entries import Head, LogStatus
@@ -37,7 +38,11 @@ def read(monkeypatch):
             configured=True,
             is_unlisted=False,
             tokens=SimpleNamespace(is_loaded=True),
-            siblings=SimpleNamespace(unmatched=AsyncMock(side_effect=Unmatched().view), silent=None),
+            siblings=SimpleNamespace(
+                unmatched=AsyncMock(side_effect=Unmatched().view),
+                scrapers=AsyncMock(return_value=ScrapersView()),
+                silent=None,
+            ),
             settings=SimpleNamespace(controls=SimpleNamespace(generation=0)),
             log=answering(LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000)),
             gates=answering(SimpleNamespace(decisions=0, history_complete=history_complete, troubles=gate)),

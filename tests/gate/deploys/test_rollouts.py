@@ -343,7 +343,7 @@ def test_late_samples_can_show_that_the_old_version_was_no_better(are_listed):
     web.scrape(bad=V1, age_s=20)
     if are_listed:
         web.update(V2, V1)
-    web.scrape(bad=V2, times=5)
+    web.scrape(bad=V2, times=15)  # Until then, the old pods' sender may be catching up.
     assert web.outcomes(*ROLLBACK) == ["unless"]
 
 

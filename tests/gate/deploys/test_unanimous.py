@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from galewatch.evidence.conditions.conditions import LATE_S
 from galewatch.evidence.deploys import deploys, rollouts, stays, unanimous
 from galewatch.evidence.deploys.unanimous import Review, unanimous_verdict
 from galewatch.evidence.deploys.verdicts import Judge
@@ -108,5 +109,6 @@ def test_samples_that_lag_behind_a_rollout_do_not_multiply_its_verdicts(lag_s, m
         web.scrape(old, times=1, age_s=lag_s)
     web.deploy("v2", age_s=lag_s)
     web.scrape(bad=new, age_s=lag_s)
-    assert web.proposed == ("v2", "v1")
     assert len(judged) <= 3 + lag_s // deploys.IDLE_POLL_S
+    web.scrape(bad=new, age_s=lag_s, times=14 * (lag_s > LATE_S))  # Until then, they may be a backlog.
+    assert web.proposed == ("v2", "v1")
