@@ -207,6 +207,7 @@ def test_a_cap_that_the_policy_did_not_declare_is_described_and_only_for_its_own
         decision.rules_passed = passed
         return {check.name: check.detail for check in why._checks(decision, policy)}
 
-    assert list(described("drain_host")) == ["hold_down"]
+    assert list(described("drain_host")) == ["hold_down", "host_budget"]
+    assert list(described("undrain_host")) == ["hold_down"]
     assert list(described("throttle_tenant")) == ["hold_down", "throttle_budget"]
     assert "at most 25% of the fleet" in described("throttle_tenant")["throttle_budget"]

@@ -45,7 +45,10 @@ actions:
   restart: {target: service, when: [{condition: dead, is: firing}]}
   grow: {target: service, when: [{condition: failing, is: firing}]}
 ACTIONS
-rules: {storm: {type: brake, actions: [restart], condition: dead, min_healthy: 0.1, lifts_after_s: 1}}
+rules:
+  storm: {type: brake, actions: [restart], condition: dead, min_healthy: 0.1, lifts_after_s: 1}
+  all_hosts: {type: budget, action: mend_host, per: fleet, share: 1}
+  all_tenants: {type: budget, action: mend_tenant, per: fleet, share: 1}
 """
 CONDITIONS = "  OF_bad: {signal: OF_fault, fires: {above: 0.5}, clears: {below: 0.5}, samples: 1}\n"
 ACTIONS = """

@@ -9,7 +9,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.view.overview import overview
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import small_inventory
-from tests.gate.rig import Rig, policy_with
+from tests.gate.rig import WORKERS, Rig, policy_with
 
 V2_TO_V1 = {"from": "v2", "to": "v1"}
 
@@ -383,3 +383,15 @@ def test_an_order_takes_effect_once_however_late_it_is_repeated(rig):
     for order in stop, records.Stop(False), records.Hold("host", "h5", True), stop, release:
         rig.record(order)
     assert (rig.gate.memory.controls.stop, list(rig.gate.memory.controls.holds)) == (None, ["host:h5"])
+
+
+def test_a_dismissal_whose_votes_have_lapsed_behind_a_hold_gives_no_count(rig):
+    rig.fail("h5")
+    rig.vote("drain_host", "h5", ".....")
+    rig.vote("drain_host", "h5", "nnnnn")
+    rig.record(records.Hold("host", "h5", True))
+    for worker in WORKERS:
+        rig.record(records.Join(worker, "another"))
+    rig.record(records.Hold("host", "h5", False))
+    assert rig.outcomes("drain_host", "h5") == ["no_action", "hold", "no_action"]
+    assert rig.decisions[-1].reason == "the replicas were against it, and have yet to review that"

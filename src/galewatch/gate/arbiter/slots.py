@@ -302,6 +302,8 @@ class Slots:
         if tally and tally.is_dismissed:
             if not isinstance(state, Dismissed):
                 reason = f"the replicas are against it, {len(tally.noes)} to {len(tally.ayes)}"
+                if not tally.noes:  # The votes have lapsed while a rule blocked the need.
+                    reason = "the replicas were against it, and have yet to review that"
                 self._close(
                     need, case, "no_action", reason, grounds, self._current(tally.noes, case, grounds)
                 )

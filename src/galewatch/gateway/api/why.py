@@ -20,7 +20,7 @@ from galewatch.gateway.api.scan import PARTS, Found, Sought, entry_at, read_labe
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, query_number
 from galewatch.policy import windows
-from galewatch.policy.caps import rules_in_force
+from galewatch.policy.caps import HostCap, rules_in_force
 from galewatch.policy.catalog import Key
 from galewatch.policy.schema import Brake, Budget, Exclusive, HoldDown, Keep, Policy, Rule, Window, bears_on
 
@@ -146,6 +146,8 @@ def _describe(rule: Rule) -> str:
         return f"no {rule.actions[0]} beside a related {rule.actions[1]}"
     if isinstance(rule, Budget):
         floor = f" (or {rule.at_least}, if that is more)" if rule.at_least else ""
+        if isinstance(rule, HostCap):
+            floor = f" (or, if that is more, {rule.at_least} hosts but no more than half)"
         window = f"in any {rule.within_s:g} s" if rule.within_s else "at once"
         return f"{rule.action} on at most {rule.share * 100:g}% of the {rule.per}{floor} {window}"
     if isinstance(rule, Keep):
