@@ -1,5 +1,7 @@
 # Bugs 2445 and 2096: a drill stopped its original, and resolved its incidents
 
+0.10.0 fixed this by [another rule](drills-and-incidents.md). What follows is the state in 0.9.0.
+
 **Found by** model-run testers. A drill that nobody had resumed resolved the original's incident at PagerDuty. And since [bug 2131's fix](bug-2131-old-members-act-after-a-recovery.md), one that was resumed with a live kind on the same actuator stopped the original.
 
 **Cause.** A recovered cluster never asked whether it was a drill. It cancels pending actions, which resolves their pages, and it took every earlier generation for members left behind.

@@ -1,5 +1,7 @@
 # Bug 2455: a late message from a machine that then dies is not put right
 
+0.10.0 fixed this by [another rule](drills-and-incidents.md). What follows is the state in 0.9.0.
+
 **Found by** a model reading the fix of [2091](bug-2091-late-event.md). On five real machines, a mock of PagerDuty held one message for 35 s, and its sender was killed. A late trigger left an incident open for a healthy host, and a late resolve closed that of a faulty one. **Fixed for a sender that dies, and open for a message that takes over 45 s.**
 
 **Cause.** Only its sender knew that a message was on its way.

@@ -1,5 +1,7 @@
 # Bug 2485: an archive's outage made a real recovery yield to the old members
 
+0.10.0 fixed this by [another rule](drills-and-incidents.md). What follows is the state in 0.9.0.
+
 **Found by** a model-run tester of [bug 2445's fix](bug-2445-a-drill-stopped-its-original.md), which caused it. All five members died, and the cluster was recovered elsewhere and resumed. The five returned while the archive was down. The recovered cluster stopped itself, and they drained a host that a person had held in it. With the archive up, they were stopped.
 
 **Cause.** The recovered cluster looks for a gap in their log, and yields if it cannot read. Its binary search began in the middle of the log, which in any long-lived cluster is only in the archive.

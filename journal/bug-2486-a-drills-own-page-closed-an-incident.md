@@ -1,5 +1,7 @@
 # Bug 2486: a drill's own page closed its original's incident
 
+0.10.0 fixed this by [another rule](drills-and-incidents.md). What follows is the state in 0.9.0.
+
 **Found by** a model-run tester of [bug 2096's fix](bug-2445-a-drill-stopped-its-original.md). A drill was given another actuator, resumed, and sent a trial fault. When that cleared, it resolved `protected drain_host` at PagerDuty, where the original had that incident open for a host that was still faulty. PagerDuty is not sent a page again.
 
 **Cause.** A drill spared only the pages that it inherited. An incident goes by the page's key alone, and both clusters make the same keys.

@@ -1,4 +1,6 @@
-# Bug 2742: a dead sender's late trigger stands, if its own retry was taken (open)
+# Bug 2742: a dead sender's late trigger stands, if its own retry was taken
+
+0.10.0 fixed this by [another rule](drills-and-incidents.md). What follows is the state in 0.9.0.
 
 **Found by** a model-run tester of the fix of 2455, on real processes.
 

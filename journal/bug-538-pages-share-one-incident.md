@@ -1,5 +1,7 @@
 # Bug 538: with Alertmanager's usual grouping, all pages share one PagerDuty incident
 
+0.10.0 fixed this by [another rule](drills-and-incidents.md). What follows is the state in 0.9.0.
+
 **Found by** a model-run comparison with prometheus/alertmanager 1587, against a real Alertmanager.
 
 **Cause.** Alertmanager's `dedup_key` is a hash of the group, every page has `alertname="GalewatchPage"`, and Alertmanager was the only way to PagerDuty.

@@ -13,6 +13,7 @@ from tests.executor.receiver import page_key, running_receiver
 from tests.formats.fixtures import at_its_ports, expected, started, target_port
 from tests.gate.test_receivers import KEY, put, rig_with
 from tests.programs import eventually
+from tests.system.repairs import succeeds
 
 
 def open_after(events):
@@ -68,3 +69,15 @@ def test_a_resolve_that_was_owed_is_sent_once_and_no_former_member_is_stopped():
     assert (left.key, left.opened.episode) == (KEY, (UNRECORDED, 0)) and left.due is not None
     rig.record(records.Paged(leftovers=list(leftovers.by_id)))
     assert not (leftovers.by_id or leftovers.to_repeat)
+
+
+def test_a_drill_of_its_backup_calls_neither_its_target_nor_pagerduty(tmp_path):
+    with at_its_ports("0.9.0-backup", tmp_path) as folder, running_receiver(target_port(folder)) as original:
+        succeeds("recover", folder, "--data", folder / "backup", "--drill", "--yes")
+        with started(folder) as drill, running_receiver() as pager:
+            succeeds("resume", "-c", folder)
+            settings = drill.json("GET", "/v1/settings")
+            assert not any(setting["value"] for name, setting in settings.items() if records.is_outlet(name))
+            drill.json("POST", "/v1/settings", {"name": "pager", "value": pager.url})
+            eventually(lambda: pager.taken, "a page at the drill's own pager")
+        assert not original.taken

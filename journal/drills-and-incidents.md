@@ -1,0 +1,79 @@
+# Drills and incidents: nothing is told apart by guessing
+
+Bugs 538, 2445, 2455, 2485, 2486, 2742, 3009, 3010 and 3025, and the first half of 3035.
+
+## The problem
+
+Model-run testers found each of these, most on real processes with a mock of PagerDuty's documented rules.
+
+- PagerDuty knew a page by its key alone. A late resolve closed the key's next incident (2455), and a dead sender's late trigger stayed open (2742). Two clusters closed each other's incidents (3009), as a drill did its original's (2486). A second faulty host only added a line to an incident that someone had acknowledged (3025).
+- Every alert had one `alertname`, so Alertmanager's stock route made one incident of all pages (538).
+- A recovered cluster asked its former members whether it was a drill. A drill whose original has two members down gets the same answers as a recovery from those two disks (2445), and an unreadable log gives none (2485).
+- A shadow paged that a host "has had" an action (3010), and dead members paged nobody (3035).
+
+Earlier fixes put messages right afterwards, and [guessed who might still have one on its way](bug-2455-late-message-from-a-dead-machine.md). Each left a window.
+
+## The rules
+
+**An incident belongs to one episode, and an episode that has ended never stands again.** Its name has the cluster's id, the generation and a number. A resolve is then always safe to send, however late or often, so the gate repeats it for an hour. `Pages._put` gives out episodes, and `leftovers.py` ends them. This deleted `Page.unresolved`, the executors' accounting for each other's copies, and a drill's special cases.
+
+**The operator says whether a recovery is a drill.** Onto new addresses it is one, unless `recover` is given `--take-over`. One record unsets its actuators, pager and receivers. A take-over stops its former members as soon as it reaches them. `former_members.py` went from 230 lines to 99.
+
+**A need that would be a shadow gives no page.** `Slots.consider` is the one place where a need's causes become pages.
+
+## Options
+
+| question | option | verdict |
+|---|---|---|
+| Whose number is in the key? | The page's | Not built. A page is raised again when another team's host joins, and that would wake the first team too |
+| | One for each target | Not built. A rack of 100 hosts would be 100 incidents |
+| | **One for each receiver, renewed when a source that it matches has joined** | Chosen. 100 hosts that fail a second apart open three incidents, and one stays open |
+| A receiver is renamed, or its key entered again | Always a new episode | Simpler, but an edit would page people twice |
+| | **It joins an open episode of which no resolve has been due** | Chosen |
+| Repeating resolves | Every minute | Not built. PagerDuty takes about 120 events a minute for a routing key, so 120 resolved pages would starve every trigger for an hour |
+| | **After 1, 5, 15 and 60 minutes, and 30 a minute at most in the whole cluster** | Chosen. The gate paces them, since executors' shares would add up with their number |
+| A 429 with no `Retry-After` | Try again after 1 to 15 s, as before | PagerDuty's page on rate limits asks for 30 s, and its overview for minutes. Each machine now waits 30 s. The other zones still take their turns |
+| `alertname` | A choice in each receiver | The default would stay wrong, and `pager` has no fields |
+| | Old receivers keep the shared name | Not built. Upgraded clusters would keep the bug, or lose their routes at some later edit |
+| | **A name for each episode** | Chosen. [As measured before](bug-538-pages-share-one-incident.md), a route or silence on the exact old name then misses, so the upgrade has a step for that |
+| A drill's default | `--drill` only | A careless drill is the one that omits it. The flag exists for a drill at the same addresses on another network |
+| A shadow's page | Reword it | Budgets, brakes, protection and escalations page too, and each would need its own words |
+| A dead member | A page from the gate | Not built. The gate hears workers, not log processes, and cannot page once the quorum has gone |
+| | **A trouble of the members that are left** | Chosen. Each asks the others' logs every 3 s. The key names the member, so a second death pages again |
+
+## Wrong guesses
+
+- I first held an incident's resolve while any receiver had its episode. Two teams that are told at one raising share an episode, so one team's incident would have outlived its last host. Only executors know routing keys, so they skip a resolve that would close another receiver's incident.
+- Unsetting a drill's receivers is not enough. Unsetting *queues* a resolve for all that is open there, so the drill must forget those. And a receiver that is set again would get the inherited pages under the original's names, so the drill gives them its own generation. Without the first, 10 of 10 seeds of the drill's property test fail, and without the second, 3.
+- An executor with no quorum pages by files in its data folder, and by `cluster.json`. In a copied folder those are the original's, so a drill clears them too.
+- A bare key's resolve must not be repeated: a cluster that has not been upgraded may open that key again.
+
+## Upgrades
+
+What was open keeps its bare key, and its alert its labels. 0.9.0 did not record whether a recovery was a drill, so the upgrade forgets former members, and such a cluster stops nobody.
+
+## Tests
+
+`tests/executor/test_incidents.py` has the property test: delays of up to 280 s, refusals, lost answers, edits, and senders that die with their disks. On 0.9.0, 5 of its 12 seeds fail, and with the repeats taken out, 9. Now all pass, as did 100 further seeds.
+`tests/executor/test_drills.py` and `tests/gate/test_shadows_page_nobody.py` have the other two rules'. Real processes run in `tests/stack/test_pages_of_two_clusters.py`, with Alertmanager, and in `tests/system/test_former_members.py`, `tests/formats/test_open_incidents.py` and `tests/executor/test_absent_members.py`.
+
+## Cost
+
+CPU time of `Pages` alone, with one PagerDuty receiver. Old and new alternately, three times, at a load of 100.
+
+| | 0.9.0 | now |
+|---|---|---|
+| A source joins a page | 6 to 11 µs | 7 to 12 µs |
+| A page of 20,000 sources is raised again (at most once in 10 s) | 23 to 25 ms | 47 to 54 ms |
+| A page is raised and taken, and another resolved | 41 to 44 µs | 46 to 49 µs |
+| A review while 4,000 resolves wait to be repeated | 0.1 ms | 0.6 ms |
+
+Each incident costs four more events at PagerDuty, and five more records in the log. A real recovery onto new addresses needs one flag.
+
+## What is left
+
+- A trigger that is over an hour late stays open. No wait is long enough for every delay.
+- Only its own machine knows of a trouble, so that incident stays open if the machine never returns. So does one that was opened in history which a recovery lost.
+- A folder that is copied to new addresses without `recover` has no operator's word. It resolves what it inherited once it is resumed.
+- A drill still adds its own segments to the original's archive.
+- The `outage` page comes from the replicas' cause and not from a need, so a rollback in shadow mode can raise it. It says that nothing was rolled back.
