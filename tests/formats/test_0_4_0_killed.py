@@ -106,10 +106,13 @@ def check_that_it_goes_on(cluster):
     assert cluster.decided("rollback_deploy", "s24", "no_action")["reason"] == "the old version is no better"
     assert cluster.ended(cluster.decided("drain_host", "h50")) == "done"
 
-    # Old evidence can be taken back, and a veto ends with its symptom.
+    # Old evidence can be taken back, and an inherited veto waits for a person.
     cluster.json("POST", "/v1/retractions", {"signal": "burn_in", "host": "h92", "first": 1})
     cluster.send(samples("hw_errors", 0, host="h30"))
-    eventually(lambda: b"h30" not in cluster.ask("GET", "/v1/controls")[1], "the veto to end")
+    (veto,) = (hold for hold in cluster.json("GET", "/v1/controls")["holds"] if hold["target"] == "h30")
+    assert veto["until"] == "person"
+    cluster.json("POST", "/v1/release", {name: veto[name] for name in ("target", "kind", "prefix")})
+    assert b"h30" not in cluster.ask("GET", "/v1/controls")[1]
 
 
 def test_files_that_disagree_start_it_stopped_and_no_claim_is_settled(folder):
