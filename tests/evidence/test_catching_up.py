@@ -5,7 +5,9 @@ import random
 import pytest
 
 from galewatch.evidence.conditions.silence import behind
+from galewatch.evidence.event import Event
 from tests.evidence.stage import START, Stage
+from tests.runbooks.site import DRAINS, Site
 
 
 def play(arrivals, until_s):
@@ -72,3 +74,25 @@ def test_a_person_is_told_while_a_slow_replay_holds_an_action_back():
     seen = [(stage.state(), bool(behind(stage.seen.tables, stage.time))) for _, stage in play(arrivals, 500)]
     stages = list(dict.fromkeys(seen))
     assert stages == [("clear", False), ("unknown", False), ("unknown", True), ("firing", False)]
+
+
+def site_with_heat():
+    condition = "{signal: heat, fires: {above: 10}, clears: {below: 1}}"
+    return Site(f"signals: {{heat: {{of: host}}}}\nconditions: {{bad: {condition}}}{DRAINS}")
+
+
+def test_the_gate_and_the_replicas_act_when_the_wait_ends_with_no_further_sample():
+    site = site_with_heat()
+    site.send([Event(site.time - ago_s, "heat", host="h0", value=50) for ago_s in (42, 41, 40)])
+    site.report("heat", 30, h1=0)  # A rehearsal has no ticks.
+    assert 15 <= site.acted()["drain h0"] <= 20
+
+
+def test_a_slow_replay_pages_and_drains_only_the_host_that_still_fails():
+    site = site_with_heat()
+    site.wait(110)
+    for dated_s in range(0, 330, 3):
+        site.wait(2)
+        values = {"h0": 50, "h1": 50 * (dated_s < 200)}
+        site.send([Event(START + dated_s, "heat", host=host, value=value) for host, value in values.items()])
+    assert (list(site.acted()), {page.key for page in site.pages}) == (["drain h0"], {"behind heat"})

@@ -43,7 +43,7 @@ def read(monkeypatch):
                 scrapers=AsyncMock(return_value=ScrapersView()),
                 silent=None,
             ),
-            settings=SimpleNamespace(controls=SimpleNamespace(generation=0)),
+            settings=SimpleNamespace(controls=SimpleNamespace(generation=0), policy=None),
             log=answering(LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000)),
             gates=answering(SimpleNamespace(decisions=0, history_complete=history_complete, troubles=gate)),
             replicas=answering(SimpleNamespace(waiting_for=None, prefix=9, reasoner_calls=0, troubles=[])),

@@ -110,5 +110,5 @@ def test_samples_that_lag_behind_a_rollout_do_not_multiply_its_verdicts(lag_s, m
     web.deploy("v2", age_s=lag_s)
     web.scrape(bad=new, age_s=lag_s)
     assert len(judged) <= 3 + lag_s // deploys.IDLE_POLL_S
-    web.scrape(bad=new, age_s=lag_s, times=14 * (lag_s > LATE_S))  # Until then, they may be a backlog.
+    web.scrape(bad=new, age_s=lag_s, times=6 * (lag_s > LATE_S))  # Until then, they may be a backlog.
     assert web.proposed == ("v2", "v1")
