@@ -1,4 +1,4 @@
-"""Plays hours of a fleet's metrics to an unchanged example, in a fraction of a second.
+"""Plays hours of a fleet's metrics to an example that is told only their interval, in a fraction of a second.
 
 Every story's samples are backfilled into one real Prometheus, which answers the example's own PromQL. Its
 history is played by the code of `policy test --prometheus`, beside what discovery and people would do.
@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
 
+from msgspec.structs import replace
 from yarl import URL
 
 from galewatch.discovery.node_conditions import NodeConditions
@@ -91,7 +92,7 @@ def prometheus_with(stories, folder):
 
 class Playback(Backtest):
     def __init__(self, story, address, stored_from):
-        self.policy = parse_policy(policy_text(story.runbook))
+        self.policy = replace(parse_policy(policy_text(story.runbook)), scrape_interval_s=SCRAPE_S)
         self.began = datetime.fromisoformat(story.starts).timestamp()
         super().__init__(self.policy, FLEET, self.began)
         self.heard = 0

@@ -65,7 +65,7 @@ def hurried_policy():
     for condition in policy["conditions"].values():
         if "for_s" in condition:
             condition["for_s"] = 2
-    return policy
+    return policy | {"scrape_interval_s": 1}
 
 
 class Stack:
