@@ -52,8 +52,8 @@ BUGS = {
     ),
     "restore": Bug(
         "recovery/rebuild.py",
-        "NewGeneration(cluster.generation,",
-        "NewGeneration(0,",
+        "cluster.generation, cause, cluster.machines,",
+        "0, cause, cluster.machines,",
         "before anybody resumed",
     ),
     "restore by hand": Bug(

@@ -39,3 +39,13 @@ def test_a_recovery_in_a_backlog_lifts_no_drain_until_its_sender_has_caught_up(s
     replay(scene, 0, 60, 2, seconds)
     scene.act("undrain_host", "h7")
     assert ("ADMISSIBLE" not in scene.judge().broken) == is_allowed
+
+
+@pytest.mark.parametrize("page_entries", [1, 7, 1000])
+def test_a_sender_that_was_already_late_while_healthy_waits_no_more(page_entries):
+    """So the sieve must keep its healthy samples."""
+    scene = Scene()
+    replay(scene, 0, 60, 0, 40)
+    replay(scene, 20, 60, 0, 3)
+    scene.act("drain_host", "h7")
+    assert scene.judge(page_entries).violations == []

@@ -1,5 +1,9 @@
 """The checker's conditions, with the sieve before them, against a definition that skips and keeps nothing."""
 
+import math
+from contextlib import ExitStack, contextmanager
+from unittest import mock
+
 import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
@@ -43,6 +47,15 @@ def firing_after_each(entries, host):
         yield judged(counted, state)[0] == "firing"
 
 
+@contextmanager
+def without_backlogs():
+    """The definition knows nothing of senders that are catching up. `test_backlogs.py` covers those."""
+    with ExitStack() as stack:
+        for module in "reading.sieve", "replay.replay", "evidence.series":
+            stack.enter_context(mock.patch(f"galewatch.lab.check.{module}.LATE_S", math.inf))
+        yield
+
+
 STEP = st.tuples(
     st.sampled_from(HOSTS),
     st.sampled_from([0, 0, 0, 5, 11, 11, 11, None]),
@@ -73,7 +86,8 @@ def test_needs_open_where_the_definition_fires_however_the_log_is_paged(steps, p
         else:
             scene.hardware(host, *[value] * count, age=age)
         scene.tick(pause)
-    needs = judge(scene.record(page_entries)).needs
+    with without_backlogs():
+        needs = judge(scene.record(page_entries)).needs
     for host in HOSTS:
         firing = [False, *firing_after_each(scene.entries, host)]
         onsets = [position for position in range(1, len(firing)) if firing[position] > firing[position - 1]]
