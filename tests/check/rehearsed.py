@@ -343,7 +343,7 @@ def overrule(cluster, random, vetoes):
     ]
     if vetoes and random.random() < 0.5:
         undo, host, position = random.choice(vetoes[-3:])
-        condition = cluster.policy.conditions[cluster.policy.actions[undo].when[0].condition]
+        condition = next(cluster.policy.conditions_of(cluster.policy.actions[undo].when[0]))
         signal, first = (
             condition.signal,
             random.choice([position, random.randint(position, cluster.position)]),

@@ -170,6 +170,31 @@ def test_an_emptied_host_is_undrained_only_if_it_came_back_from_its_reboot(came_
     assert (("undrain_host", "new") in after_a_reboot(came_back).taken()) == came_back
 
 
+@pytest.mark.parametrize("leaves", [False, True])
+def test_a_healthy_instance_that_leaves_after_a_reboot_holds_up_no_undo(leaves):
+    """The instance that stays goes on reporting, and a deploy ends its symptom."""
+    reboot = Kind("host", ON_ERRORS)
+    actions = {name: REFERENCE.actions[name] for name in ("drain_host", "undrain_host")}
+    story = Story(replace(REFERENCE, actions=actions | {"reboot": reboot}, rules={}))
+    place(story, "h0")
+    errors_of_pair(story, 0.0)
+    story.samples("hw_errors", 20, 3, {"host": "h0"})
+    story.until("drain_host", "done")
+    story.errors(0.1, hosts=["h0"])
+    story.until("reboot", "done")
+    story.order(records.Hold("host", "h0", True, "reboot"))
+    errors_of_pair(story, 0.0)
+    if leaves:
+        place(story)
+    for second in range(150):
+        if second == 90:
+            story.deploy("v2")
+        story.errors(0.03, count=1, hosts=["h0"])
+        story.samples("hw_errors", 20 * (second < 100), 1, {"host": "h0"})
+        story.wait(0.8)
+    assert ("undrain_host", "h0") in story.taken()
+
+
 @pytest.mark.parametrize(
     ("rule", "answer", "tell", "how", "check"),
     [

@@ -63,3 +63,20 @@ def test_a_host_that_came_a_moment_before_a_notice_does_not_vouch_for_the_old_ve
         story.errors(0.1, count=1, hosts=["h6"])
         story.wait(0.9)
     assert story.taken()[:1] == taken
+
+
+@pytest.mark.parametrize(("leaves_after_s", "taken"), [(1, []), (12, [("rollback_deploy", "v3")])])
+def test_a_host_that_leaves_firing_just_after_a_change_of_version_may_count_against_it(leaves_after_s, taken):
+    """Only the inventory names the version. The successor has had one sample when the next deploy comes."""
+    story, web = Story(), INVENTORY.services[0]
+    story.change(api.Patch(services=[replace(web, hosts=["h7"])]))
+    story.wait(200)
+    story.errors(0.1, hosts=["h7"])
+    story.wait(3)
+    for host, seconds in ("h7", leaves_after_s), ("h4", 1):
+        story.change(api.Patch(services=[replace(web, hosts=[host], version="v3")]))
+        story.wait(seconds)
+    story.errors(0.0, count=1, hosts=["h4"])
+    story.deploy("v4")
+    story.errors(0.1, hosts=["h4"])
+    assert story.taken() == taken

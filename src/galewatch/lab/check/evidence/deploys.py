@@ -10,7 +10,7 @@ from typing import NamedTuple
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Retract
 from galewatch.lab.check.evidence.conditions import Fired, Fold, State
-from galewatch.lab.check.evidence.doubts import LATE_S, MOMENT_S, Tells, tells
+from galewatch.lab.check.evidence.doubts import LATE_S, MOMENT_S, MOMENT_WAITED_S, Tells, tells
 from galewatch.lab.check.evidence.instances import (
     EITHER,
     LONG_AGO,
@@ -409,7 +409,10 @@ class Deploys:
                     return
                 possible, fired = history[condition].before(*min(dated, member.left))
                 if self._was_well_on_undated(service, condition, member, old, dated):
-                    possible = State.CLEAR
+                    # A host that left firing just after the change may count against its successor.
+                    is_soon = member.joined.date < old.date + MOMENT_WAITED_S
+                    may_be_heir = is_soon and history[condition].stands_in_for_errors(LONG_AGO, dated)
+                    possible = State.CLEAR | (possible if may_be_heir else 0)
                 if member.left < dated and self._fired_by_late_samples(service, condition, member):
                     possible |= State.FIRING
                 on_version = self._runs(service, old, member, possible, fired)
