@@ -5,7 +5,7 @@ Bugs 2290, 2084, 2206 and 2410. The last section has the missed actions 235, 226
 ## The problem
 
 [Sharing a log](two-releases-one-log.md) lets a cluster upgrade with a machine down. But each release that may write to the log brings its own habits, and each needed a guard: 0.8.0's workers joined without a gate,
-its leader went on sending queries, and only its leader sent them. One scrape could still count twice (2290). Releases before it did not share the log at all, so one death in mid-upgrade stopped decisions (2084).
+only its leader sent queries, and it went on doing so after the hand-over. One scrape could still count twice (2290). Releases before it did not share the log at all, so one death in mid-upgrade stopped decisions (2084).
 
 ## The rule
 
@@ -24,7 +24,7 @@ its leader went on sending queries, and only its leader sent them. One scrape co
 The check is in `Link._dial` alone. A server dials back any instance that it does not know, so that covers calls in both directions. From this release on, the greeting's answer carries the release's version, so the next one needs no second port.
 The refusal at the start (`wire/releases.py`) is only for clarity: without it the cluster would split in two, which is safe.
 
-That deleted the recognition of 0.8.0's workers by their sessions' names, the rule that a waiting member gives up the lead, and the choice of a leader's heir by who waits.
+That deleted the recognition of 0.8.0's workers by their sessions' names, the fold's test for answers of its leader, the rule that a waiting member gives up the lead, and the choice of a leader's heir by who waits.
 
 Four things that look like such guards stay. The way in which a failure on a set-aside entry is logged, and the complement in a frame's catalog version, are stored formats that 0.9.0 reads too.
 The folder in place of the lock file keeps 0.5.0 out of upgraded data. And `cluster.json` still omits three unset fields, since 0.9.0 refuses `null` for them.
@@ -42,7 +42,16 @@ Both run for a log of 0.9.0 too, which may have inherited the gap. Both were tes
 
 `tests/wire/test_releases.py`, and in `tests/formats/test_beside_a_release.py` the real 0.9.0, 0.8.0 and 0.5.0.
 
-RUNS
+`python -m benchmarks.faults.upgrade` from 0.9.0, one run each, with every machine on the same four cores and a second cluster beside them in part. Each kept every promise, and missed no action.
+
+| way | machines | events a second | load average | slowest decision | longest time with no decision | longest gap in acknowledgements |
+|---|---|---|---|---|---|---|
+| `straight` | 10 | 1,800 | 102 | 11.6 s | 22.4 s | 4.4 s |
+| `straight` | 10 | 6,000 | 86 | 15.0 s | 17.7 s | 8.4 s |
+| `one-down` | 5 | 6,000 | 64 | 5.1 s | 6.1 s | 0.08 s |
+
+The first two missed the benchmark's limit of 15 s with no decision. In the second one's logs a machine took 4 to 5 s to start, while the script stops the next after 1 to 3 s, so a majority of members was down at once.
+No machine was turned away for not showing its release. There was no control without that check, and neither run was repeated on a quiet host.
 
 Each process dials three more ports, once, for each instance of a 0.9.0 machine. A machine of 0.9.0 whose gate, replicas and executor are all down when it is first met stays out of the log until one of them is up.
 A start waits for three members' gates to answer or refuse, and for 2 s at most.
@@ -55,4 +64,4 @@ A start waits for three members' gates to answer or refuse, and for 2 s at most.
 | 458: a few OTLP series of 0.6.0 start afresh | `lost` already paged |
 | 2260: a sender whose fast clock is put back goes unheard | Nobody was. Its events then have the same dates as late copies of what it sent before, so no rule can hear one and not the other. A gateway now pages `fast_clock` while a series is dated over 15 s ahead, which is before the harm |
 
-COST
+That check takes the greatest date of each batch: 1.1 µs for 10 events, 1.3 µs for 1,000 and 35 µs for 100,000, timed alone at a load average of 108.
