@@ -30,7 +30,7 @@ PAGE_TIMEOUT_S = 60.0
 GIVE_UP_S = 120.0
 READERS_EACH = 2
 """For each machine."""
-ACTION_READERS = 200
+ACTION_READERS = 500
 """Each read waits for a round of the log, so a few readers would take minutes over a large run's actions."""
 
 Read = TypeVar("Read", bound=Call)

@@ -91,7 +91,8 @@ class Replayed(NamedTuple):
     wrong: list[int]
     episodes: dict[int, Episode]
     findings: Findings
-    met_silence: bool
+    silent_at: int | None
+    """Where a series first fell silent, if one did."""
 
 
 class Replay:
@@ -123,6 +124,7 @@ class Replay:
         self._order = itertools.count()
         self._lapsing: dict[tuple[int, int], float] = {}
         """The series and variants that may fall silent, each with the date of its newest sample."""
+        self._silent_at: int | None = None
         self._counts_at = 0
         """Where health is next counted for the brakes, if that is planned."""
         self._room: list[bool] = []
@@ -146,7 +148,7 @@ class Replay:
             list(self.checks.wrong.values()),
             self.checks.episodes,
             self._findings,
-            met_silence=bool(self._world.evidence.ever_silent),
+            self._silent_at,
         )
 
     def _plan(self) -> None:
@@ -360,6 +362,7 @@ class Replay:
             self._fall_silent(number, variant)
 
     def _fall_silent(self, number: int, variant: int) -> None:
+        self._silent_at = self._silent_at or self._position
         self._world.evidence.fall_silent(number, variant, self._position)
         for subject in self._world.evidence.history(number)[1]:
             self._review_soon([subject])

@@ -25,7 +25,7 @@ def replayed_in_shares(run: Callable[[Share], Replayed], log: Log, workers: int)
     count = min(workers, SHARES_MAX)
     parts = _in_processes(run, count) if count > 1 and is_divisible(log) else None
     # A silent host is out of service, which bears on the hosts that it shares a service with.
-    return run(WHOLE) if parts is None or any(part.met_silence for part in parts) else joined(parts)
+    return run(WHOLE) if parts is None or any(part.silent_at for part in parts) else joined(parts)
 
 
 def is_divisible(log: Log) -> bool:
@@ -82,5 +82,5 @@ def joined(parts: list[Replayed]) -> Replayed:
         [number for part in parts for number in part.wrong],
         {number: episode for part in parts for number, episode in part.episodes.items()},
         findings,
-        met_silence=False,
+        silent_at=None,
     )

@@ -62,6 +62,7 @@ class Slice(msgspec.Struct, frozen=True):
     stamps: list[tuple[int, float]]
     """Each position at which log time moves, and the time from there on."""
     head: int
+    last_event: int
     horizon: int
 
 
@@ -131,6 +132,7 @@ class _Cutter:
             sorted([*notes, *self._common]),
             self._log.stamps,
             self._log.head,
+            max((answer.first for answer, _ in history.acknowledged[-1:]), default=0),
             history.horizon,
         )
 

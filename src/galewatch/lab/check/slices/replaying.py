@@ -62,7 +62,7 @@ class _Found(msgspec.Struct, frozen=True):
         findings.violations = self.violations
         owed = [OwedPage(Check[name], since, about) for name, since, about in self.owed]
         return Replayed(
-            self.taken, self.needs, owed, self.look_alikes, self.wrong, self.episodes, findings, False
+            self.taken, self.needs, owed, self.look_alikes, self.wrong, self.episodes, findings, None
         )
 
 
@@ -115,7 +115,9 @@ def _replay(folder: Path, part: Slice) -> _Found:
     outages = Outages(record, read_stamps(record, log, history))
     replay = Replay(log, history, outages, record.all(Excuse), part.run.target == "shadow")
     found = replay.run(Share(ids=part.own))
-    if found.met_silence:
+    # Every series falls silent if the log goes on for long after the load, when nothing is left to judge.
+    last_act = max((taken.position for taken in found.taken), default=0)
+    if found.silent_at is not None and found.silent_at <= max(last_act, part.last_event):
         raise InvalidInput("a series fell silent, which bears on its neighbours: read this run back whole")
     return _Found(
         [taken for taken in found.taken if taken.subject.id in part.own],
