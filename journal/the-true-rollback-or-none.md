@@ -96,12 +96,18 @@ On real processes the page stood within 15 s, in one run at a load average of 11
 | `tests/replica/causes/test_long_outages.py` | 2 of its 4 lengths of outage |
 | `test_undated_notices.py`, `test_unready_versions.py`, `test_spikes_in_verdicts.py` and `test_failing_cycles.py` | Each |
 
-`benchmarks/causes.py --size small` scores the same as before:
+`tests/system/test_withheld_rollbacks.py` shows an undated notice's page, and `doctor`'s warning, on real processes.
+
+`benchmarks/causes.py --size small` gives as many wrong rollbacks as before, and one more miss in 346:
 
 | seeds | innocent deploys rolled back, 0.9.0 and now | guilty ones missed, 0.9.0 and now |
 |---|---|---|
 | 1-6 | 0 and 0 of 119 | 0 and 0 of 30 |
 | 710001-710012 | 0 and 0 of 159 | 3 and 3 of 61 |
 | 720001-720012, `--rare` | 0 and 0 of 339 | 2 and 3 of 59 |
+| 720013-720048, `--rare` | 1 and 1 of 816 | 3 and 3 of 196 |
 
-The misses were not traced. Nothing was timed, since the host's load average was about 100. A patch that ends a version writes one more field, and a deploy that has ceased to fire reads its instances once more.
+The further miss is in seed 720008. A rack's excuse ended, and the deploy's new slot opened 2 s sooner than on 0.9.0. A spike had kept one of its dependency's two instances firing, and the other had only just recovered, so three replicas blamed that dependency for 3 s.
+The errors then stopped before another whole run. No cycle or notice had a part in it, and nothing was tuned to it. The last row was run to see whether it is a trend, and has the same failures on both releases. The others were not traced.
+
+Nothing was timed, since the host's load average was about 100. A patch that ends a version writes one more field, and a deploy that has ceased to fire reads its instances once more.

@@ -76,7 +76,7 @@ class Histories:
         """Finds the services where a notice with no time bars a rollback of the current version, and says
         when the last such notice of each arrived."""
         found = {}
-        for series, ledger in self.ledgers.items():
+        for series, ledger in self.ledgers.items() if longest_window_s(self.world.policy) else ():
             if arrivals := [hole.ts for hole in ledger.holes if hole.is_undated]:
                 later = {notice.version for notice in self.by_series.peek(series) if notice.ts > arrivals[-1]}
                 if len(later) < 2:

@@ -34,12 +34,14 @@ def signals(
     now: float,
     pages: Iterable[Page] = (),
     scrapers: ScrapersView = _NOTHING_SCRAPED,
+    undated: Mapping[str, float] | None = None,
 ) -> Check:
-    """`queried` says what is wrong with the answers to some queries."""
+    """`queried` says what is wrong with the answers to some queries. `undated` is as in `api.UNDATED`."""
     examples = {example.signal: example for example in strays.examples}
     samples = {name: one for name, one in policy.signals.items() if one.role == "sample"}
     problems = [page.summary for page in pages if page.key == "two_clusters" and not page.resolved]
     problems += [warning.summary for warning in interval_warnings(scrapers.without_interval, policy)]
+    problems += undated_notices(undated or {})
     notes: list[str] = []
     if scrapers.with_targets and not scrapers.has_up and policy.follow_exporters != "always":
         notes.append(

@@ -58,6 +58,7 @@ async def get_doctor(request: web.Request) -> web.Response:
     await backend.names.reach_settings(index := head_of(request).index)
     async with backend.large_answers:
         heard = await backend.gates.ask_any(api.HEARD, index)
+        undated = await backend.gates.ask_any(api.UNDATED, index)
         pages = (await backend.gates.ask_any(api.OVERVIEW, index)).pages
     policy, listed, grants = backend.settings.policy, backend.settings.machines, backend.tokens.listed()
     values = {name: one.value for name, one in backend.settings.controls.settings.items() if one.value}
@@ -75,7 +76,7 @@ async def get_doctor(request: web.Request) -> web.Response:
     now, may_operate = time.time(), any(one.name == asker and one.may("operate") for one in grants)
     found = [
         machines(statuses),
-        checks.signals(policy, heard, strays, queried, now, pages, together(sent)),
+        checks.signals(policy, heard, strays, queried, now, pages, together(sent), undated),
         checks.unmatched(strays, [one["node"] for one in statuses if "unmatched" not in one]),
         checks.actuators(policy, values, probed),
         checks.prometheus(policy, values, {one.name: probed[one.name] for one in listed if one.holds_log}),
