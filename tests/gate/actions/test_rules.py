@@ -8,8 +8,9 @@ from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.overview import overview
 from galewatch.policy.parse import default_policy_text
+from galewatch.policy.world import Need
 from tests.cluster import small_inventory
-from tests.gate.rig import WORKERS, Rig, policy_with
+from tests.gate.rig import Rig, policy_with
 
 V2_TO_V1 = {"from": "v2", "to": "v1"}
 
@@ -385,13 +386,14 @@ def test_an_order_takes_effect_once_however_late_it_is_repeated(rig):
     assert (rig.gate.memory.controls.stop, list(rig.gate.memory.controls.holds)) == (None, ["host:h5"])
 
 
-def test_a_dismissal_whose_votes_have_lapsed_behind_a_hold_gives_no_count(rig):
+def test_a_dismissal_whose_votes_have_gone_behind_a_hold_gives_no_count(rig):
     rig.fail("h5")
     rig.vote("drain_host", "h5", ".....")
     rig.vote("drain_host", "h5", "nnnnn")
     rig.record(records.Hold("host", "h5", True))
-    for worker in WORKERS:
-        rig.record(records.Join(worker, "another"))
+    for name, worker in rig.gate.memory.roster.workers.items():
+        withdrawal = records.Withdrawal(Need("drain_host", "h5"))
+        rig.record(records.Report(name, "s", worker.seq + 1, rig.head, [withdrawal], []))
     rig.record(records.Hold("host", "h5", False))
     assert rig.outcomes("drain_host", "h5") == ["no_action", "hold", "no_action"]
     assert rig.decisions[-1].reason == "the replicas were against it, and have yet to review that"
