@@ -28,7 +28,8 @@ def scrape(gateway, at_s, value):
 def scrapers(draw):
     """Their interval, the policy's, and the times of twenty scrapes by each of one to five."""
     interval_s = draw.choice([1, 4, 15, 30, 60])
-    phases_s = [draw.uniform(0, interval_s) for _ in range(draw.randint(1, 5))]
+    count, are_even = draw.randint(1, 5), draw.random() < 0.5  # Even phases look like one faster scraper.
+    phases_s = [interval_s * (number / count if are_even else draw.random()) for number in range(count)]
     times_s = sorted(round(phase_s + interval_s * turn, 3) for phase_s in phases_s for turn in range(20))
     return interval_s, draw.choice([interval_s, interval_s, None]), times_s
 
