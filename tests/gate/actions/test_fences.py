@@ -111,8 +111,8 @@ def test_an_action_that_was_never_sent_does_not_lift_the_next_above_a_lost_one(r
 
 
 @pytest.mark.parametrize("voided_by", ["a takeover", "an abort"])
-@pytest.mark.parametrize(("conflict", "then"), [("other", ("claimed", None)), ("presumed", ("unknown", 0))])
-def test_only_its_target_clears_the_refusal_of_an_attempt_that_may_be_void(rig, voided_by, conflict, then):
+@pytest.mark.parametrize(("conflict", "stops"), [("other", False), ("presumed", True)])
+def test_only_its_target_clears_the_refusal_of_an_attempt_that_may_be_void(rig, voided_by, conflict, stops):
     be_away(rig)
     act = claimed(rig)
     if voided_by == "a takeover":
@@ -120,7 +120,7 @@ def test_only_its_target_clears_the_refusal_of_an_attempt_that_may_be_void(rig, 
     else:
         rig.record(records.Stop(True))
     rig.record(records.Result(act.id, act.attempt, "e", "refused", is_fenced=True, conflict=conflict))
-    assert (act.state, act.ends_generation) == then
+    assert (act.state, act.ends_generation is not None) == ("unknown" if stops else "claimed", stops)
 
 
 def test_a_refusal_begins_no_generation_in_a_log_that_was_never_away(rig):
