@@ -61,3 +61,10 @@ A pool is named by `Brake.pool_of` from a subject's labels, so other pools than 
 ## The cost
 
 A policy that relied on having no cap must now declare `share: 1`. A rack's brake also holds back the repair of a rack in which half of the hosts really are broken, and pages.
+
+With 20,000 hosts in 1,000 racks, a round of 1,000 samples took this much processor time in one gate. Each figure is the mean of 100 rounds, in each of two runs, on a host with a load average of 94.
+
+| the brake | 950 racks yet to report | all hosts healthy |
+|---|---|---|
+| `per: fleet` | 0.80 and 0.81 ms | 1.00 and 1.06 ms |
+| `per: rack` | 0.90 and 0.92 ms | 1.28 and 1.00 ms |
