@@ -26,6 +26,22 @@ RESTORES_WRONGLY = "a restore at entry|a gate that was restored|.* lost somethin
 
 BUGS = [
     Bug(
+        "let a stop replace a colleague's",
+        "restraints",
+        "the wrong stops stand",
+        "gate/state/controls.py",
+        {
+            "self.stops = *others, replace(order, prefix=position)": "self.stops = (replace(order, prefix=position),)"
+        },
+    ),
+    Bug(
+        "let healthy samples end a veto after a departure",
+        "restraints",
+        "a veto ended without a person",
+        "gate/arbiter/vetoes.py",
+        {'if one.hold.until == "recovery":': 'if one.hold.until != "deploy":'},
+    ),
+    Bug(
         "let a hold replace a colleague's",
         "holds",
         "a need is blocked by the wrong rule|.* under a hold",

@@ -15,7 +15,7 @@ def test_each_planted_bug_still_fits_the_source(bug):
 
 
 def test_every_planted_bug_is_caught():
-    bugs = sorted(BUGS, key=lambda bug: bug.scope == "holds")[::-1]  # The slow ones first.
+    bugs = sorted(BUGS, key=lambda bug: bug.scope in ("holds", "restraints"))[::-1]  # The slow ones first.
     with ThreadPoolExecutor(max(2, os.cpu_count() // 4)) as pool:
         found = dict(zip((bug.name for bug in bugs), pool.map(hunt, bugs), strict=True))
     assert [name for name, failure in found.items() if failure is None] == []

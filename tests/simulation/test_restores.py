@@ -26,3 +26,14 @@ def test_holds_cover_what_matches_and_nothing_else():
     outcomes = [simulate(Scope.HOLDS, seed) for seed in range(2)]
     assert [one.failure for one in outcomes] == [None] * 2
     assert {"a hold expired", "a need was held"} <= {mark for one in outcomes for mark in one.marks}
+
+
+def test_stops_and_vetoes_end_only_by_a_persons_word():
+    outcomes = [simulate(Scope.RESTRAINTS, seed) for seed in (2, 3)]
+    assert [outcome.failure for outcome in outcomes] == [None] * 2
+    marks = {mark for outcome in outcomes for mark, count in outcome.marks.items() if count}
+    assert {
+        "a stop outlasted a colleague's",
+        "a veto came to wait for a person",
+        "blocked by rack_storm",
+    } <= marks

@@ -19,6 +19,7 @@ from galewatch.lab.simulation.holds import run_with_holds
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch.lab.simulation.restores import restore_at_random
+from galewatch.lab.simulation.restraints import run_with_restraints
 from galewatch.lab.simulation.retention import RetentionStage
 from galewatch.lab.simulation.runbooks import run_a_rough_runbook, run_a_runbook
 from galewatch.lab.simulation.sandbox import narrating
@@ -44,6 +45,7 @@ class Scope(enum.StrEnum):
     RUNBOOKS = "runbooks"
     ROUGH_RUNBOOKS = "rough-runbooks"
     HOLDS = "holds"
+    RESTRAINTS = "restraints"
     EPISODES = "episodes"
 
 
@@ -65,6 +67,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         Scope.RUNBOOKS,
         Scope.ROUGH_RUNBOOKS,
         Scope.HOLDS,
+        Scope.RESTRAINTS,
         Scope.EPISODES,
     ):
         return _restore(timeline, seed, scope)
@@ -108,6 +111,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
             entries = run_episodes(timeline)
         elif scope is Scope.HOLDS:
             entries = run_with_holds(timeline)
+        elif scope is Scope.RESTRAINTS:
+            entries = run_with_restraints(timeline)
         elif scope is Scope.ROUGH_RUNBOOKS:
             entries = run_a_rough_runbook(timeline)
         else:
