@@ -1,6 +1,7 @@
 """Runs the real decoders, gate and replicas on what a Prometheus and an Alertmanager would send.
 
-Exporters fail their scrapes, move, vanish and get company. Some seeds have two servers, or send no `up`.
+Exporters fail their scrapes, move, vanish, reset their counters and get company.
+Some seeds have two servers, or send no `up`.
 `python -m tests.check.scraped FIRST LAST` tries a range of seeds.
 """
 
@@ -31,14 +32,18 @@ INTERVAL_S, REPEAT_S = 4, 12
 POLICY = without_caps(
     Policy(
         format=1,
-        signals={name: Signal("host") for name in ("hw_errors", "overheated", "load")},
+        signals={name: Signal("host") for name in ("hw_errors", "overheated", "load")}
+        | {"drops": Signal("host", rate_s=12)},
         conditions={
             "host_faulty": REFERENCE.conditions["host_faulty"],
+            "dropping": Condition("drops", Threshold(above=10), Threshold(below=5)),
             "too_hot": Condition("overheated", Threshold(above=0.5), Threshold(below=0.5), samples=1),
         },
         actions={
             "drain_host": Kind("host", [Premise("host_faulty", "firing")]),
             "undrain_host": Kind("host", [Premise("host_faulty", "clear")], undoes="drain_host"),
+            "reroute": Kind("host", [Premise("dropping", "firing")], stays_in_service=True),
+            "route_back": Kind("host", [Premise("dropping", "clear")], undoes="reroute"),
             "slow_down": Kind("host", [Premise("too_hot", "firing")], stays_in_service=True),
             "speed_up": Kind("host", [Premise("too_hot", "clear")], undoes="slow_down"),
         },
@@ -97,6 +102,8 @@ class Exporter:
     """Its scrapes fail until then."""
     has_answered: bool = False
     """At the last scrape."""
+    drops: int = 1000
+    """A counter. It rises by 20 a second on a congested host, and otherwise by 2."""
 
     @property
     def labels(self):
@@ -110,7 +117,7 @@ class Monitoring:
         self.cluster, self.random = cluster, random
         self.sends_up, self.addresses = random.random() < 0.75, 0
         self.exporters = [self._new(host.id) for host in INVENTORY.hosts[:10]]
-        self.faulty, self.hot, self.alerts = set(), set(), {}
+        self.faulty, self.hot, self.congested, self.alerts = set(), set(), set(), {}
 
     def _new(self, host, sees_faults=True):
         self.addresses += 1
@@ -121,10 +128,16 @@ class Monitoring:
         if series := series + [("up", exporter.labels, up)] * self.sends_up:
             self.cluster.write(*series)
 
-    def scrape(self, exporter):
+    def count_a_second(self):
+        for exporter in self.exporters:
+            exporter.drops += 20 if exporter.sees_faults and exporter.host in self.congested else 2
+
+    def scrape(self, exporter, is_second_server):
+        """A second server may have read the counter before the first, though its sample is dated later."""
         answers = self.cluster.time >= exporter.fails_until
+        has_crossed = is_second_server and self.random.random() < 0.3
         errors = 20 * (exporter.host in self.faulty and exporter.sees_faults)
-        values = {"hw_errors": errors, "load": 1}
+        values = {"hw_errors": errors, "load": 1, "drops": max(0, exporter.drops - 3 * has_crossed)}
         if not answers:
             values = dict.fromkeys(values, STALE) if exporter.has_answered else {}
         self._write(exporter, values, int(answers))
@@ -144,12 +157,21 @@ class Monitoring:
         random, now = self.random, self.cluster.time
         exporter = random.choice(self.exporters)
         match random.choice(
-            ["fault"] * 8 + ["heat"] * 4 + ["failure"] * 2 + ["move"] * 2 + ["loss", "company"]
+            ["fault"] * 8
+            + ["heat", "congestion"] * 4
+            + ["reset"]
+            + ["failure"] * 2
+            + ["move"] * 2
+            + ["loss", "company"]
         ):
             case "fault":
                 self.faulty ^= {exporter.host}
             case "heat":
                 self.hot ^= {exporter.host}
+            case "congestion":
+                self.congested ^= {exporter.host}
+            case "reset":
+                exporter.drops = 0
             case "failure":
                 exporter.fails_until = now + random.choice([INTERVAL_S, 30, 100])
             case "company":  # It may start just as the first one stops answering.
@@ -157,7 +179,7 @@ class Monitoring:
                 exporter.fails_until = now + random.choice([0, 100])
             case how:  # A repair restarts it at a new address. Prometheus says so, unless it restarts too.
                 if how == "move":
-                    self._write(exporter, dict.fromkeys(("hw_errors", "load"), STALE), STALE)
+                    self._write(exporter, dict.fromkeys(("hw_errors", "load", "drops"), STALE), STALE)
                 self._alert(exporter, is_firing=False)
                 self.exporters[self.exporters.index(exporter)] = self._new(
                     exporter.host, exporter.sees_faults
@@ -177,11 +199,12 @@ def rehearse_scrapes(seed, seconds=400):
     monitoring, start = Monitoring(cluster, random), cluster.time
     for second in range(1, seconds):
         cluster.run_until(start + second)
+        monitoring.count_a_second()
         for place, exporter in enumerate(monitoring.exporters):
-            if (second + place) % INTERVAL_S in ((0, 1) if seed % 3 == 2 else (0,)):
-                monitoring.scrape(exporter)
+            if (server := (second + place) % INTERVAL_S) < (2 if seed % 3 == 2 else 1):
+                monitoring.scrape(exporter, is_second_server=server == 1)
         cluster.run_until(start + second + 0.5)
-        if random.random() < 0.25:
+        if random.random() < 0.3:
             monitoring.disturb()
     cluster.run_until(cluster.time + 0.5)
     return cluster

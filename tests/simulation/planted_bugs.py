@@ -30,9 +30,7 @@ BUGS = [
         "restraints",
         "the wrong stops stand",
         "gate/state/controls.py",
-        {
-            "self.stops = *others, replace(order, prefix=position)": "self.stops = (replace(order, prefix=position),)"
-        },
+        {"if stop.author != order.author)": "if False)"},
     ),
     Bug(
         "let healthy samples end a veto after a departure",

@@ -309,6 +309,11 @@ class Policy(_Declared, frozen=True):
     follow_exporters: bool | Literal["always"] = True
 
     @property
+    def interval_s(self) -> float:
+        """Of a series that came by remote write. Unless it is declared, Prometheus's default is assumed."""
+        return self.scrape_interval_s or min(60, self.unknown_after_s / 2)
+
+    @property
     def hold_down_s(self) -> float:
         """The longest."""
         return self.hold_down_among()
@@ -407,6 +412,11 @@ class Policy(_Declared, frozen=True):
 
     def kinds_on(self, target: Target) -> list[str]:
         return [name for name, kind in self.actions.items() if kind.target == target]
+
+
+def less_jitter(span_s: float) -> float:
+    """Gives the least time that scrapes may span which are meant to span this long."""
+    return span_s - max(0.01 * span_s, min(0.1 * span_s, 0.1))
 
 
 @cache

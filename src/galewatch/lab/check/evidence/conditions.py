@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.evidence.stretch import Happened, Interval, Place, Reset
-from galewatch.lab.check.policy import WINDOW, Condition, Run
+from galewatch.lab.check.policy import WINDOW, Condition, Run, less_jitter
 
 
 class State(enum.IntEnum):
@@ -79,10 +79,6 @@ def _terms(condition: Condition) -> tuple[Interval, Interval, dict[State, Run], 
     return condition.fires.interval, condition.clears.interval, runs, condition.is_plain
 
 
-def _least(span_s: float) -> float:
-    return span_s - max(0.01 * span_s, min(0.1 * span_s, 0.1))
-
-
 class Fold:
     """One condition over one history."""
 
@@ -137,6 +133,11 @@ class Fold:
             self.ended, min(self._behind, self._has_ailed, Veil.POSSIBLE if may_be_reset else Veil.SURE)
         )
 
+    @property
+    def may_resume(self) -> bool:
+        """Whether it is unknown for a reason that may pass by itself."""
+        return bool(self._veil)
+
     def expect_late_sample(self) -> None:
         if self.state | self._doubts != State.CLEAR:
             self._has_ailed = max(self._has_ailed, Veil.POSSIBLE)
@@ -153,7 +154,7 @@ class Fold:
         if self.condition.out_of:
             raise InvalidInput(f"the checker cannot judge `out_of` on a scraped series: {self.condition}")
         self._runs = {
-            state: Run(run.samples, max(run.span_s, _least((run.samples - 1) * interval_s)))
+            state: Run(run.samples, max(run.span_s, less_jitter((run.samples - 1) * interval_s)))
             for state, run in self._runs.items()
         }
         self._is_plain = False
@@ -494,6 +495,10 @@ class _AnyOf(Fold):
     def before(self, date: float, position: int) -> tuple[int, Fired]:
         then = [fold.before(date, position) for fold in self._folds]
         return _of_all([possible for possible, _ in then]), Fired(max(f.date for _, f in then), is_sure=False)
+
+    @property
+    def may_resume(self) -> bool:
+        return any(fold.may_resume for fold in self._folds)
 
     def supports_an_undo(self, surely: bool) -> bool:
         counted = [fold for fold in self._folds if surely or not fold.may_be_replaced]

@@ -502,6 +502,11 @@ class Evidence:
         """Whether nothing could show its symptom, as when that is about the instances of an empty host."""
         return not any(self._folds(kind, premise.condition, subject) for premise in kind.symptom)
 
+    def may_resume(self, kind: Kind, subject: Subject) -> bool:
+        """Whether a series of its symptom has a stale marker, or a sender that is behind."""
+        folds = (fold for premise in kind.symptom for fold in self._folds(kind, premise.condition, subject))
+        return any(fold.may_resume for fold in folds)
+
     def has_ailed(self, kind: Kind, subject: Subject) -> bool:
         """Whether a series that it still has ever read other than healthy."""
         folds = (fold for premise in kind.symptom for fold in self._folds(kind, premise.condition, subject))

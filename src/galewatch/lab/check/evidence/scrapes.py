@@ -23,7 +23,6 @@ SLACK_S = 2.0
 """What takes time is allowed this much sooner than it is due, and required this much later."""
 PAUSE_S = 5.0
 """A host whose samples are no further apart has surely not paused."""
-USUAL_INTERVAL_S = 60.0
 _ADDRESS_LABELS = "instance", "pod"
 _REPLICA_LABELS = "prometheus_replica", "__replica__"
 
@@ -124,7 +123,7 @@ class Scrapes:
                 f"the checker judges scrapes only of hosts, and with no replica label: {labels}"
             )
         if not is_alert:
-            series.set_interval(policy.scrape_interval_s or min(USUAL_INTERVAL_S, policy.unknown_after_s / 2))
+            series.set_interval(policy.interval_s)
         family = {name: value for name, value in labels.items() if name not in _ADDRESS_LABELS}
         if any(other.family == family and other.series.may_owe for other in self._streams[number].values()):
             series.doubt_unknown(position - 1)
@@ -181,8 +180,8 @@ class Scrapes:
             return Veil.SURE if old.has_ended else Veil.NONE  # One that ends while it is clear is forgotten.
         if new.family != old.family or not (policy.follow_exporters and new.series.has_recovered):
             return Veil.NONE
-        if new.series.was_well_before(old.series.last_bad):
-            return Veil.NONE  # It is a second exporter.
+        if new.series.was_well_before(old.series.last_bad):  # It is a second exporter.
+            return Veil.POSSIBLE if policy.follow_exporters == "always" else Veil.NONE
         has_gone = scrapes is not None and scrapes.last.value is None
         is_overdue = scrapes is not None and time + SLACK_S > scrapes.last.ts + policy.unknown_after_s
         if not (has_gone or is_overdue or new.target == old.target or policy.follow_exporters == "always"):

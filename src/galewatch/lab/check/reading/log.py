@@ -44,7 +44,7 @@ from galewatch.lab.check.reading.scan import (
     scan,
 )
 from galewatch.lab.check.reading.sieve import Sieve
-from galewatch.lab.check.record import ActionRead, DecisionsRead, OperatorRequest, Record, SetAside
+from galewatch.lab.check.record import ActionRead, DecisionsRead, OperatorRequest, Record, SetAside, Telemetry
 
 LOG_TIME_ERROR_S = 0.5
 ROUNDING_S = 1e-6
@@ -98,7 +98,8 @@ class Log:
         """Of each variant."""
         self.blurred: dict[int, list[float]] = {}
         """By position: the samples of rates that may have any of several values."""
-        self._readers, self._meters = Readers(self.edits.policies), Meters(record.run.policy)
+        self._readers = Readers(self.edits.policies)
+        self._meters = Meters(record.run.policy, record.all(Telemetry))
         routed = self._readers.names
         blocks = [block for block in self.series.blocks.values() if block.signal not in routed]
         noticed = {
@@ -241,7 +242,7 @@ class Log:
             notices.append(Notice(position, event))
         elif name := fleet.named_by(event, signal.of):
             number = self.series.number(event.signal, signal.of, name)
-            values, variant = self._meters.measure(signal, policy.unknown_after_s, number, event, time)
+            values, variant = self._meters.measure(signal, policy, number, stray)
             self.labels.setdefault(variant, event.labels or {})
             if len(values) > 1:
                 self.blurred[position] = values

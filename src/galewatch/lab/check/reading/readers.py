@@ -15,9 +15,10 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Event
-from galewatch.lab.check.policy import WINDOW, Policy, Signal
+from galewatch.lab.check.policy import WINDOW, Policy, Signal, less_jitter
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.reading.scan import variant_of
+from galewatch.lab.check.reading.scan import Stray, variant_of
+from galewatch.lab.check.record import Telemetry
 
 _ANYTHING = [-1e300, 1e300]
 LAG_CREEP = 0.05
@@ -85,6 +86,22 @@ class _Counter:
         self._least_lag_s = math.inf
         """No less than the least lag that the product remembers. A step of the clock must undercut that."""
 
+    def has_crossed(self, date: float, value: float | None, policy: Policy) -> bool:
+        """Whether a scrape is to be ignored, since it is lower than another scraper's of the same interval.
+
+        If the interval is only assumed, it may also be a reset, and the rates across it are left open.
+        """
+        if not self._totals:
+            return False
+        newest = self._totals[-1][0]
+        if value is None:  # After a stale marker the rate may start again.
+            self._stepped_at = newest
+            return False
+        may_have_crossed = value < self._last and 0 < date - newest < less_jitter(policy.interval_s)
+        if may_have_crossed and not policy.scrape_interval_s:
+            self._late_at = date
+        return may_have_crossed and bool(policy.scrape_interval_s)
+
     def rates(self, date: float, time: float, event: Event, rate_s: float, silence_s: float) -> list[float]:
         totals, value = self._totals, event.value
         if (event.ts, value) in self._sent:
@@ -142,7 +159,13 @@ class _Texts:
 class Meters:
     """What rates and patterns remember of each series."""
 
-    def __init__(self, policy: Policy) -> None:
+    def __init__(self, policy: Policy, telemetry: list[Telemetry]) -> None:
+        self._scraped = {
+            position
+            for request in telemetry
+            if request.protocol == "remote_write"
+            for position in range(request.first, request.first + request.count)
+        }
         self._named: dict[str, set[str]] = defaultdict(set)
         """By signal: the labels that parameters name. No others tell a pattern's series apart."""
         for kind in policy.actions.values():
@@ -157,7 +180,8 @@ class Meters:
             self._counters.pop(number, None)
             self._texts.pop(number, None)
 
-    def measure(self, signal: Signal, silence_s: float, series: int, event: Event, time: float) -> Measured:
+    def measure(self, signal: Signal, policy: Policy, series: int, stray: Stray) -> Measured:
+        (position, time, event), silence_s = stray, policy.unknown_after_s
         date, variant = min(event.ts, time), variant_of(event)
         is_fresh = time - date <= silence_s
         if signal.pattern and signal.within_s:
@@ -170,5 +194,7 @@ class Meters:
             return Measured(texts.counts(date, signal.within_s), variant)
         if signal.rate_s and is_fresh:
             counter = self._counters[series][variant]
+            if position in self._scraped and counter.has_crossed(date, event.value, policy):
+                return Measured([], variant)
             return Measured(counter.rates(date, time, event, signal.rate_s, silence_s), variant)
         return Measured([math.nan if event.value is None else event.value], variant)

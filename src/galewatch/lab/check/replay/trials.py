@@ -254,7 +254,7 @@ class Trials:
         if symptom & State.CLEAR:
             found.add("helped")
         if symptom & State.UNKNOWN:
-            found.add("unknown")
+            found |= {"unknown", None} if evidence.may_resume(*asked) else {"unknown"}
         for surely in (False, True) if symptom & State.FIRING else ():
             found.add("did_not_help" if evidence.is_bad_after(*asked, trial.settles_at, surely) else None)
         return found
