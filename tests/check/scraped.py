@@ -29,6 +29,8 @@ from tests.check.scene import INVENTORY
 from tests.ingest.decoding import STALE, write_request
 
 INTERVAL_S, REPEAT_S = 4, 12
+DISTURBANCES = ["fault"] * 8 + ["heat", "congestion"] * 4 + ["reset"] + ["failure"] * 2 + ["move"] * 2
+DISTURBANCES += ["loss", "company"]
 POLICY = without_caps(
     Policy(
         format=1,
