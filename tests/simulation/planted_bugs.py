@@ -33,11 +33,17 @@ BUGS = [
         {"if stop.author != order.author)": "if False)"},
     ),
     Bug(
-        "let healthy samples end a veto after a departure",
+        "end a veto whose symptom went with a departure",
         "restraints",
         "a veto ended without a person",
         "gate/arbiter/vetoes.py",
-        {'if one.hold.until == "recovery":': 'if one.hold.until != "deploy":'},
+        {
+            '            if one.hold.until == "recovery":': (
+                '            if one.hold.until == "person" and not level.symptoms:\n'
+                "                self._end(one)\n"
+                '            elif one.hold.until == "recovery":'
+            )
+        },
     ),
     Bug(
         "let a hold replace a colleague's",

@@ -37,3 +37,8 @@ def test_stops_and_vetoes_end_only_by_a_persons_word():
         "a veto came to wait for a person",
         "blocked by rack_storm",
     } <= marks
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_random_runbook_takes_every_step_that_is_due(seed):
+    assert simulate(Scope.RUNBOOKS, seed).failure is None

@@ -19,10 +19,10 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
 from galewatch.gate.state.actions import Act
 from galewatch.lab.simulation.restores import Recorded, check_restores
+from galewatch.lab.simulation.runbooks import without_caps
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
-from galewatch.policy.parse import parse_policy
 from galewatch.policy.schema import Policy
 
 LIFE_S = 150
@@ -96,7 +96,7 @@ class _Life(Recorded):
             "conditions": {signal: {"signal": signal, **thresholds} for signal, _ in _SERIES},
             "actions": self._kinds,
         }
-        return parse_policy(msgspec.json.encode(policy))
+        return without_caps(policy)
 
     def live(self) -> None:
         for second in range(1, LIFE_S):

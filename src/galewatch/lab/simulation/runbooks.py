@@ -24,6 +24,7 @@ from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant
 from galewatch.policy.parse import parse_policy
+from galewatch.policy.schema import Policy
 
 STORMY_S, STEADY_S = 180, 150
 JUDGED_WITHIN_S = 10.0
@@ -74,6 +75,16 @@ def _random_runbook(rng: Random) -> dict[str, Any]:
     }
 
 
+def without_caps(policy: dict[str, Any]) -> Policy:
+    """Parses a policy, and lifts its implied budgets. Those would keep one of two hosts waiting."""
+    lifted = {
+        f"any_{name}": {"type": "budget", "action": name, "per": "fleet", "share": 1, "at_least": 1000}
+        for name, kind in policy["actions"].items()
+        if not kind.get("undoes")
+    }
+    return parse_policy(msgspec.json.encode(policy | {"rules": policy.get("rules", {}) | lifted}))
+
+
 class _Life(Recorded):
     def __init__(self, rng: Random) -> None:
         self._rng, self.runbook = rng, _random_runbook(rng)
@@ -84,7 +95,7 @@ class _Life(Recorded):
             "shop", "g", "t", version="v1", instances=tuple(Instance(*one) for one in _PODS.items())
         )
         inventory = Inventory([Host(host, "r") for host in _HOSTS], [Tenant("t")], [shop])
-        super().__init__(parse_policy(msgspec.json.encode(self.runbook)), inventory)
+        super().__init__(without_caps(self.runbook), inventory)
 
     def live(self) -> None:
         for second in range(1, STORMY_S + STEADY_S):
