@@ -47,6 +47,8 @@ def check_what_every_release_answers(cluster, told):
     for was in told["actions"]:
         now = cluster.json("GET", f"/v1/actions/{was['id']}")
         if was["finished"]:
+            if "outcome" in was and was["outcome"] is None:  # It is judged once the cluster has run on.
+                now["outcome"] = None
             assert includes(now, was), (now, was)
         elif was["target"] == "h60":
             assert (now["state"], now["note"]) == ("unknown", was["note"])
@@ -56,7 +58,8 @@ def check_what_every_release_answers(cluster, told):
     policy = cluster.json("GET", "/v1/policy")
     assert (policy["version"], policy["text"]) == (told["policy"]["version"], told["policy"]["text"])
     for route in "inventory", "settings", "retractions":
-        assert includes(now := cluster.json("GET", f"/v1/{route}"), told[route]), (now, told[route])
+        answer = cluster.json("GET", f"/v1/{route}")
+        assert includes(answer, told[route]), (answer, told[route])
 
 
 def as_inherited(hold):

@@ -301,6 +301,8 @@ class _Dialled(Connection):
                     self._take_answer(frame)
             case Pulse():
                 pass
+            case Welcome() if self.greeting.cancelled():
+                pass  # Its link has just been closed.
             case Welcome() if not self.greeting.done():
                 self.reader.limit = frames.FRAME_BYTES_MAX
                 self.greeting.set_result(frame)
