@@ -61,6 +61,7 @@ My first build compared the time of release in single precision, by way of `-INF
 
 ## The cost
 
+- `benchmarks/fold.py`, twice each at a load average of 70: a calm sample took 84 and 116 ns, against 78 and 81 in 0.9.0, and with 20% spiking 97 and 103, against 116 and 118. That is too noisy to show a difference. Rows are no larger.
 - A scraper with no replica label waits two minutes for an action until `scrape_interval_s` is set. `init`, `status` and `doctor` say so.
 - A late sender's series is held for 15 s, or one scrape if that is longer, when it first is late.
 - A replay that gains under about a tenth on real time passes for a late sender. So does one that stalls for longer than the hold, until it goes on.
