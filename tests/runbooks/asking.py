@@ -6,6 +6,7 @@ from urllib.parse import urlencode
 from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import decode_answer, elements_of
 from galewatch.ingest.scrape_dates import AllEnded, Query
+from galewatch.policy.promql_text import union_of
 from tests.monitoring import backfill, fetch, prometheus
 from tests.runbooks.gateway import Gateway
 
@@ -26,9 +27,13 @@ def serving(folder, history, *options):
         yield lambda text, ts: elements_of(fetch(url + urlencode({"query": text, "time": ts})))
 
 
+def with_dates(query):
+    return union_of(query.parts())
+
+
 def measure(ask, query, now, behind_s=0):
     """Asks as a gateway does, of a server that answers as of `behind_s` ago."""
-    elements = ask(query.with_dates(), now - behind_s)
+    elements = ask(with_dates(query), now - behind_s)
     if questions := query.questions_of_origin(elements):
         elements += ask(" or ".join(questions), now - behind_s)
     return query.measurements(elements, now)

@@ -10,7 +10,7 @@ import random
 import pytest
 
 from galewatch.ingest.scrape_dates import Query
-from tests.runbooks.asking import START, serving
+from tests.runbooks.asking import START, serving, with_dates
 
 NOW = START + 901
 OF_A_POD = [
@@ -96,7 +96,7 @@ def generated(rng, text):
 
 def fresh_hosts(ask, text):
     query = Query(text, 15, 120, None)
-    measured = query.measurements(ask(query.with_dates(), NOW), NOW)
+    measured = query.measurements(ask(with_dates(query), NOW), NOW)
     fresh = [one for one in measured if one.ts - one.span_s > NOW - 90]
     return {value[-1] for one in fresh for value in one.labels.values()}
 
@@ -117,6 +117,6 @@ def test_a_series_with_no_partner_dates_no_sum(ask, number):
 def test_the_questions_about_a_chain_of_ranges_grow_no_faster_than_it():
     def asked(count):
         chain = " + ".join(f"rate(errors_{n}[5m])" for n in range(count))
-        return len(Query(f"sum by (pod) ({chain})", 15, 120, None).with_dates())
+        return len(with_dates(Query(f"sum by (pod) ({chain})", 15, 120, None)))
 
     assert asked(32) < 2.1 * asked(16)

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import random
 from itertools import count
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -13,6 +15,7 @@ from galewatch.actuators.http import Caller
 from galewatch.errors import InvalidInput
 from galewatch.gateway.api.promql import fetch
 from galewatch.ingest.scrape_dates import Query
+from galewatch.policy.parse import parse_policy
 from tests.runbooks.asking import POLICY, START, serving, states
 
 
@@ -20,7 +23,8 @@ def long_query(padding):
     return "max by (host) (" + " + ".join(f'left{{job!="{n}{"x" * padding}"}}' for n in range(12)) + ")"
 
 
-SHORT, POSTED, IN_PIECES = "max by (host) (12 * left)", long_query(8), long_query(200)
+SHORT, LONG, HUGE = "max by (host) (12 * left)", long_query(8), long_query(300)
+RUNBOOKS = Path(__file__).parents[2] / "examples/runbooks"
 
 
 @pytest.fixture(scope="module")
@@ -33,9 +37,9 @@ def ask(tmp_path_factory):
         yield ask
 
 
-def through_proxy(ask, methods, text):
+def fetched(ask, methods, query):
     """The proxy takes a URL of 8 KiB, as nginx does, and a query of 16 KiB, as VictoriaMetrics does."""
-    query, used = Query(text, 15, 120, None), []
+    used = []
 
     async def answer(request):
         used.append(request.method)
@@ -49,9 +53,14 @@ def through_proxy(ask, methods, text):
 
     async def scenario():
         async with RawTestServer(answer) as proxy, aclosing_caller() as caller:
-            return await fetch(caller, proxy.make_url("/"), query)
+            base = proxy.make_url("/" + "tenant" * 99).with_query({"header.Authorization": "x" * 7000})
+            return await fetch(caller, base, query)
 
-    (measured,) = query.measurements(asyncio.run(scenario()), START + 155)
+    return query.measurements(asyncio.run(scenario()), START + 155), used
+
+
+def through_proxy(ask, methods, text):
+    (measured,), used = fetched(ask, methods, Query(text, 15, 120, None))
     return (measured.value, measured.ts - START), used
 
 
@@ -63,25 +72,52 @@ async def aclosing_caller():
         await caller.close()
 
 
-@pytest.mark.parametrize(("text", "method"), [(SHORT, "GET"), (POSTED, "POST")], ids=["short", "long"])
-def test_a_query_and_its_dates_take_one_request_whose_method_goes_by_their_length(ask, text, method):
-    assert through_proxy(lambda sent: ask(sent, START + 155), [method], text) == ((600, 150), [method])
+def test_a_short_query_and_its_dates_take_one_get(ask):
+    assert through_proxy(lambda sent: ask(sent, START + 155), ["GET"], SHORT) == ((600, 150), ["GET"])
 
 
-def test_a_proxy_that_refuses_a_long_querys_post_is_named_with_the_cure(ask):
+@pytest.mark.parametrize(
+    ("text", "methods"), [(LONG, ["GET"]), (HUGE, ["GET", "POST"])], ids=["long", "huge"]
+)
+def test_a_long_query_passes_a_proxy_with_its_dates(ask, text, methods):
+    assert through_proxy(lambda sent: ask(sent, START + 155), methods, text)[0] == (600, 150)
+
+
+@pytest.mark.parametrize("name", ["autoscaler-at-limit", "canary", "crash-loop"])
+def test_the_longest_runbooks_pass_a_proxy_that_takes_only_get(ask, name):
+    policy = parse_policy((RUNBOOKS / f"{name}.yaml").read_bytes())
+    for match in (), ("cluster=production-eu-west-1",):
+        (query,) = Query.all_of(policy, match).values()
+        assert set(fetched(lambda sent: ask(sent, START + 155), ["GET"], query)[1]) == {"GET"}
+
+
+def test_a_proxy_that_refuses_a_huge_querys_post_is_named_with_the_cure(ask):
     with pytest.raises(InvalidInput, match=r"answered 403 to a POST\. Let your proxy pass a POST"):
-        through_proxy(ask, ["GET"], POSTED)
+        through_proxy(lambda sent: ask(sent, START + 155), ["GET"], HUGE)
 
 
+@pytest.mark.parametrize("text", [LONG, HUGE], ids=["long", "huge"])
 @pytest.mark.parametrize("requests", range(1, 14))
-def test_a_scrape_that_is_stored_between_two_pieces_gives_no_value_anothers_date(ask, requests):
+def test_a_scrape_that_is_stored_between_two_pieces_gives_no_value_anothers_date(ask, text, requests):
     asked = count()
 
-    def meanwhile_scraping(text):
-        return ask(text, START + (149 if next(asked) < requests else 155))
+    def meanwhile_scraping(sent):
+        return ask(sent, START + (149 if next(asked) < requests else 155))
 
-    found, used = through_proxy(meanwhile_scraping, ["GET", "POST"], IN_PIECES)
+    found, used = through_proxy(meanwhile_scraping, ["GET", "POST"], text)
     assert found in [(0, 120), (600, 150)] and len(used) > 1
+
+
+@pytest.mark.parametrize("seed", [None, *range(8)])
+def test_pieces_that_a_balancer_spreads_over_a_pair_give_one_servers_value_and_date(ask, seed):
+    """With no seed, the servers take turns."""
+    turns, rng = count(), random.Random(seed)
+
+    def balanced(sent):
+        is_right = next(turns) % 2 if seed is None else rng.random() < 0.5
+        return ask(sent.replace("left{", "right{") if is_right else sent, START + 155)
+
+    assert through_proxy(balanced, ["GET"], LONG)[0] in [(600, 150), (0, 135)]
 
 
 @pytest.mark.parametrize("rule", ["", "samples: 3, out_of: 6,"])

@@ -18,6 +18,7 @@ from galewatch.ingest.scrape_dates import NOW, TAG, Element, Query
 from tests.ingest.decoding import STALE, write_request
 from tests.monitoring import fetch, victoria_metrics
 from tests.programs import eventually
+from tests.runbooks.asking import with_dates
 
 BEGAN = int(time.time()) - 600
 ASKED_AT = BEGAN + 100
@@ -73,8 +74,8 @@ def test_a_value_is_dated_by_its_last_scrape_despite_stale_markers_and_dotted_na
 
 def test_a_query_whose_questions_outgrow_the_servers_limit_is_answered(server):
     query = of_host("max by (host) (" + " + ".join(f'present{{a!="{n}{"x" * 99}"}}' for n in range(20)) + ")")
-    assert len(query.with_dates()) > 2 * QUERY_BYTES_MAX
-    assert (ask(server, query).value, ask(server, query).ts) == (20, BEGAN + 99)
+    assert len(with_dates(query)) > 2 * QUERY_BYTES_MAX
+    assert (ask(server, query).value, ask(server, query).ts) == (20, ASKED_AT - promql.SETTLED_S)
 
 
 def test_an_error_keeps_its_cause_although_the_server_first_quotes_the_query(server):

@@ -10,6 +10,7 @@ from galewatch.ingest.queries import decode_answer, elements_of
 from galewatch.ingest.scrape_dates import Query
 from galewatch.policy.promql_text import parsed, written
 from tests.monitoring import backfill, fetch, prometheus
+from tests.runbooks.asking import with_dates
 from tests.runbooks.gateway import Gateway
 
 START, SEEDS = 1_700_006_400, range(12)
@@ -69,7 +70,7 @@ def ask(tmp_path_factory):
 
 def measure(ask, text, ts):
     query = Query(text, 15, 120, None)
-    return query.measurements(ask(query.with_dates(), ts), ts)
+    return query.measurements(ask(with_dates(query), ts), ts)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -27,7 +27,7 @@ from galewatch.policy.promql_text import limited
 from tests.gate.layouts.test_layouts import sections_of
 from tests.gate.rig import Rig
 from tests.ingest.decoding import metrics, write_request
-from tests.runbooks.asking import START, measure, serving
+from tests.runbooks.asking import START, measure, serving, with_dates
 from tests.runbooks.gateway import Gateway
 from tests.runbooks.site import DRAINS, Site
 
@@ -224,7 +224,7 @@ def test_an_element_that_mixes_clusters_has_no_value_until_the_match_limits_its_
 
 def test_a_query_that_keeps_the_label_is_asked_nothing_more(ask):
     query = Query("sum by (cluster, host) (errors)", 15, 120, None)
-    assert query.questions_of_origin(ask(query.with_dates(), START + 100)) == []
+    assert query.questions_of_origin(ask(with_dates(query), START + 100)) == []
 
 
 @pytest.mark.parametrize(

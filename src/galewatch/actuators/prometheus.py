@@ -1,9 +1,10 @@
-"""An instant query to the `prometheus` setting's server."""
+"""Sends PromQL to a Prometheus server, in requests whose method and number go by length alone."""
 
 import asyncio
 import contextlib
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Hashable, Mapping, Sequence
 from dataclasses import replace
 from typing import TypeVar
 
@@ -11,6 +12,7 @@ import msgspec
 from aiohttp import FormData
 from yarl import URL
 
+from galewatch.actuators import url_headers
 from galewatch.actuators.http import Answer, Caller
 from galewatch.errors import InvalidInput
 from galewatch.policy.promql_text import union_of
@@ -23,6 +25,9 @@ GET_BYTES_MAX = 8000
 """The usual proxies take a URL of this length."""
 QUERY_BYTES_MAX = 16_000
 """By default, VictoriaMetrics takes a query of 16 KiB."""
+ROUNDS_MAX = 5
+_RESERVED_BYTES = 200
+"""A URL needs this much for the API's path and for the parameters that go beside the query."""
 _WHOLE_ANSWERS = {"partial_response": "false", "deny_partial_response": "1"}
 """Thanos and VictoriaMetrics then fail if a store does not answer. Other servers ignore these."""
 
@@ -39,7 +44,7 @@ class _Failure(msgspec.Struct):
 async def request(caller: Caller, base: URL, path: str, parameters: Mapping[str, str]) -> Answer:
     """Sends a GET, which is all that a read-only proxy takes, or a POST if the URL would be too long."""
     url = (base / path).with_query({**_WHOLE_ANSWERS, **base.query, **parameters})
-    if len(url.raw_path_qs) <= GET_BYTES_MAX:
+    if _bytes_sent(url) <= GET_BYTES_MAX:
         return await caller.call("GET", url)
     answer = await caller.call("POST", url.without_query_params(*parameters), FormData(dict(parameters)))
     if answer.status in (403, 404, 405, 413, 501):
@@ -50,16 +55,60 @@ async def request(caller: Caller, base: URL, path: str, parameters: Mapping[str,
     return answer
 
 
-def in_pieces(parts: Iterable[str]) -> list[str]:
-    """Joins the operands of an `or` into as few queries as `QUERY_BYTES_MAX` allows."""
-    pieces, room = list[list[str]](), 0
-    for part in parts:
-        if (size := len(f"( or {part})".encode())) > room:
-            pieces.append([])
-            room = QUERY_BYTES_MAX
+def _bytes_sent(url: URL) -> int:
+    return len(url.without_query_params(*url_headers.parameters_of(url)).raw_path_qs)
+
+
+def in_pieces(parts: Sequence[str], base: URL, stamp: str = "") -> list[str]:
+    """Joins the operands of an `or` into as few GETs as hold them, or into POSTs if one is too long for that.
+
+    If it takes several pieces, each also asks for the `stamp`, which `ask_together` needs.
+    """
+    room, sizes = GET_BYTES_MAX - _RESERVED_BYTES - _bytes_sent(base), list(map(_bytes_in_url, parts))
+    if sum(sizes) <= room:
+        return [union_of(parts)] if parts else []
+    if max(sizes) > (room := room - _bytes_in_url(stamp)):
+        if sum(sizes := list(map(_bytes_in_form, parts))) <= QUERY_BYTES_MAX:
+            return [union_of(parts)]
+        room = QUERY_BYTES_MAX - _bytes_in_form(stamp)
+    pieces, left = list[list[str]](), 0
+    for part, size in zip(parts, sizes, strict=True):
+        if size > left:
+            pieces.append([stamp] if stamp else [])
+            left = room
         pieces[-1].append(part)
-        room -= size
+        left -= size
     return list(map(union_of, pieces))
+
+
+def _bytes_in_url(part: str) -> int:
+    return len(URL.build(query={"": f"( or {part})"}).raw_query_string)
+
+
+def _bytes_in_form(part: str) -> int:
+    return len(f"( or {part})".encode())
+
+
+async def ask_together(
+    pieces: Sequence[str], ask: Callable[[str], Awaitable[T]], stamp_of: Callable[[T], Hashable]
+) -> list[T]:
+    """Returns an answer to each piece, all of which have the same stamp and so rest on the same scrapes.
+
+    A scrape may be stored between two requests, and a balancer may spread them over an HA pair. Later rounds
+    ask for each piece several times running, so that it reaches every server that takes turns.
+    """
+    by_stamp = defaultdict[Hashable, dict[str, T]](dict)
+    for repeats in range(1, ROUNDS_MAX + 1):
+        for piece in pieces:
+            for _ in range(repeats):
+                answer = await ask(piece)
+                (alike := by_stamp[stamp_of(answer)])[piece] = answer
+                if len(alike) == len(pieces):
+                    return list(alike.values())
+    raise InvalidInput(
+        "it is too long for one request, and its pieces' answers rest on different scrapes."
+        " Send all of them to one server, or move part of the query into a recording rule"
+    )
 
 
 async def send_query(caller: Caller, base: URL, query: str, read: Callable[[bytes], T]) -> T:

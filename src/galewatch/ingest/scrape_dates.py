@@ -36,12 +36,12 @@ from galewatch.matchers import compiled
 from galewatch.policy.label_names import spelt
 from galewatch.policy.promql import LINGERS_S, Input, Needs, outline_of
 from galewatch.policy.promql_labels import ALL, NONE, Grouping
-from galewatch.policy.promql_text import METADATA, NAME, instant, limited, parsed, union_of, written
+from galewatch.policy.promql_text import METADATA, NAME, instant, limited, parsed, written
 from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
 
 TAG, NOW, ROUND, CONSTANT, LIVE = "galewatch_date", "now", "round", "constant", "live"
 WHAT_TIME = f'label_replace(vector(time()),"{TAG}","{NOW}","","")'
-CLUSTERS, FROM = "clusters", "from"
+CLUSTERS, FROM, STAMP = "clusters", "from", "stamp"
 CLUSTERS_MAX = 16
 """If a query's series come from more, it is not asked which of them lie under each element."""
 _DOTTED = "galewatch_cluster"
@@ -142,10 +142,6 @@ class Query(NamedTuple):
         fits = DEFAULT_SCRAPE_S + self.every_s < self.unknown_after_s
         return self.scrape_s or (DEFAULT_SCRAPE_S if fits else self.unknown_after_s / 2)
 
-    def with_dates(self) -> str:
-        """Returns all its `parts` as one query."""
-        return union_of(self.parts())
-
     def parts(self) -> list[str]:
         """Returns the query, and then each question that goes with it."""
         if not (inputs := outline_of(text := self.own_text).inputs):
@@ -167,6 +163,16 @@ class Query(NamedTuple):
                 f"group by({CLUSTER_LABELS[0]},{_DOTTED},{CLUSTER_LABELS[2]})({named})"
             )
         return [f"({text}\n)", WHAT_TIME, *_tagged(parts)]  # The text may end in a comment.
+
+    def stamp(self) -> str:
+        """Returns a question whose answer changes with any scrape of the query's series, if it has any.
+
+        It adds up whole milliseconds, so the order in which a server adds them cannot matter.
+        """
+        inputs = outline_of(self.own_text).inputs or ()
+        dates = dict.fromkeys(_last_dates(source) for source in inputs if source.is_selector)
+        total = "+".join(f"(sum(round({text}%1e5*1e3))or vector(0))" for text in dates)
+        return total and _tagged({STAMP: total})[0]
 
     def _dates_of(self, source: Input, may_be_stale: bool) -> Iterator[tuple[str, str]]:
         if source.reads == "match":

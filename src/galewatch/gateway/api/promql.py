@@ -9,13 +9,15 @@ import asyncio
 import contextlib
 import logging
 import math
+from functools import partial
+from itertools import chain
 from typing import NoReturn
 
 from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.prometheus import in_pieces, send_query
+from galewatch.actuators.prometheus import ask_together, in_pieces, send_query
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.answers import LATEST, Answered
 from galewatch.gateway.api.telemetry import reader_of, store
@@ -24,14 +26,15 @@ from galewatch.gateway.intake.intake import Intake
 from galewatch.ingest import site_match
 from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, decode_answer, elements_of
-from galewatch.ingest.scrape_dates import LIVE, NOW, TAG, WHAT_TIME, AllEnded, Element, Measurement, Query
+from galewatch.ingest.scrape_dates import NOW, STAMP, TAG, WHAT_TIME, AllEnded, Element, Measurement, Query
 
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 10.0
 RETRY_S = 15.0
 """While a query fails for all, members other than the leader try it no more often than this."""
-ROUNDS_MAX = 5
+SETTLED_S = 5.0
+"""Remote write holds a sample back for this long. So pieces, which must agree, ask about a moment as old."""
 SENDER = -1
 """For the intake's shares, in which all queries count as one sender."""
 
@@ -179,36 +182,21 @@ async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float)
 
 async def fetch(caller: Caller, base: URL, query: Query) -> list[Element]:
     """Returns the answers to the query and to its questions. Most queries take one request."""
-    text, *questions = parts = query.parts()
-    if len(pieces := in_pieces(parts)) == 1:
-        elements = await _fetch_all(caller, base, pieces)
-    else:
-        elements = await _fetch_in_pieces(caller, base, text, in_pieces(questions))
-    origins = in_pieces(query.questions_of_origin(elements))
-    return elements + await _fetch_all(caller, _as_of(base, elements), origins) if origins else elements
+    if len(pieces := in_pieces(query.parts(), base, query.stamp())) > 1:
+        now = await send_query(caller, base, WHAT_TIME, elements_of)
+        base = _as_of(base, now, ago_s=min(SETTLED_S, query.every_s / 3))
+    answers = await ask_together(pieces, partial(send_query, caller, base, read=elements_of), _stamp_of)
+    elements = list(chain.from_iterable(answers))
+    for piece in in_pieces(query.questions_of_origin(elements), base):
+        elements += await send_query(caller, _as_of(base, elements), piece, elements_of)
+    return elements
 
 
-async def _fetch_all(caller: Caller, base: URL, texts: list[str]) -> list[Element]:
-    return [element for text in texts for element in await send_query(caller, base, text, elements_of)]
-
-
-def _as_of(base: URL, elements: list[Element]) -> URL:
+def _as_of(base: URL, elements: list[Element], ago_s: float = 0.0) -> URL:
     """Returns the server's address for further questions about the moment that these elements are of."""
-    times = [element.value[1] for element in elements if element.metric.get(TAG) == NOW]
-    return base.update_query(time=times[0]) if times else base
+    times = [float(element.value[1]) for element in elements if element.metric.get(TAG) == NOW]
+    return base.update_query(time=f"{times[0] - ago_s:.3f}") if times else base
 
 
-async def _fetch_in_pieces(caller: Caller, base: URL, text: str, pieces: list[str]) -> list[Element]:
-    """The pieces ask about one moment, but a scrape that began before it may be stored between them. So the
-    values count only if the dates were the same before and after they were read."""
-    base = _as_of(base, await _fetch_all(caller, base, [WHAT_TIME]))
-    before, values = None, list[Element]()
-    for _ in range(ROUNDS_MAX):
-        dates = await _fetch_all(caller, base, pieces)
-        after = {
-            (frozenset(date.metric.items()), date.value[1]) for date in dates if date.metric.get(TAG) != LIVE
-        }
-        if after == before:
-            return values + dates
-        values, before = await _fetch_all(caller, base, [text]), after
-    raise InvalidInput("it is too long for one request, and its pieces' answers disagree. Shorten it")
+def _stamp_of(elements: list[Element]) -> str | None:
+    return next((element.value[1] for element in elements if element.metric.get(TAG) == STAMP), None)

@@ -21,10 +21,10 @@ import numpy as np
 from yarl import URL
 
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.prometheus import in_pieces, read_answer, request
+from galewatch.actuators.prometheus import ask_together, in_pieces, read_answer, request
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, result_of
-from galewatch.ingest.scrape_dates import Element, Measurement, Query
+from galewatch.ingest.scrape_dates import STAMP, TAG, Element, Measurement, Query
 from galewatch.ingest.site_match import Match
 from galewatch.matchers import compiled
 from galewatch.native.library import Integers
@@ -188,7 +188,7 @@ class _Server:
                 step = f"{times.step}ms" if times.step % 1000 else str(times.step // 1000)
                 span = {"start": _seconds(times[0]), "end": _seconds(times[-1]), "step": step}
                 ask = partial(fetch, "query_range", query.text, **span)
-                answers[query] = await _with_questions(query, ask, labels)
+                answers[query] = await _with_questions(query, self._base, ask, labels)
         return _joined(raw), answers, labels
 
     async def _matrix(
@@ -242,18 +242,22 @@ def _runs(points: Points, by: Integers) -> list[Points]:
 
 
 async def _with_questions(
-    query: Query, ask: Callable[..., Awaitable[Points]], labels: dict[int, Labels]
+    query: Query, base: URL, ask: Callable[..., Awaitable[Points]], labels: dict[int, Labels]
 ) -> Points:
     """Returns the answers to a query and to its questions, which are asked as a gateway asks them."""
+
+    def stamp_of(points: Points) -> bytes:
+        stamps = [key for key in np.unique(points["key"]).tolist() if labels[key].get(TAG) == STAMP]
+        return points["value"][np.isin(points["key"], stamps)].tobytes()
+
     try:
-        pieces = in_pieces(query.parts())
+        pieces = in_pieces(query.parts(), base, query.stamp())
+        points = _joined(await ask_together(pieces, lambda piece: ask(query=piece), stamp_of))
     except InvalidInput as error:
         raise Unavailable(f"no verdict, because the query {query.text!r} failed: {error}") from None
-    points = _joined([await ask(query=piece) for piece in pieces])
     elements = [Element(labels[key]) for key in np.unique(points["key"]).tolist()]
-    return _joined(
-        [points, *[await ask(query=piece) for piece in in_pieces(query.questions_of_origin(elements))]]
-    )
+    origins = in_pieces(query.questions_of_origin(elements), base)
+    return _joined([points, *[await ask(query=piece) for piece in origins]])
 
 
 def _answers(
