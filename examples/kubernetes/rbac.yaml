@@ -22,12 +22,10 @@ rules:
   - {apiGroups: [""], resources: [resourcequotas], verbs: [create]}
   - {apiGroups: [""], resources: [resourcequotas], resourceNames: [galewatch-throttle], verbs: [get, update]}
   # To see that a pod template can start, before a rollback or a restart stops a pod for it.
+  # It may read no Secret, unless you also apply read-secrets.yaml.
   - {apiGroups: [""], resources: [configmaps, persistentvolumeclaims, serviceaccounts], verbs: [get]}
   - {apiGroups: [scheduling.k8s.io], resources: [priorityclasses], verbs: [get]}
   - {apiGroups: [node.k8s.io], resources: [runtimeclasses], verbs: [get]}
-  # Only the names of a Secret's keys are used. If you remove this rule, a rollback that needs another Secret
-  # than the bad version does is refused, unless its Deployment starts each new pod before it stops an old one.
-  - {apiGroups: [""], resources: [secrets], verbs: [get]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding

@@ -8,7 +8,7 @@ import pytest
 
 from galewatch.actuators.base import BLOCKED, Outcome
 from galewatch.actuators.kubernetes.api import ApiError
-from tests.actuators.kubernetes.fake import FakeServer
+from tests.actuators.kubernetes.fake import READY, FakeServer
 from tests.actuators.kubernetes.scene import action, drained, execute, pod, pods, reply, settle
 from tests.programs import eventually
 
@@ -69,6 +69,13 @@ def test_a_rollback_goes_ahead_exactly_if_it_can_lose_no_pod_to_a_template_that_
     for number, template in enumerate([good, bad], 1):
         revision = server.add("replicasets", f"web-{number}", owner=web, spec={"template": template})
         revision["metadata"]["annotations"] = {"deployment.kubernetes.io/revision": str(number)}
+        revision["metadata"]["labels"] = {"pod-template-hash": str(number)}
+        is_ready = draw.random() < 0.75
+        running = server.add(
+            "pods", f"web-{number}-a", spec={}, status=READY if is_ready else {"phase": "Running"}
+        )
+        running["metadata"]["labels"] = revision["metadata"]["labels"]
+    loses_a_pod = stops_first and is_ready  # Only the bad version's pod is replaced.
     for plural in (plural for plural, state in states.items() if state == "there"):
         server.add(plural, "old")
 
@@ -79,7 +86,7 @@ def test_a_rollback_goes_ahead_exactly_if_it_can_lose_no_pod_to_a_template_that_
 
     server.carry = forbid
     answer = server.ask("execute", action("rollback_deploy", "shop/web", **{"from": "v2", "to": "v1"}))
-    is_unsafe = "gone" in states.values() or ("forbidden" in states.values() and stops_first)
+    is_unsafe = "gone" in states.values() or ("forbidden" in states.values() and loses_a_pod)
     assert answer.outcome == (Outcome.REFUSED if is_unsafe else Outcome.RUNNING)
     assert ("volumes" in server.objects["deployments", "web"]["spec"]["template"]["spec"]) != is_unsafe
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object
 from galewatch.actuators.kubernetes.change import Declined, checked, some_of
+from galewatch.actuators.kubernetes.workloads import WORKLOADS
 
 _COLLECTIONS = {
     "ConfigMap": "api/v1/namespaces/{}/configmaps",
@@ -43,36 +44,57 @@ class Reference(NamedTuple):
         return f"the key {self.key} of " * bool(self.key) + f"the {self.kind} {self.name}"
 
 
-async def check_can_start(api: Api, workload: Object, template: Object, version: str) -> None:
+async def check_can_start(api: Api, target: Object, template: Object, version: str) -> None:
     """Declines to roll the template out if that could trade a serving pod for one that cannot start.
 
-    What the agent may not read counts as present only if the workload's present template needs it too.
+    What the agent may not read counts as present only if the workload's present template needs it too. That
+    the old version's pods still run proves nothing, since a pod outlives what it was started with.
     """
-    needed, namespace = references(workload, template), workload["metadata"]["namespace"]
-    in_use = references(workload, workload["spec"]["template"])
-    missing, unreadable = list[Reference](), list[Reference]()
+    needed, present = references(target, template), target["spec"]["template"]
+    gone, unreadable = await _look_up(api, target["metadata"]["namespace"], needed | _pull_secrets(template))
+    if missing := _in_words(gone & needed):
+        raise Declined(f"{version} cannot start without {missing}, which must be restored")
+    in_use = references(target, present) | _pull_secrets(present)
+    in_use |= {Reference(reference.kind, reference.name) for reference in in_use}
+    if not (doubtful := (gone | unreadable) - in_use) or not _stops_a_pod_first(target):
+        return
+    if not await WORKLOADS[target["kind"]](api, target).serves_from_other_than(template):
+        return
+    risk = f"it would stop a serving pod first, and {version}"
+    if lost := _in_words(doubtful & gone):
+        raise Declined(f"{risk} may be unable to pull its image without {lost}, which must be restored")
+    files = {"read-secrets.yaml" if reference.kind == "Secret" else "rbac.yaml" for reference in doubtful}
+    raise Declined(
+        f"{risk} needs {_in_words(doubtful)}, which may have been deleted. Check that, and roll back"
+        f" yourself. The agent could check it with the rights in {' and '.join(sorted(files))}, and need"
+        " not for a Deployment with maxUnavailable: 0"
+    )
+
+
+async def _look_up(api: Api, namespace: str, needed: set[Reference]) -> tuple[set[Reference], set[Reference]]:
+    """Returns those that are gone, and those that the agent may not read."""
+    gone, unreadable = set[Reference](), set[Reference]()
     for kind, name in sorted({reference[:2] for reference in needed}):
-        wanted = sorted(reference for reference in needed if reference[:2] == (kind, name))
+        wanted = {reference for reference in needed if reference[:2] == (kind, name)}
         try:
             found = await api.get(f"{_COLLECTIONS[kind].format(namespace)}/{checked(name)}")
         except ApiError as error:
-            if error.gone:
-                missing.append(Reference(kind, name))
-            elif error.status == 403:
-                unreadable += (reference for reference in wanted if reference not in in_use)
-            else:
+            if not (error.gone or error.status == 403):
                 raise
+            (gone if error.gone else unreadable).update(wanted)
         else:
-            missing += (reference for reference in wanted if not _provides(found, reference))
-    if missing:
-        raise Declined(
-            f"{version} cannot start without {some_of(list(map(str, missing)))}, which must be restored"
-        )
-    if unreadable and _stops_a_pod_first(workload):
-        raise Declined(
-            f"it would stop a pod first, and {version} needs {some_of(list(map(str, unreadable)))}, which may"
-            " have been deleted. The agent lacks a right from rbac.yaml to find out"
-        )
+            gone.update(reference for reference in wanted if not _provides(found, reference))
+    return gone, unreadable
+
+
+def _in_words(some: set[Reference]) -> str:
+    return some_of(list(map(str, sorted(some))))
+
+
+def _pull_secrets(template: Object) -> set[Reference]:
+    """A pod may start without these, if its image is public or is on its node already."""
+    listed = template["spec"].get("imagePullSecrets", ())
+    return {Reference("Secret", secret["name"]) for secret in listed if secret.get("name")}
 
 
 def references(workload: Object, template: Object) -> set[Reference]:

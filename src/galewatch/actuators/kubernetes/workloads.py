@@ -47,6 +47,8 @@ class Workload(abc.ABC):
     """An object as it was read."""
 
     plural: ClassVar[str]
+    revision_label: ClassVar[str]
+    """The label by which a pod names the revision that it was made from."""
 
     def __init__(self, api: Api, found: Object) -> None:
         self._api, self._metadata = api, found["metadata"]
@@ -57,6 +59,16 @@ class Workload(abc.ABC):
     @abc.abstractmethod
     async def history(self) -> dict[int, Object | None]:
         """The pod template of each revision. None for one that is known to have been deleted."""
+
+    @abc.abstractmethod
+    async def _revisions(self, is_wanted: Callable[[Object], bool]) -> set[str]:
+        """Returns the values of `revision_label` whose pod templates are wanted."""
+
+    async def serves_from_other_than(self, template: Object) -> bool:
+        """Says whether rolling this template out would replace a pod that is serving."""
+        staying = await self._revisions(lambda other: other == template)
+        pods = await self._selected("api/v1", "pods")
+        return any(is_serving(pod) and labels(pod).get(self.revision_label) not in staying for pod in pods)
 
     @property
     @abc.abstractmethod
@@ -102,22 +114,35 @@ class Workload(abc.ABC):
     def _count(self, name: str) -> int:
         return int(self._status.get(name, 0))
 
-    async def _owned(self, group: str, plural: str) -> list[Object]:
-        found = await self._api.items(
+    async def _selected(self, group: str, plural: str) -> list[Object]:
+        return await self._api.items(
             f"{group}/namespaces/{self._metadata['namespace']}/{plural}",
             labelSelector=selector_of(self._found),
         )
+
+    async def _owned(self, group: str, plural: str) -> list[Object]:
+        found = await self._selected(group, plural)
         return [each for each in found if controller(each).get("uid") == self._metadata["uid"]]
 
 
 class Deployment(Workload):
-    plural = "deployments"
+    plural, revision_label = "deployments", HASH_LABEL
+
+    async def _replica_sets(self) -> list[Object]:
+        """Returns each with its pod template as the Deployment had it."""
+        replica_sets = await self._owned("apis/apps/v1", "replicasets")
+        for replica_set in replica_sets:
+            labels(replica_set["spec"]["template"]).pop(HASH_LABEL, None)
+        return replica_sets
+
+    async def _revisions(self, is_wanted: Callable[[Object], bool]) -> set[str]:
+        wanted = (each for each in await self._replica_sets() if is_wanted(each["spec"]["template"]))
+        return {labels(replica_set).get(HASH_LABEL, "") for replica_set in wanted}
 
     async def history(self) -> dict[int, Object | None]:
         templates: dict[int, Object] = {}
-        for replica_set in await self._owned("apis/apps/v1", "replicasets"):
+        for replica_set in await self._replica_sets():
             template, found = replica_set["spec"]["template"], annotations(replica_set)
-            labels(template).pop(HASH_LABEL, None)
             # A ReplicaSet gets a new number each time that its template is deployed again.
             numbers = (
                 found.get(REVISION_ANNOTATION, ""),
@@ -154,13 +179,18 @@ class Deployment(Workload):
 
 
 class StatefulSet(Workload):
-    plural = "statefulsets"
+    plural, revision_label = "statefulsets", REVISION_LABEL
 
-    async def history(self) -> dict[int, Object | None]:
-        """A revision that is deployed again forgets its old number, so a gap says nothing."""
+    async def _controller_revisions(self) -> list[Object]:
+        """Returns each with its pod template as the StatefulSet had it."""
         revisions = await self._owned("apis/apps/v1", "controllerrevisions")
         for revision in revisions:
             revision["data"]["spec"]["template"].pop("$patch", None)
+        return revisions
+
+    async def history(self) -> dict[int, Object | None]:
+        """A revision that is deployed again forgets its old number, so a gap says nothing."""
+        revisions = await self._controller_revisions()
         return {each["revision"]: each["data"]["spec"]["template"] for each in revisions}
 
     @property
@@ -199,7 +229,7 @@ class StatefulSet(Workload):
         return found
 
     async def _revisions(self, is_wanted: Callable[[Object], bool]) -> set[str]:
-        revisions = await self._owned("apis/apps/v1", "controllerrevisions")
+        revisions = await self._controller_revisions()
         return {each["metadata"]["name"] for each in revisions if is_wanted(each["data"]["spec"]["template"])}
 
     def _comes_back_updated(self, pod: Object, pods: list[Object]) -> bool:
