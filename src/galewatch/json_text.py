@@ -20,10 +20,11 @@ def decode_written(text: bytes, shape: type[T]) -> T:
     """
     text = text.removeprefix(codecs.BOM_UTF8)
     try:
+        characters = text.decode()
         decoded = msgspec.json.decode(text, type=shape)
-        json.loads(text.decode(), object_pairs_hook=_refuse_repeats, parse_int=str)
+        json.loads(characters, object_pairs_hook=_refuse_repeats, parse_int=str)
     except UnicodeDecodeError as error:
-        raise msgspec.DecodeError(f"it is not UTF-8: {error}") from None
+        raise msgspec.DecodeError(f"it is not UTF-8 {_place(text, error.start)}") from None
     except msgspec.DecodeError as error:
         raise msgspec.DecodeError(_BYTE.sub(lambda byte: _place(text, int(byte[1])), str(error))) from None
     return decoded

@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 
 from galewatch.errors import InvalidInput
+from galewatch.json_text import decode_written
 
 
 class Access(msgspec.Struct, frozen=True):
@@ -19,7 +20,7 @@ class Access(msgspec.Struct, frozen=True):
     @classmethod
     def load(cls, path: Path) -> "Access":
         try:
-            access = msgspec.json.decode(path.read_bytes(), type=cls)
+            access = decode_written(path.read_bytes(), cls)
         except (OSError, ValueError, RecursionError) as error:
             raise InvalidInput(f"{path}: {error}") from None
         if not access.urls:

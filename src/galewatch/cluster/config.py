@@ -12,6 +12,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from galewatch.errors import InvalidInput
+from galewatch.json_text import decode_written
 
 ZONES = 5
 PORTS_PER_MACHINE = 20
@@ -242,7 +243,7 @@ def token_digest(token: str) -> str:
 def load_cluster(folder: Path) -> Cluster:
     path = folder / "cluster.json"
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Cluster)
+        return decode_written(path.read_bytes(), Cluster)
     except FileNotFoundError:
         raise InvalidInput(f"{path} does not exist: run `galewatch init {folder}` first") from None
     except msgspec.DecodeError as error:

@@ -12,6 +12,7 @@ from yarl import URL
 
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine, Port, ReasonerSettings, Site
 from galewatch.errors import InvalidInput
+from galewatch.json_text import decode_written
 
 _ADDRESS = re.compile(
     r"(?P<name>\w[\w.-]{0,62})=(?:\[(?P<v6>[0-9a-fA-F:]+)\]|(?P<host>[\w.-]+)):(?P<port>\d{1,5})", re.A
@@ -94,7 +95,7 @@ def client_token(folder: Path, cluster: Cluster) -> str:
     """The operator's token, as far as this folder knows it. A bundle does not."""
     path = folder / "client.json"
     try:
-        return msgspec.json.decode(path.read_bytes(), type=_Client).token if path.exists() else cluster.token
+        return decode_written(path.read_bytes(), _Client).token if path.exists() else cluster.token
     except msgspec.DecodeError as error:
         raise InvalidInput(f"{path}: {error}") from None
 
