@@ -1,13 +1,19 @@
 """Five real machines follow a real Prometheus that forgets its targets and their health, as at a restart."""
 
+import asyncio
 import urllib.request
 
 import yaml
+from yarl import URL
 
+from galewatch.discovery.polled import UrlSource
+from galewatch.discovery.table import Table
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.source_labels import other_values
 from tests.cluster import running_cluster, samples
 from tests.discovery.scene import listed
-from tests.monitoring import node_exporter, prometheus
+from tests.monitoring import node_exporter, prometheus, victoria_metrics
 from tests.programs import eventually
 
 
@@ -51,3 +57,19 @@ def test_3026_a_services_last_host_is_kept_until_it_has_been_scraped_again(tmp_p
             lambda: [one for one in cluster.decisions() if one["subject"] == "h1"], "a decision"
         )[0]
         assert decision.get("rule") == "last_host"
+
+
+def test_3165_the_labels_of_a_young_victoria_metrics_are_in_doubt(tmp_path):
+    async def first_hosts():
+        source = UrlSource(lambda: URL(f"http://{address}/api/v1/targets"))
+        try:
+            found = await source.read(Table(Inventory([], [], [])), parse_policy(default_policy_text()))
+            return found.fleet.hosts
+        finally:
+            await source.close()
+
+    with node_exporter(tmp_path / "exporter") as exporter:
+        (path := tmp_path / "scrapes.yml").write_text(yaml.safe_dump(config(exporter, "2s")))
+        with victoria_metrics(tmp_path / "victoria", f"-promscrape.config={path}") as address:
+            host = eventually(lambda: asyncio.run(first_hosts()).get("h1"), "the targets")
+    assert other_values(host.labels).get("service") == ""

@@ -4,6 +4,7 @@ import random
 
 import msgspec
 import pytest
+import yaml
 
 from galewatch.discovery.guard import Guard
 from galewatch.discovery.source import UNLISTED_S
@@ -187,3 +188,23 @@ def test_a_host_whose_targets_fail_or_leave_in_any_order_is_not_relied_on(monkey
 def test_the_notes_of_0_9_0_are_read():
     notes = msgspec.msgpack.encode([{}, {}, [], [{"node": 3}, {"host role": ["box1"]}]])
     assert Guard(notes).handover.job_sizes == {"node": 3}
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_3163_a_need_that_only_the_other_reading_selects_pages_until_that_is_settled(monkeypatch, returns):
+    whole = [*MACHINES, spare("node", role="web"), spare("db", role="db")]
+    policy = yaml.safe_load(default_policy_text())
+    policy["actions"]["drain_host"]["select"] = ["role=web"]
+    rig = Followed(monkeypatch, whole, yaml.safe_dump(policy).encode())
+    rig.fail("spare")
+    rig.read(whole[:-1])
+    assert rig.vote("drain_host", "spare") == ["in_doubt"]
+    rig.wait(1)
+    assert "in_doubt drain_host" in rig.pages
+
+    rig.following.now += UNLISTED_S
+    rig.read(whole if returns else whole[:-1])
+    rig.fail("spare")
+    rig.wait(20)
+    assert ("act" in rig.vote("drain_host", "spare")) != returns
+    assert "in_doubt drain_host" not in rig.pages

@@ -19,9 +19,9 @@ MACHINES = [target("node", f"box{n}:9100") for n in range(20)] + apps()
 
 
 class Followed(Rig):
-    def __init__(self, monkeypatch, targets):
+    def __init__(self, monkeypatch, targets, policy=None):
         self.following = Following(monkeypatch)
-        super().__init__(None, msgspec.to_builtins(self.following.read(targets).inventory()))
+        super().__init__(policy, msgspec.to_builtins(self.following.read(targets).inventory()))
 
     def read(self, targets):
         self.wait(5)

@@ -101,10 +101,12 @@ class UrlSource(_Polled):
     async def _note_start(self) -> None:
         """Only a first list needs the server's age. Later ones are compared with the targets seen so far."""
         base = self._url()
-        url = base.with_path(base.path.rstrip("/").removesuffix("targets") + targets.RUNTIME_PATH)
-        answer = await self._caller.call("GET", url.with_query(base.query))
-        if (started := targets.parse_start(answer.body)) is not None:
-            self._memory.absences.server_started_at = time.monotonic() - (time.time() - started)
+        for path, start_in in targets.STARTS.items():
+            url = base.with_path(base.path.rstrip("/").removesuffix(targets.PATH) + path)
+            answer = await self._caller.call("GET", url.with_query(base.query))
+            if (started := start_in(answer.body)) is not None:
+                self._memory.absences.server_started_at = time.monotonic() - (time.time() - started)
+                break
         self._has_asked_start = True
 
     def _parse(self, text: bytes, logged: Table, policy: Policy) -> Table:

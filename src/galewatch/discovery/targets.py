@@ -18,12 +18,11 @@ from galewatch.ingest.subjects import NOTHING_KNOWN, first
 from galewatch.policy.schema import Labels
 
 PATH = "/api/v1/targets"
-RUNTIME_PATH = "status/runtimeinfo"
-"""It lies beside `PATH`, and says when the server started."""
 
 _PROBE_JOB = re.compile("blackbox|probe")
 _PROBE_URL = re.compile("[?&]target=")
 _HOST_JOB = re.compile("node[-_]?exporter|kubelet")
+_START_METRIC = re.compile(rb"^process_start_time_seconds (\d+(?:\.\d+)?(?:e\+\d\d)?)$", re.MULTILINE)
 _UNITS_S = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800, "y": 31_536_000}
 _DURATION_PART = re.compile(rf"(\d{{1,9}})({'|'.join(_UNITS_S)})")
 
@@ -142,12 +141,19 @@ class _RuntimeAnswer(msgspec.Struct):
     data: _Runtime
 
 
-def parse_start(text: bytes) -> float | None:
-    """Returns the Unix time at which the server started, or None if this answer does not say."""
+def _start_in_runtime_info(text: bytes) -> float | None:
     try:
         return msgspec.json.decode(text, type=_RuntimeAnswer).data.start_time.timestamp()
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
+
+
+def _start_in_metrics(text: bytes) -> float | None:
+    return float(found[1]) if (found := _START_METRIC.search(text)) else None
+
+
+STARTS = {"/api/v1/status/runtimeinfo": _start_in_runtime_info, "/metrics": _start_in_metrics}
+"""Where Prometheus and VictoriaMetrics give the Unix time of their start, each with what reads that."""
 
 
 def parse_targets(text: bytes) -> list[Target]:

@@ -11,6 +11,7 @@ from msgspec import Meta, field
 from msgspec.structs import replace
 
 from galewatch.matchers import compiled
+from galewatch.policy.source_labels import may_match
 
 Subject = Literal["host", "tenant", "service", "instance"]
 Target = Literal["host", "tenant", "service"]
@@ -192,7 +193,8 @@ class Action(Declared, frozen=True, dict=True):
         return SETTLES_S if self.settles_s is None else self.settles_s
 
     def selects(self, labels: Mapping[str, str]) -> bool:
-        return compiled(self.select).match(labels)
+        """A target that may match has a need, so that the gate can hold it back and page (`doubts.py`)."""
+        return may_match(compiled(self.select), labels)
 
     def is_alike(self, ours: Params, theirs: Params) -> bool:
         """Whether two sets of parameters mean the same action."""

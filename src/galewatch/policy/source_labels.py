@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from galewatch.matchers import Matchers
+
 CLUSTER = "galewatch.io/cluster"
 """The Kubernetes cluster in which the subject was found, named by the UID of its `kube-system` namespace."""
 TAKEN_OUT = "galewatch.io/taken-out"
@@ -24,6 +26,12 @@ def other_values(labels: Mapping[str, str]) -> dict[str, str]:
         for name, value in labels.items()
         if name.startswith(OTHER_VALUE_PREFIX)
     }
+
+
+def may_match(matchers: Matchers, labels: Mapping[str, str]) -> bool:
+    """Says whether they match with one value or the other of each label that is in doubt."""
+    others = {**labels, **other_values(labels)}
+    return all(matcher.match(labels) or matcher.match(others) for matcher in matchers.each)
 
 
 def own_labels(labels: Mapping[str, str]) -> dict[str, str]:

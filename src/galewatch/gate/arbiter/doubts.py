@@ -12,7 +12,7 @@ from galewatch.gate.state.controls import Controls
 from galewatch.matchers import compiled
 from galewatch.policy.items import HOST, Item, labels_in
 from galewatch.policy.schema import Policy, Target, Window
-from galewatch.policy.source_labels import other_values
+from galewatch.policy.source_labels import may_match, other_values
 from galewatch.policy.world import Need
 
 LOOK_AGAIN_S = 15.0
@@ -64,8 +64,7 @@ def _selectors(policy: Policy, controls: Controls, kind: str, of: Target) -> Ite
 
 def _deciding(selector: Selector, labels: dict[str, str], others: dict[str, str]) -> set[str]:
     """Returns the labels in doubt on which it depends whether the selector matches."""
-    matchers = compiled(selector).each
-    answers = [(matcher.match(labels), matcher.match(labels | others)) for matcher in matchers]
-    if not all(map(any, answers)):
+    if not may_match(matchers := compiled(selector), labels):
         return set()
-    return {matcher.label for matcher, both in zip(matchers, answers, strict=True) if not all(both)}
+    other = labels | others
+    return {matcher.label for matcher in matchers.each if matcher.match(labels) != matcher.match(other)}
