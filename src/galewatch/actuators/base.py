@@ -94,6 +94,8 @@ class Standing:
     rolling_back: frozenset[str] = frozenset()
     """The services that have a rollback under way, which it must not hold up."""
     verb: str = ""
+    cluster: str = ""
+    """The Kubernetes cluster in which it was carried out, if that is known."""
 
 
 class Outcome(enum.StrEnum):

@@ -60,6 +60,7 @@ class Tending:
                 force.actuator == address_of(actuator),
                 rolling_back,
                 force.verb,
+                force.cluster,
             )
             for force in overview.in_force
             if not (force.shadow or force.is_bypassed) and force.target not in busy and is_ours(force.action)

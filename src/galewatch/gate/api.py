@@ -430,6 +430,8 @@ class InForce(msgspec.Struct, frozen=True):
     verb: str = ""
     is_bypassed: bool = False
     """Another action's undo has lifted its effect."""
+    cluster: str = ""
+    """The Kubernetes cluster in which it was carried out, if that is known."""
 
 
 class Departed(msgspec.Struct, frozen=True):

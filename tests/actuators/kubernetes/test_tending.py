@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import replace
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from galewatch.actuators.base import Outcome
@@ -11,17 +12,25 @@ from galewatch.executor.tending import Tending
 from galewatch.gate import records
 from galewatch.gate.view.overview import overview
 from galewatch.log.entries import Head
+from galewatch.policy.source_labels import CLUSTER
 from tests.actuators.kubernetes.scene import abort, action, ask, execute, settle, tend
 from tests.gate.rig import ACTUATOR, Rig
 
 
-def news_of_a_reopened_node(plane, actuator, is_marked):
+def discover_in(rig, cluster):
+    host = next(host for host in rig.gate.world.topology.inventory().hosts if host.id == "h5")
+    rig.patch(hosts=[msgspec.structs.replace(host, labels={CLUSTER: cluster})])
+
+
+def news_of_a_reopened_node(plane, actuator, is_marked, cluster=None):
     """The gate has a drain in force, which went to `ACTUATOR`. Returns what tending at `actuator` logs."""
 
     async def answer(value):
         return value
 
     rig, logged = Rig(), []
+    if cluster:
+        discover_in(rig, cluster)
     rig.fail("h5")
     rig.do("drain_host", "h5")
     plane.try_kubectl("delete", "node", "h5")
@@ -51,6 +60,25 @@ def news_of_a_reopened_node(plane, actuator, is_marked):
 )
 def test_a_drain_is_called_undone_only_where_it_was_done(plane, actuator, is_marked, is_undone):
     assert news_of_a_reopened_node(plane, actuator, is_marked) == ["someone reopened the node"] * is_undone
+
+
+def test_3164_a_namesake_in_another_cluster_does_not_show_a_drain_to_be_undone(plane):
+    own = plane.get("namespace/kube-system")["metadata"]["uid"]
+    assert news_of_a_reopened_node(plane, ACTUATOR, False, "the-west") == []
+    assert news_of_a_reopened_node(plane, ACTUATOR, False, own) == ["someone reopened the node"]
+
+
+@pytest.mark.parametrize("cluster", ["the-east", "the-west"])
+def test_3164_an_undo_that_is_done_in_another_cluster_than_its_action_pages(cluster):
+    rig = Rig()
+    discover_in(rig, "the-east")
+    rig.fail("h5")
+    rig.do("drain_host", "h5")
+    discover_in(rig, cluster)
+    rig.wait(31)
+    rig.request("undrain_host", "h5")
+    rig.finish()
+    assert ("moved undrain_host h5" in rig.pages) == (cluster == "the-west")
 
 
 def test_a_reopening_during_a_second_drain_undoes_the_first_too(plane, name):

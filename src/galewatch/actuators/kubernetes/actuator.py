@@ -10,7 +10,7 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
 5. Every write but an abort's waits for the caller's permit.
 6. An edit over another action's mark waits for the caller to recognise that action.
 7. Once a write has been sent, only a read that finds no mark of the attempt shows that it did not run.
-8. Nothing is read or written for an attempt whose target was discovered in another cluster.
+8. Nothing is read or written for an action whose target was discovered in another cluster.
 """
 
 import asyncio
@@ -91,9 +91,10 @@ class Kubernetes:
         self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
     ) -> dict[str, str]:
         undone = {}
-        with contextlib.suppress(Unreachable):
+        with contextlib.suppress(Unreachable, ApiError):
             async with self._connector.session() as api:
-                for standing in in_force:
+                served = await cluster_uid(api) if any(standing.cluster for standing in in_force) else ""
+                for standing in (standing for standing in in_force if standing.cluster in ("", served)):
                     api.permit = partial(permit, standing)
                     with contextlib.suppress(ApiError, Declined, Withheld):  # It is looked at again soon.
                         if note := await _tend(standing, api):

@@ -166,7 +166,8 @@ class Lifecycle:
                 in_force[name] = replace(undone, half_undone=act.id)
         elif effect != "none" and not (is_shadow and name in in_force and not in_force[name].shadow):
             began = act.by, act.id, clock.time, is_shadow, effect == "some"
-            force = Force(*began, params=act.params, actuator=address_of(act.actuator), item=act.item)
+            actuator = address_of(act.actuator)
+            force = Force(*began, params=act.params, actuator=actuator, item=act.item, cluster=act.cluster)
             if act.reverts is None and (last := in_force.get(name)):
                 force = replace(force, first_finished=last.first_finished or last.finished)
                 if act.by == AGENT and act.kind in self._outline.waiting_undos and not last.shadow:
@@ -571,11 +572,15 @@ class Lifecycle:
                 self._targets.put_act(act)
 
     def _warn_if_undone_elsewhere(self, undo: Act) -> None:
-        """An actuator's setting has changed. Only a person knows if that is the same one at a new address."""
+        """Pages if the actuator or the cluster has changed. Only a person knows if that was just a move."""
         force = undone_by(self._outline, self._targets[undo.key], undo.kind, undo.item)
-        if force and force.actuator and place_of(force.actuator) != place_of(undo.actuator):
+        if force is None:
+            return
+        is_other_cluster = force.cluster and undo.cluster and force.cluster != undo.cluster
+        if is_other_cluster or (force.actuator and place_of(force.actuator) != place_of(undo.actuator)):
+            where = "in another Kubernetes cluster" if is_other_cluster else "at another address"
             summary = (
-                f"{undo.kind} of {undo.target} is done, but at another address than {force.action} went to."
+                f"{undo.kind} of {undo.target} is done, but {where} than {force.action} went to."
                 " Check that it has taken effect"
             )
             self._pages.notify(Cause(f"moved {undo.kind} {undo.target}", summary, {"action": undo.id}))

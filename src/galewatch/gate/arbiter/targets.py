@@ -104,6 +104,8 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     over: "Force | None" = None
     """If it is half done: the earlier one of its kind, which stands again if this one has left nothing."""
     item: Item = WHOLE
+    cluster: str = ""
+    """The Kubernetes cluster in which its target had been discovered, if it had."""
 
     def kind(self, name: str) -> str:
         """Given the name under which it is in force."""

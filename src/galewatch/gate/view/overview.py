@@ -34,6 +34,7 @@ def overview(view: View) -> Overview:
                 force.actuator,
                 view.kinds.policy.actions[kind].verb or "",
                 force.is_bypassed,
+                force.cluster,
             )
             for key, state in view.targets.items()
             for kind, force in state.forces()
