@@ -225,7 +225,12 @@ def test_the_dialogs_say_what_an_order_would_take_away(console, cluster):
     console.sign_in(cluster.access["token"])
     console.shows("#banners", "second stopped all actions: migration\nadmin stopped all actions: incident")
     console.click("#switch button", "Resume")
-    console.shows("#confirm-title", "Lift all 2 stops? second: migration · admin: incident")
+    console.shows("#confirm-title", "Lift this stop? admin: incident")
+    console.shows("#confirm", "Actions stay stopped")
+    console.confirm()
+    eventually(lambda: "admin stopped" not in console.all("#banners")[0].text, "one stop to be left")
+    console.click("#switch button", "Resume")
+    console.shows("#confirm-title", "Lift this stop? second: migration")
     console.confirm()
     eventually(lambda: not cluster.json("GET", "/v1/controls")["stops"], "both stops to be lifted")
 

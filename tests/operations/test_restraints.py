@@ -7,18 +7,21 @@ from tests.operations.stage import galewatch, ok
 from tests.programs import eventually
 
 POLICY = """format: 1
-signals: {ready: {of: host}, heat: {of: host}, errors: {of: tenant}}
+signals: {ready: {of: host}, heat: {of: host}, errors: {of: tenant}, latency: {of: instance}}
 conditions:
   down: {signal: ready, fires: {below: 0.5}, clears: {above: 0.5}}
   hot: {signal: heat, fires: {above: 0.5}, clears: {below: 0.5}}
+  slow: {signal: latency, fires: {above: 0.5}, clears: {below: 0.5}}
   zone_bad: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}
 actions:
   power_cycle: {target: host, when: [{condition: down, is: firing}]}
   evacuate: {target: host, verb: drain_host, when: [{condition: hot, is: firing}]}
+  restart: {target: service, when: [{condition: slow, is: firing}], settles_s: 3600}
   shift_away: {target: tenant, when: [{condition: zone_bad, is: firing}], params: {zone: {label: zone}}}
   shift_back: {target: tenant, undoes: shift_away, when: [{condition: zone_bad, is: clear}]}
 rules:
   one_zone: {type: budget, action: shift_away, per: fleet, share: 0, at_least: 1}
+  each_rack: {type: budget, action: evacuate, per: rack, share: 0, at_least: 10}
   rack_storm: {type: brake, actions: [power_cycle], condition: down, min_healthy: 0.51, per: rack}
 """
 HOSTS = small_inventory()["hosts"]
@@ -42,7 +45,7 @@ def decided(cluster, kind):
 
 
 def test_each_persons_stop_stands_and_is_shown(cluster):
-    """Bugs 3002 and 138."""
+    """Bugs 3002, 3143 and 138."""
     bob = ok(cluster, "token", "create", "bob", "--role", "operate").strip()
     ok(cluster, "stop", "-m", "migration")
     ok(cluster, "stop", "-m", "incident", "--token", bob)
@@ -54,24 +57,38 @@ def test_each_persons_stop_stands_and_is_shown(cluster):
     assert cluster.ask("POST", "/v1/resume", {})[0] == 409
     answer = cluster.json("POST", "/v1/resume", {"prefix": first["prefix"]})
     assert answer == {"stopped": True, "lifted": [first], "stops": [second]}
-    assert "Lifted the stop by bob: incident\nResumed." in ok(cluster, "resume")
+    ok(cluster, "stop", "-m", "deploy")
+    for _ in range(2):
+        ran = galewatch(cluster, "resume")
+        assert ran.code and "still stopped by bob (incident)" in ran.err and "--all" in ran.err
+    assert "Lifted the stop by bob (incident).\nResumed." in ok(cluster, "resume", "--all")
 
 
 def test_no_order_without_a_prefix_ends_a_hold_sooner(cluster):
-    ok(cluster, "hold", "t2")
+    """Bugs 138 and 3144."""
+    ok(cluster, "hold", "t2", "-m", "forensics")
     for path, more in ("/v1/release", {}), ("/v1/hold", {"expires_s": 1}):
         assert cluster.ask("POST", path, {"target": "t2"} | more)[0] == 409
-    ok(cluster, "hold", "t2", "--expires", 1)
+    assert "cuts short the hold by admin (forensics)" in ok(cluster, "hold", "t2", "--expires", 1)
     eventually(lambda: not cluster.json("GET", "/v1/controls")["holds"], "the hold to expire")
 
 
 def test_a_drain_by_another_name_is_capped(cluster):
-    """Bug 3019."""
+    """Bugs 3019 and 3140: a budget for each rack does not replace the cap."""
     cluster.send([sample for host in HOSTS for sample in samples("heat", 1, host=host["id"])])
     eventually(lambda: len(set().union(*decided(cluster, "evacuate").values())) == 40, "all to be decided")
     eventually(lambda: len(decided(cluster, "evacuate").get("act", ())) >= 6, "six drains")
     found = decided(cluster, "evacuate")
     assert (len(found["act"]), found.keys()) == (6, {"act", "host_budget_evacuate"})
+
+
+def test_restarts_are_capped(cluster):
+    """Bug 3141."""
+    services = [service["id"] for service in small_inventory()["services"]]
+    for service in services:
+        galewatch(cluster, "act", "restart", service)
+    found, allowed = decided(cluster, "restart"), max(5, len(services) // 4)
+    assert (found["act"], found["disruption_budget"]) == (services[:allowed], services[allowed:])
 
 
 def test_a_budget_of_one_shifts_one_zone(cluster):

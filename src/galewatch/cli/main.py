@@ -39,7 +39,7 @@ COMMANDS = {
     },
     "Operate": {
         "stop": ("orders:stop", "Stop all actions, fleet-wide."),
-        "resume": ("orders:resume", "Lift the stop."),
+        "resume": ("orders:resume", "Lift your stop."),
         "hold": ("orders:hold", "Keep every action off a target, a rack or a selection."),
         "release": ("orders:release", "Lift a hold."),
         "mode": ("orders:mode", "Set how one kind of action is carried out."),

@@ -101,15 +101,25 @@ async def _open_attempts(cluster: Path, token: str | None) -> list[dict[str, Any
     return None
 
 
-def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
-    """Lift every stop that stands now, whoever gave it, and list them."""
-    answer = ask(cluster, token, "POST", "/v1/resume", {"reason": reason})
+def resume(
+    everyones: Annotated[bool, Option("--all", help="Lift other people's stops too.")] = False,
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Lift your own stop or, if you gave none, every stop. Fails if actions are still stopped."""
+    order = {"reason": reason} | ({"all": True} if everyones else {})  # A gateway of 0.9.0 knows no `all`.
+    answer = ask(cluster, token, "POST", "/v1/resume", order)
     for lifted in answer.get("lifted", ()):  # A cluster of 0.9.0 lists none.
-        say(f"Lifted the stop by {lifted['author']}: {lifted.get('reason', 'no reason given')}")
+        say(f"Lifted the stop by {_signed(lifted)}.")
     if answer["stopped"]:
-        authors = ", ".join(newer["author"] for newer in answer["stops"])
-        raise InvalidInput(f"actions are still stopped, since {authors} stopped them meanwhile")
+        whose = "; ".join(map(_signed, answer["stops"]))
+        raise InvalidInput(f"actions are still stopped by {whose}. `galewatch resume --all` lifts every stop")
     say("Resumed. Whatever still needs an action is decided again.")
+
+
+def _signed(order: dict[str, Any]) -> str:
+    return f"{order['author']} ({order.get('reason', 'no reason given')})"
 
 
 def hold(
@@ -130,6 +140,9 @@ def hold(
     note = f", but {held['note']}" if "note" in held else ""
     note += f". It covers {held['covers']:,} now" if held.get("covers") else ""
     say(f"{_subject_is(held)} on hold", f" for {kind}" * bool(kind), until, note, ".")
+    if old := held.get("cut_short"):
+        end = clock(old["expires"]) if "expires" in old else "released"
+        say(f"This cuts short the hold by {_signed(old)}, which was to last until {end}.", style="yellow")
 
 
 def release(

@@ -315,6 +315,8 @@ class OutlineChange(Cue, frozen=True):
     packed: list[bytes] = []
     """A large change has its targets and details here, in encoded pieces. Opened all at once, they would
     leave the little that an outline keeps scattered over twice as much memory."""
+    deserted: list[tuple[Target, str]] = []
+    """The hosts and services that have lost an instance, whether it was failing or not."""
 
 
 open_piece = msgspec.msgpack.Decoder(OutlineChange).decode

@@ -302,6 +302,8 @@ class Switch(Order, frozen=True, kw_only=True):
 
 class Stop(Switch, frozen=True):
     stopped: bool
+    spares_others: bool = False
+    """For a resume: if its sender has stopped actions too, it leaves other people's stops standing."""
 
     @property
     def as_reason(self) -> str:

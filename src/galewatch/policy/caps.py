@@ -1,8 +1,8 @@
 """The caps that hold even if a policy does not declare them.
 
 One false alarm can ask for an action on every target. So each kind that takes something out of service has a
-budget for the fleet, which follows from what the kind does. Any declared budget that counts the kind
-replaces it.
+budget for the fleet, which follows from what the kind does. A declared budget for the fleet replaces it.
+One for each rack only raises its share, since "one host in each rack" is every host if the racks are small.
 """
 
 from galewatch.policy.items import WHOLE, Item
@@ -19,25 +19,40 @@ class HostCap(Budget, frozen=True, tag="budget"):
         return max(1, min(self.at_least, targets // 2), share_of(self.share, targets))
 
 
-def _cap_for(kind: str, action: Action, has_undo: bool) -> tuple[str, Budget] | None:
-    """Returns the cap that a kind needs, with its name."""
-    verb = action.verb or kind
-    if action.takes_host_out:
-        return "host_budget", HostCap(kind, "fleet", 0.15, at_least=5, page=True)
+def _cap_for(kind: str, policy: Policy, rack_share: float) -> tuple[str, Budget] | None:
+    """Returns the cap that a kind needs, with its name. `rack_share` is what the policy allows of a rack."""
+    action = policy.actions[kind]
+    verb, has_undo = action.verb or kind, any(other.undoes == kind for other in policy.actions.values())
+    if action.undoes or action.stays_in_service or _scales_up(verb, action) or rack_share == 1:
+        return None
+    if action.target == "host":
+        return "host_budget", HostCap(kind, "fleet", max(0.15, rack_share), at_least=5, page=True)
     if action.reverts_deploy_within_s or (action.target, verb) == ("service", "rollback_deploy"):
         return "rollback_budget", Budget(kind, "fleet", 0.1, at_least=4, within_s=900.0, page=True)
     if action.target == "tenant" and (has_undo or switch_of(kind, action)):
         return "throttle_budget", Budget(kind, "fleet", 0.25, at_least=2, page=True)
-    return None
+    # With no undo, the disruption lasts until the action has settled. A deleted pod's symptom goes at once.
+    within_s = None if has_undo else max(1.0, action.settling_s)
+    return "disruption_budget", Budget(kind, "fleet", 0.25, at_least=5, within_s=within_s, page=True)
+
+
+def _scales_up(verb: str, action: Action) -> bool:
+    by = action.params["by"].value if "by" in action.params else None
+    return verb == "scale" and isinstance(by, int | float) and by > 0
 
 
 def implied_caps(policy: Policy) -> dict[str, Budget]:
-    rules, undone = policy.rules.values(), {action.undoes for action in policy.actions.values()}
-    budgets = (rule for rule in rules if isinstance(rule, Budget))
-    capped = set[str]().union(*(counted_kinds(budget, rules) for budget in budgets))
+    rules = policy.rules.values()
+    capped, rack_shares = set[str](), dict[str, float]()
+    for budget in (rule for rule in rules if isinstance(rule, Budget)):
+        for kind in counted_kinds(budget, rules):
+            if budget.per == "fleet":
+                capped.add(kind)
+            else:
+                rack_shares[kind] = max(budget.share, rack_shares.get(kind, 0))
     caps, names_used = dict[str, Budget](), set[str]()
-    for kind, action in policy.actions.items():
-        if kind in capped or not (found := _cap_for(kind, action, kind in undone)):
+    for kind in policy.actions:
+        if kind in capped or not (found := _cap_for(kind, policy, rack_shares.get(kind, 0))):
             continue
         usual, cap = found
         # A kind that is renamed keeps its cap's name, and so what it has spent.

@@ -390,8 +390,6 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
         yield "select", f"an undo follows {action.undoes} wherever that was taken, so select there"
     if action.second_group and action.target == "service":
         yield "second_group", "only its own group reasons about a service"
-    if action.stays_in_service and action.target != "host":
-        yield "stays_in_service", "only a host can be in or out of service"
     if action.reverts_deploy_within_s is not None and (
         taken := sorted(action.params.keys() & {"from", "to"})
     ):

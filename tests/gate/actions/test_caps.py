@@ -20,6 +20,7 @@ conditions:
   service: {signal: errors, fires: {above: 1}, clears: {below: 1}}
 actions:
 """
+SCALE = ", verb: scale, params: {by: {value: %d}, max: {value: 9}}"
 
 
 def kind(name, of, more="", undo=""):
@@ -62,12 +63,18 @@ def take(rig, name, target, **params):
         ("host", kind("act", "host"), 5, 2),
         ("host", kind("act", "host"), 1, 1),
         ("host", kind("act", "host", ", stays_in_service: true"), 12, 12),
-        ("tenant", kind("act", "tenant"), 12, 12),
+        ("tenant", kind("act", "tenant"), 12, 5),
+        ("tenant", kind("act", "tenant", ", stays_in_service: true"), 12, 12),
+        ("service", kind("act", "service", ", verb: restart"), 40, 10),
+        ("service", kind("act", "service", undo="undo"), 12, 5),
+        ("service", kind("act", "service", ", stays_in_service: true"), 12, 12),
+        ("service", kind("act", "service", SCALE % 1), 12, 12),
+        ("service", kind("act", "service", SCALE % -1), 12, 5),
     ],
-    ids=range(10),
+    ids=range(16),
 )
 def test_a_cap_follows_from_what_a_kind_does_whatever_its_name(of, declared, size, allowed):
-    """Bug 3019."""
+    """Bugs 3019 and 3141."""
     rig = Rig(policy(declared), fleet(size))
     for number in range(size):
         rig.send(
@@ -78,7 +85,7 @@ def test_a_cap_follows_from_what_a_kind_does_whatever_its_name(of, declared, siz
             text="v2",
             **{of: f"{of}{number}"},
         )
-    params = {"to": "v1"} if of == "service" else {}
+    params = {"to": "v1"} if "reverts" in declared else {}
     assert sum(take(rig, "act", f"{of}{number}", **params) for number in range(size)) == allowed
 
 
@@ -87,6 +94,32 @@ def test_a_declared_budget_replaces_the_cap(per):
     lifted = f"all: {{type: budget, action: drain, per: {per}, share: 1}}"
     rig = Rig(policy(kind("drain", "host", undo="undrain"), rules=[lifted]), fleet(12))
     assert all(take(rig, "drain", f"host{number}") for number in range(12))
+
+
+@pytest.mark.parametrize(
+    ("rack_size", "share", "allowed"), [(1, 0.1, 6), (2, 0.2, 8), (10, 0.3, 12), (20, 0, 2), (1, 1, 40)]
+)
+def test_a_budget_for_each_rack_does_not_add_up_to_the_whole_fleet(rack_size, share, allowed):
+    """Bug 3140."""
+    hosts = [{"id": f"host{number}", "rack": f"r{number // rack_size}"} for number in range(40)]
+    rule = f"each: {{type: budget, action: drain, per: rack, share: {share}, at_least: 1}}"
+    rig = Rig(policy(kind("drain", "host", undo="undrain"), rules=[rule]), fleet(1) | {"hosts": hosts})
+    assert sum(take(rig, "drain", host["id"]) for host in hosts) == allowed
+
+
+def test_a_deleted_pod_keeps_its_place_until_its_action_has_settled():
+    """Bug 3141."""
+    delete = "  delete: {target: instance, when: [{condition: service, is: firing}], settles_s: 100}\n"
+    pods = [{"id": f"pod{number}", "host": "host0"} for number in range(12)]
+    service = {"id": "shop", "group": "g", "tenant": "tenant0", "version": "v1", "instances": pods}
+    rig, deleted = Rig(policy(delete), fleet(1) | {"services": [service]}), []
+    for wait_s in 0, 90, 20:
+        rig.wait(wait_s)
+        deleted.append(0)
+        while take(rig, "delete", "shop", instance=pods[0]["id"], host="host0"):
+            assert not rig.patch(updates=[{"service": "shop", "remove": [pods.pop(0)["id"]]}]).error
+            deleted[-1] += 1
+    assert deleted == [5, 0, 5]
 
 
 def test_kinds_that_share_their_budgets_share_one_cap_and_no_cap_takes_a_declared_name():

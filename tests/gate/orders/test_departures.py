@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
@@ -159,6 +160,57 @@ def test_the_veto_on_one_instance_heeds_only_that_ones_departure(leaver, until):
     rig.use("q", "a", 1)
     rig.place(*{"p", "q"} - {leaver})
     assert rig.ends() == [until]
+
+
+@pytest.mark.parametrize("shards", [0, 3])
+@pytest.mark.parametrize("by_mount", [False, True])
+@pytest.mark.parametrize("way", ["stays", "leaves", "returns", "returns with its host"])
+def test_a_retraction_brings_back_a_veto_that_knows_of_departures_since_its_end(way, by_mount, shards):
+    """Bug 3142."""
+    rig = vetoed(by_mount)
+    rig.gate = Gate(rig.gate.checkpoint(), shards=shards)
+    rig.place("p", "q")
+    rig.use("q", "a", 0)
+    first = rig.head + 1
+    rig.use("p", "a", 0)
+    false_samples = Retraction([], first, rig.head, rig.time)
+    assert not rig.ends()
+    if way == "returns with its host":
+        rig.take_away("service and host")
+    rig.place(*"pq" if way == "stays" else "q")
+    if way.startswith("returns"):
+        rig.place("p", "q")
+        rig.use("p", "b", 0)
+    rig.use("q", "a", 0)
+    assert not rig.record(records.Retract("used", {"service": "store"}, false_samples)).error
+    rig.use("q", "a", 0)
+    assert rig.ends() == ["recovery" if way == "stays" else "person"]
+
+
+def test_a_resume_lifts_only_its_senders_stop_however_often_it_comes():
+    """Bug 3143."""
+    rig = Mounts()
+
+    def resume(author, spares_others=True):
+        answer = rig.record(records.Stop(False, spares_others, author=author, prefix=rig.head))
+        rig.gate = Gate(rig.gate.checkpoint())
+        return answer.error, [stop.author for stop in rig.gate.memory.controls.stops]
+
+    def stop(*authors):
+        for author in authors:
+            rig.record(records.Stop(True, author=author))
+
+    stop("ada", "agent", "bob", "admin")
+    assert resume("bob") == (None, ["ada", "admin"])
+    assert resume("bob") == ("conflict", ["ada", "admin"])
+    assert resume("admin-0123abcd") == (None, ["ada"])
+    assert resume("bob", spares_others=False) == (None, [])
+    stop("ada", "cy")
+    assert resume("bob") == (None, [])
+    stop("ada")
+    late = records.Stop(False, True, author="bob", prefix=rig.head)
+    stop("bob")
+    assert (rig.record(late).error, len(rig.gate.memory.controls.stops)) == ("stale", 2)
 
 
 def test_a_host_that_returns_keeps_all_its_vetoes():

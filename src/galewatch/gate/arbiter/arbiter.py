@@ -253,6 +253,8 @@ class Arbiter:
         if self._controls.holds:
             self.vetoes.follow(change)
             self.holds.follow(change)
+        if self._controls.ended_vetoes:
+            self.vetoes.follow_for_ended(change)
 
     def needs_in_play(self, policy: Policy) -> list[Need]:
         """Those whose levels it must have under a policy: its cases, and all on targets that have a past."""

@@ -48,7 +48,8 @@ class Holds:
             raise InvalidInput(self._why_none_is_lifted(order))
         if order.expires_s:
             order = replace(order, expires=self._clock.time + order.expires_s)
-        if not order.held or self._cuts_short(order):
+        cut_short = self._cut_short_by(order)
+        if cut_short or not order.held:
             self._controls.check_prefix(order, self._clock)
         if order.held:
             self.place(
@@ -58,14 +59,14 @@ class Holds:
             self._controls.release(order, self._clock.position)
             self.coverage.follow(order)
         self._stir([order])
-        return Answer(of=order.of, expires=order.expires)
+        return Answer(of=order.of, expires=order.expires, cut_short=cut_short)
 
-    def _cuts_short(self, order: Hold) -> bool:
-        """Tells whether a hold would replace its author's longer one, which is to lift the rest of that."""
-        return order.expires is not None and any(
-            is_repeat(placed.hold, order) and order.expires < (placed.hold.expires or math.inf)
-            for placed in self._controls.holds.get(order.name, ())
-        )
+    def _cut_short_by(self, order: Hold) -> Hold | None:
+        """Finds the author's longer hold that this one would replace, which is to lift the rest of it."""
+        for old in (placed.hold for placed in self._controls.holds.get(order.name, ())):
+            if is_repeat(old, order) and (order.expires or math.inf) < (old.expires or math.inf):
+                return old
+        return None
 
     def _why_none_is_lifted(self, order: Hold) -> str:
         what = order.subject if order.select else f"{order.of} {order.target!r}"

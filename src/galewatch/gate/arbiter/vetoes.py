@@ -74,15 +74,14 @@ class Vetoes:
 
     def _has_had_a_departure(self, need: Need, item: Item) -> bool:
         """Tells whether the target or a failing instance has left since the vetoed action was decided."""
-        policy, state = self._outline.policy, self._targets[self._outline.key_of(need)]
-        return state.has_left or (
-            need.kind + item in state.deserted
-            # An upgrade marks every action, since it reads no policy.
-            and any(
-                policy.signals[policy.conditions[premise.condition].signal].of == "instance"
-                for premise in policy.actions[need.kind].when
-            )
-        )
+        state = self._targets[self._outline.key_of(need)]
+        # An upgrade marks every action as deserted, since it reads no policy.
+        return state.has_left or (need.kind + item in state.deserted and self._reads_instances(need.kind))
+
+    def _reads_instances(self, kind: str) -> bool:
+        policy, action = self._outline.policy, self._outline.policy.actions[kind]
+        signals = (policy.signals[policy.conditions[premise.condition].signal] for premise in action.when)
+        return not action.undoes and any(signal.of == "instance" for signal in signals)
 
     def hear_departures(self, departures: dict[Need, list[Item]]) -> None:
         """Takes the news of failing instances that have left the inventory."""
@@ -175,6 +174,24 @@ class Vetoes:
                     self._see_off(Need(kind, one.name), change.now.time)
             elif one.of == "service" and self._controls.merged:
                 self._hold_part(one.name, change)
+
+    def follow_for_ended(self, change: OutlineChange) -> None:
+        """Notes departures on ended vetoes, in case they stand again. Any instance counts, since one that
+        left in good health may have had only samples that will be retracted."""
+        kinds_on = self._outline.kinds_on
+        needs = [
+            Need(kind, target.name)
+            for target in change.targets
+            if target.slot is None
+            for kind in kinds_on[target.of]
+        ]
+        reading = {of: list(filter(self._reads_instances, kinds)) for of, kinds in kinds_on.items()}
+        needs += (Need(kind, name) for of, name in change.deserted for kind in reading[of])
+        table = self._controls.ended_vetoes
+        for name in filter(table.__contains__, map(self._name, needs)):
+            noted = tuple(replace(ended, veto=for_a_person(ended.veto)) for ended in table[name])
+            self.changed |= noted != table[name]
+            table[name] = noted
 
     def _see_off(self, need: Need, time: float) -> None:
         for one in self._of(need):

@@ -48,14 +48,25 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Outlin
         targets = targets | {("tenant", tenant.id): None for tenant in patch.tenants}
     resized = [of for of in TARGETS if touched.joined[of] or of in touched.relisted]
     racks, when = list(touched.racks | _racks_with_new_doubts(topology, touched)), (clock.position, clock.now)
+    deserted = _deserted(world, touched)
     if len(targets) <= TARGETS_PER_PIECE:
-        return OutlineChange([_outlined(topology, *one) for one in targets], details, racks, resized, *when)
+        whole = [_outlined(topology, *target) for target in targets]
+        return OutlineChange(whole, details, racks, resized, *when, deserted=deserted)
     outlined, left, packed = (_outlined(topology, *one) for one in targets), iter(details), []
     while some := list(islice(outlined, TARGETS_PER_PIECE)):
         packed.append(_encode(OutlineChange(some, [], [], resized, *when)))
     while more := list(islice(left, TARGETS_PER_PIECE)):
         packed.append(_encode(OutlineChange([], more)))
-    return OutlineChange([], [], racks, resized, *when, packed)
+    return OutlineChange([], [], racks, resized, *when, packed, deserted)
+
+
+def _deserted(world: World, touched: Touched) -> list[tuple[Target, str]]:
+    left, sorts = touched.left["instance"], list[Target](("host", "service"))
+    return [
+        (of, name)
+        for of in (sorts if left else ())
+        for name in world.named(of, np.unique(world.catalog.instances[of][left]))
+    ]
 
 
 def _racks_with_new_doubts(topology: Topology, touched: Touched) -> dict[str, None]:

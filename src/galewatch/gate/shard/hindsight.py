@@ -16,18 +16,21 @@ from galewatch.policy.world import Need
 
 
 def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
-    """Each veto whose recovery is retracted, unless other samples show one."""
+    """Finds each veto whose recovery is retracted, unless other samples show one. After a departure, no
+    samples can."""
     seen, world, retraction, findings = shard.seen, shard.seen.world, asked.retraction, Findings()
-    own = seen.own_series(retraction.series)
-    needs = {need for one in own if world.present[one] for need in world.needs_reading(one)}
+    needs = {need for series in seen.own_series(retraction.series) for need in world.needs_reading(series)}
     for need in filter(shard.owns, sorted(needs & asked.ended.keys())):
         found = Premises(need, seen, time)
         series = {seen.numbers.fleet_number(one) for census in found.censuses for one in census.instances}
         # An earlier retraction may have taken the recovery, and this one the run that stood in for it.
         taken = [one for one in asked.retractions if not series.isdisjoint(one.series)]
-        for ended in asked.ended[need] if retraction in taken else ():
-            is_hit = any(one.overlaps(ended.positions) for one in taken)
-            if is_hit and not _has_another_recovery(found, ended, taken, shard):
+        for ended in asked.ended[need]:
+            is_hit = retraction in taken and any(one.overlaps(ended.positions) for one in taken)
+            if ended.veto.until == "person":
+                if is_hit or retraction.overlaps(ended.positions):
+                    findings.undermined.append((need, ended))
+            elif is_hit and not _has_another_recovery(found, ended, taken, shard):
                 findings.undermined.append((need, ended))
                 if not found.action.undoes and symptom.has_gone(found):
                     shard.await_recovery(need)

@@ -176,6 +176,8 @@ def _as_once_kept(order: records.Order) -> list[records.Order]:
         case records.Hold(is_guess=True):
             guess = replace(order, prefix=None, saw="generation", is_guess=False)
             return [replace(guess, of=of) for of in ("service", "tenant")]
+        case records.Stop(spares_others=True):
+            return [replace(order, prefix=None, saw="generation", spares_others=False)]
         case records.Setting(value=str(text)):
             return [
                 replace(order, value=one, digest="") for one in (text, text.replace(',"calls":"eager"', ""))

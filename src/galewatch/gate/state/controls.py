@@ -97,6 +97,8 @@ class Controls(msgspec.Struct):
     """From the same. Gateways store a sample with its job's."""
     stops: tuple[Stop, ...] = ()
     """One for each author, the oldest first. Each has its own position as its `prefix`."""
+    resumed_by: tuple[str, ...] = ()
+    """Those who have lifted their own stops while others stayed. Their repeats are not meant for those."""
     holds: dict[str, tuple[Placed, ...]] = {}
     """By `Hold.name`, the oldest first. None is empty."""
     merged: dict[str, tuple[str, ...]] = {}
@@ -185,11 +187,27 @@ class Controls(msgspec.Struct):
     def resume(self, order: Stop, position: int) -> tuple[Stop, ...]:
         """Lifts and returns the stops that the order's sender had seen."""
         prefix = position if order.prefix is None else order.prefix
-        lifted = tuple(stop for stop in self.stops if (stop.prefix or 0) <= prefix)
-        self.stops = self.stops[len(lifted) :]
-        if not self.stops:
-            self.resumed_at = position
+        meant = self._meant_by(order, self.stops)
+        if self.stops and not meant:
+            whose = "; ".join(f"{stop.author} ({stop.reason or 'no reason given'})" for stop in self.stops)
+            raise Refusal(
+                "conflict",
+                f"your own stop is lifted, and actions are still stopped by {whose}."
+                " To lift other people's stops, give --all (`all`)",
+            )
+        lifted = tuple(stop for stop in meant if (stop.prefix or 0) <= prefix)
+        self.stops = tuple(stop for stop in self.stops if stop not in lifted)
+        if self.stops:
+            self.resumed_by = tuple(sorted({*self.resumed_by, *(stop.author for stop in lifted)}))
+        else:
+            self.resumed_at, self.resumed_by = position, ()
         return lifted
+
+    def _meant_by(self, resume: Stop, stops: Sequence[Stop]) -> list[Stop]:
+        """Picks its sender's own stop, and the gates', which is nobody's. A sender who had none means all."""
+        authors = *self.resumed_by, *(stop.author for stop in stops)
+        own = {author for author in authors if speaks_for(resume.author, author)}
+        return [stop for stop in stops if not (resume.spares_others and own) or stop.author in (*own, AGENT)]
 
     def place(self, new: Placed) -> None:
         before = self.holds.get(name := new.hold.name, ())
@@ -276,6 +294,8 @@ class Controls(msgspec.Struct):
                 f" {old.author}'s order ({old.reason or 'no reason given'}) is in force."
                 for old in restraints
             )
+            if isinstance(order, Hold) and order.held:
+                cause = f"this hold would end your standing one sooner, and {cause}"
             raise Refusal(
                 "stale", f"{cause}.{whose} If you mean it, order again with `prefix` {needed}", needed
             )
@@ -297,7 +317,8 @@ class Controls(msgspec.Struct):
     def _prefixes(self, order: Stop | Hold | SetMode) -> list[int]:
         """Lists the prefixes that are shown with what an order would lift, the earliest first."""
         if isinstance(order, Stop):
-            return [stop.prefix or 0 for stop in self.shown_stops()] or [self.generation_at]
+            meant = self._meant_by(order, self.shown_stops())
+            return [stop.prefix or 0 for stop in meant] or [self.generation_at]
         return [self.prefix_of(mode_name(order.kind) if isinstance(order, SetMode) else order.name)]
 
     def _lifts_any(self, order: Stop | Hold | SetMode) -> bool:
@@ -312,7 +333,9 @@ class Controls(msgspec.Struct):
             old = self.modes.get(order.kind)
             return [old] if old and old.mode != "live" else []
         if isinstance(order, Stop):
-            return self.stops
+            return self._meant_by(order, self.stops)
+        if order.held:
+            return [placed.hold for placed in self.holds.get(order.name, ()) if is_repeat(placed.hold, order)]
         return [placed.hold for placed in self.holds.get(order.name, ())[-1:]]
 
 

@@ -6,7 +6,7 @@ import msgspec
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.records import Stop
+from galewatch.gate.records import Hold, Stop
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.pages import PageState
@@ -36,6 +36,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """As in `Refusal`."""
     expires: float | None = None
     """When a hold does."""
+    cut_short: Hold | None = None
+    """Its author's longer hold, which it has replaced."""
     lifted: tuple[Stop, ...] = ()
     stops: tuple[Stop, ...] = ()
     """The stops that a resume lifted, and those that it left."""

@@ -80,6 +80,11 @@ class SwitchOrder(Reasoned, kw_only=True):
     """The head when the order was given. Without it, the order lifts no stop, hold or mode."""
 
 
+class ResumeOrder(SwitchOrder):
+    all: bool = False
+    """Lifts other people's stops too. Without it, only a sender who has had no stop of their own does."""
+
+
 class Covering(SwitchOrder):
     target: Id | None = None
     select: Annotated[list[MatcherText], Meta(min_length=1, max_length=MATCHERS_MAX)] | None = None
@@ -115,7 +120,7 @@ class HoldView(records.Hold, frozen=True, kw_only=True, tag="hold"):
 
 class Resumed(msgspec.Struct):
     stopped: bool
-    """Whether a stop that is newer than the order's `prefix` still stands."""
+    """Whether a stop still stands: another person's, or one that is newer than the order's `prefix`."""
     lifted: tuple[records.Stop, ...]
     stops: tuple[records.Stop, ...]
     """Those that still stand."""
@@ -179,7 +184,7 @@ class ControlsView(msgspec.Struct):
     actuator: bool
     """Whether any is set. Without one, every kind is in shadow mode."""
     stop: records.Stop | None
-    """The newest of the `stops`, whose `prefix` lifts them all."""
+    """The newest of the `stops`, whose `prefix` covers them all."""
     stops: list[records.Stop]
     """One for each person who has stopped all actions, the oldest first."""
     holds: list[HoldView]
@@ -256,8 +261,9 @@ async def post_stop(request: web.Request) -> web.Response:
 
 @routes.post("/v1/resume")
 async def post_resume(request: web.Request) -> web.Response:
-    given = await _read(request, SwitchOrder, SwitchOrder())
-    answer = await obey(request, records.Stop(False, **_seen(request, given), **_signed(request, given)))
+    given = await _read(request, ResumeOrder, ResumeOrder())
+    order = records.Stop(False, not given.all, **_seen(request, given), **_signed(request, given))
+    answer = await obey(request, order)
     return json_response(Resumed(bool(answer.stops), answer.lifted, answer.stops))
 
 
@@ -284,7 +290,7 @@ async def post_hold(request: web.Request) -> web.Response:
         order = replace(order, saw="prefix")
     answer = await obey(request, order)
     shown = {"of": answer.of or order.of, "target": given.target, "held": held}
-    if_any = {"select": order.select, "expires": answer.expires}
+    if_any = {"select": order.select, "expires": answer.expires, "cut_short": answer.cut_short}
     reach = await _reach_of(order, request.app[BACKEND])
     return json_response(shown | {name: value for name, value in if_any.items() if value} | reach)
 

@@ -11,13 +11,18 @@ const MODES = { live: "It runs by itself", approve: "It waits for a person's app
 
 // Resume needs the newest stop's position. A stop that is only remembered may have been lifted, so Stop is offered then.
 export function Switch() {
-  const { may, order, stops, error } = useShared();
+  const { may, me, order, stops, error } = useShared();
   const stop = stops.at(-1);
+  // As in the gate, a person lifts their own stop first, and the agent's goes with it.
+  const all = !stops.some(({ author }) => author === me.name);
+  const meant = stops.filter(({ author }) => all || author === me.name || author === "agent");
   const resume = () => order({
-    title: `Lift ${stops.length > 1 ? `all ${stops.length} stops` : "this stop"}? ${joined(...stops.map(signed))}`,
+    title: `Lift ${meant.length > 1 ? `these ${meant.length} stops` : "this stop"}? ${joined(...meant.map(signed))}`,
     path: "/v1/resume",
-    body: { prefix: stop.prefix },
-    shortfall: (answer) => answer.stopped && `Actions are still stopped, by a newer order. ${joined(...answer.stops.map(signed))}`,
+    body: { prefix: stop.prefix, all },
+    fields: meant.length < stops.length && html`<p>Actions stay stopped, since someone else has stopped them too.</p>`,
+    shortfall: (answer) => answer.stops.some(({ prefix }) => prefix > stop.prefix)
+      && `Actions are still stopped, by a newer order. ${joined(...answer.stops.map(signed))}`,
   });
   const halt = () => order({ title: "Stop all actions, fleet-wide?", path: "/v1/stop" });
   return may("operate") && html`<span id="switch">${!error && stop?.prefix !== undefined
