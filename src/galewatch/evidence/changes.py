@@ -66,19 +66,14 @@ class Changes:
     def inherit(self, left: int, joined: int, position: int, time: float) -> bool:
         """An instance that left while firing counts as failing in its successor's place, until that has had
         enough samples for a run. Otherwise a service that keeps replacing its instances would never fail."""
-        # What is held against a host, a tenant or one instance must have been seen there.
-        actions = (
-            action for action in self._seen.world.policy.actions.values() if action.aimed_at != "service"
-        )
-        members, slots = self._seen.world.policy.members, self._seen.tables.slots
-        elsewhere = {name for action in actions for one in action.when for name in members(one.condition)}
+        slots, without_heirs = self._seen.tables.slots, self._seen.tables.without_heirs
         passed_on = [
             table.stand_in(slots.item(left), slots.item(joined), UNLABELLED, time, position)
             for name, table in self._seen.tables.of_series(left).items()
-            if name not in elsewhere
+            if name not in without_heirs
         ]
         if any(passed_on):
-            if left in self.labels and elsewhere.isdisjoint(self._seen.tables.of_series(left)):
+            if left in self.labels and without_heirs.isdisjoint(self._seen.tables.of_series(left)):
                 self.labels[joined] = labels.inherited(self.labels.get(joined, ()), self.labels[left])
             self.note(joined, position)
         return any(passed_on)

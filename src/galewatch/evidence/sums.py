@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from galewatch.evidence.changes import Changes
+from galewatch.evidence.conditions.heirs import condition_of
 from galewatch.evidence.frames.provenance import COUNTED
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import identity_of
@@ -64,7 +65,7 @@ def _fires_again(seen: Readings, samples: Samples, row: int) -> list[bool]:
     for name, table in seen.tables.of_series(series).items():
         rows = table.copy_rows(np.array([slot]))
         if ((identity_of(rows["variant"]) == identity) & (rows["flags"] & OWES != 0)).any():
-            rules = seen.world.policy.conditions[name].alternatives()
+            rules = seen.world.policy.conditions[condition_of(name)].alternatives()
             rule = rules[table.choices.item(slot) if len(rules) > 1 else 0]
             verdicts.append(rule.fires.met_by(samples.value.item(row)))
     return verdicts

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.forerunners import forerunners_of, silence_carried_on, with_debts
+from galewatch.evidence.conditions.heirs import condition_of
 from galewatch.evidence.conditions.strictness import blur_between
 from galewatch.evidence.conditions.tables import (
     METER,
@@ -48,8 +49,17 @@ def carry_tables(old: Tables, world: World, position: int, time: float) -> Table
         if meter := earlier.pop(METER, None):
             kept[signal][METER] = new_table(world, signal, METER, old.gives_hints)
             _copy(meter, kept[signal][METER])  # A new threshold may need more marks.
+        with_heirs = {
+            before.conditions[condition_of(name)]: earlier.pop(name)
+            for name in list(earlier)
+            if name != condition_of(name)
+        }
         by_definition = {before.conditions.get(name): table for name, table in earlier.items()}
         for name in (name for name in names if name != METER):
+            if (first := condition_of(name)) != name:
+                kept[signal][name] = new_table(world, signal, name, old.gives_hints)
+                _copy(with_heirs.get(policy.conditions[first], kept[signal][first]), kept[signal][name])
+                continue
             condition = policy.conditions.get(name)
             forerunners = forerunners_of(name, before, policy) if condition else []
             if reads_silence := bool(condition and condition.silent_for_s):
@@ -90,6 +100,8 @@ def carry_tables(old: Tables, world: World, position: int, time: float) -> Table
     for signal, name, table in tables:
         if (rules := rules_for(policy, signal, name)) != table.rules:
             table.set_rules(*rules)
+        if name in tables.without_heirs:
+            _disinherit(table, position)
         if policy.scrape_interval_s != before.scrape_interval_s:
             table.refresh(np.flatnonzero(table.first), position)
     return tables
@@ -149,6 +161,24 @@ def _date_fresh_count(meter: Table, table: Table, time: float) -> None:
 def _copy(old: Table, new: Table) -> None:
     remembered = old.remembered()
     new.load(old.copy_rows(np.flatnonzero(old.first)), remembered, old.records(remembered))
+
+
+def _disinherit(table: Table, position: int) -> None:
+    """Leaves each heir with only its own samples, for a condition that may no longer have heirs."""
+    used = table.rows[: table.native.used]
+    slots = np.unique(used["slot"][used["base_stands_in"] > 0]).astype(np.int64)
+    if not len(slots):
+        return
+    rows, remembered = table.copy_rows(slots), table.remembered(slots)
+    records, is_heir = table.records(remembered), rows["base_stands_in"] > 0
+    for name in "state", "stands_in", "dated", "fired_ts", "proof_first", "proof_last":
+        rows[f"base_{name}"][is_heir] = layouts.BLANK_MACHINE.get(name, 0)
+    rows["state"][is_heir], rows["since"][is_heir], rows["began"][is_heir] = CLEAR, position, position
+    rows["flags"][is_heir] &= ~np.uint16(FIRES | OWES)
+    rows = rows[~is_heir | (rows["heard"] > -math.inf)]
+    table.forget(slots.tolist())
+    table.load(rows, remembered, records)
+    table.refresh(np.unique(rows["slot"]).astype(np.int64), position)
 
 
 def _listen_to_the_heard(old: Table, new: Table) -> None:

@@ -1,6 +1,7 @@
 """A world's tables of samples: one for each condition, and one for each signal that no condition reads.
 
-A rate or a pattern also has a *meter*, a table that works out the values which the others get.
+A rate or a pattern also has a *meter*, a table that works out the values which the others get. And
+`heirs.py` gives some conditions a second table.
 """
 
 from collections.abc import Iterator
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
 from galewatch.evidence.conditions.conditions import meter_of, rules_of
+from galewatch.evidence.conditions.heirs import condition_of, conditions_without_heirs, second_tables
 from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
@@ -22,7 +24,7 @@ from galewatch.native.library import Integers
 from galewatch.native.packing import Plan, unpack
 from galewatch.native.table import Rule, Table
 from galewatch.policy.catalog import BLANK
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Action, Policy
 from galewatch.policy.world import Need, World
 
 NO_CONDITION, METER = "", "\0meter"
@@ -78,6 +80,8 @@ def conditions_by_signal(policy: Policy) -> dict[str, list[str]]:
     for name, condition in policy.conditions.items():
         if not condition.any:
             (others if condition.silent_for_s else names)[condition.signal].append(name)
+    for name, second in second_tables(policy).items():
+        others[policy.conditions[name].signal].append(second)
     return {signal: (its or [NO_CONDITION]) + others[signal] for signal, its in names.items()}
 
 
@@ -85,7 +89,7 @@ def rules_for(policy: Policy, signal: str, name: str) -> tuple[Rule, ...]:
     return (
         (meter_of(policy, signal),)
         if name == METER
-        else rules_of(policy, signal, policy.conditions.get(name))
+        else rules_of(policy, signal, policy.conditions.get(condition_of(name)))
     )
 
 
@@ -122,7 +126,7 @@ def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
 
 def choices_of(world: World, name: str, slots: Integers | list[int]) -> Integers:
     """Which of a condition's `alternatives` holds for each subject. An instance has its service's."""
-    condition, owners = world.policy.conditions[name], np.asarray(slots, np.int64)
+    condition, owners = world.policy.conditions[condition_of(name)], np.asarray(slots, np.int64)
     if (of := world.policy.signals[condition.signal].of) == "instance":
         of, owners = "service", world.catalog.instances["service"][owners]
     targets, places = np.unique(owners, return_inverse=True)
@@ -144,6 +148,8 @@ class Tables:
         self.by_condition = {name: table for its in self.by_signal.values() for name, table in its.items()}
         self.unions = {name for name, condition in world.policy.conditions.items() if condition.any}
         """The conditions with `any`, which have no table."""
+        self.without_heirs = conditions_without_heirs(world.policy)
+        self._second_tables = second_tables(world.policy)
         for name in NO_CONDITION, METER:
             self.by_condition.pop(name, None)
         self.has_overrides = any(condition.overrides for condition in world.policy.conditions.values())
@@ -208,7 +214,12 @@ class Tables:
 
     def of_members(self, condition: str) -> list[Table]:
         """One, unless the condition has `any`. A subject has the same slot in all."""
-        return [self.by_condition[name] for name in self.world.policy.members(condition)]
+        names = self.world.policy.members(condition) if condition in self.unions else (condition,)
+        return [self.by_condition[name] for name in names]
+
+    def read_by(self, action: Action, condition: str) -> str:
+        """Returns the name under which an action reads a condition, since a rollback must see its heirs."""
+        return self._second_tables.get(condition, condition) if action.reverts_deploy_within_s else condition
 
     def near(self, condition: str, slots: Integers, state: int, run_min: int) -> Integers:
         """As `Table.near`, of all its members' rows."""

@@ -71,6 +71,8 @@ class Census:
         action = world.policy.actions[need.kind]
         self.premise, self._seen, self._of, self._target = premise, seen, action.target, need.target
         self._signal = world.policy.conditions[premise.condition].signal
+        self.table_name = seen.tables.read_by(action, premise.condition)
+        """The name under which its condition is read."""
         self._is_of_rollback = action.reverts_deploy_within_s is not None
         self.notices: Sequence[Notice] = seen.notices(need.target) if self._is_of_rollback else ()
         self.version = self.notices[-1].version if self.notices else ""
@@ -124,7 +126,7 @@ class Census:
         return [
             (series, it)
             for series in (self.instances if among is None else among)
-            for it in self._seen.pods(series, self.premise.condition)
+            for it in self._seen.pods(series, self.table_name)
             if it.counts and it.toward == self.premise.state
             if not self.notices or self._version_of(series, it)[0] in (None, self.version)
         ]
@@ -139,9 +141,7 @@ class Census:
             and reading.toward != self.premise.state
             and max(reading.heard, reading.resolved_ts) > -math.inf
             and self._version_of(number, reading)[0] in (None, self.version)
-            for number, pods in zip(
-                series, self._seen.pods_of_each(series, self.premise.condition), strict=True
-            )
+            for number, pods in zip(series, self._seen.pods_of_each(series, self.table_name), strict=True)
             for reading in pods
         )
 
@@ -150,13 +150,13 @@ class Census:
         if self._is_fresh:
             return sorted([one.dated for one in instances])
         series, pods = np.array([one.series for one in instances]), np.array([one.pod for one in instances])
-        dates: list[float] = np.sort(self._seen.run_dates(series, pods, self.premise.condition)).tolist()
+        dates: list[float] = np.sort(self._seen.run_dates(series, pods, self.table_name)).tolist()
         return dates
 
     def was_heard(self, series: int) -> bool:
         if (its := self.instances.get(series)) and its[0].was_heard:
             return True
-        return not math.isnan(self._seen.newest(series, self.premise.condition))
+        return not math.isnan(self._seen.newest(series, self.table_name))
 
     def all_were_heard(self) -> bool:
         """A first healthy sample is not announced, so it asks again of a series that was unheard."""
@@ -195,13 +195,13 @@ class Census:
             self._read(staying)
 
     def _read(self, series: list[int]) -> None:
-        self._add(zip(series, self._seen.pods_of_each(series, self.premise.condition), strict=True))
+        self._add(zip(series, self._seen.pods_of_each(series, self.table_name), strict=True))
 
     def _add(self, readings: Iterable[tuple[int, list[Reading]]]) -> None:
         wanted, totals, version, keeps = self.premise.state, self._totals, None, False
         for series, pods in readings:
             instances = self.instances[series] = []
-            for it in pods or self._seen.pods(series, self.premise.condition):
+            for it in pods or self._seen.pods(series, self.table_name):
                 if not it.counts:
                     continue
                 if self.notices:

@@ -67,12 +67,12 @@ class Deploys:
         self._instance_tables = [
             table for signal, _, table in seen.tables if policy.signals[signal].of == "instance"
         ]
-        self.conditions_of_instances = {
-            one.signal: name
-            for name, one in policy.conditions.items()
-            if not one.any and policy.signals[one.signal].of == "instance"
-        }
-        """One for each signal."""
+        self.tables_with_heirs: dict[str, list[str]] = {}
+        """The names of the tables in which a failure passes to a successor, by signal."""
+        for signal, name, _ in seen.tables:
+            is_of_instances = policy.signals[signal].of == "instance"
+            if is_of_instances and name in seen.tables.by_condition and name not in seen.tables.without_heirs:
+                self.tables_with_heirs.setdefault(signal, []).append(name)
         self.window_s = longest_window_s(policy)
 
     # The timeline

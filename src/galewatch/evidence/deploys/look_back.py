@@ -41,9 +41,9 @@ def error_dates(census: Census, witnesses: Sequence[Instance], seen: Readings) -
         return census.dates(witnesses)
     series, pods = np.array([one.series for one in witnesses]), np.array([one.pod for one in witnesses])
     slots = seen.tables.slots_of(series).tolist()
-    traces, dates = traces_at(seen.tables.by_condition[condition], slots), []
+    traces, dates = traces_at(seen.tables.by_condition[census.table_name], slots), []
     for one, slot, its, dated in zip(
-        witnesses, slots, traces, seen.run_dates(series, pods, condition).tolist(), strict=True
+        witnesses, slots, traces, seen.run_dates(series, pods, census.table_name).tolist(), strict=True
     ):
         own = [trace for trace in its if trace.pod == one.pod]
         since = [dated - back_s]

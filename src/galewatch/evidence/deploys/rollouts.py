@@ -506,18 +506,18 @@ class Rollouts:
         """An instance that leaves while firing counts as failing in the place of one that joins on the same
         version, until that has had enough samples for a run. Otherwise a service that keeps replacing its
         instances would never fail."""
-        for signal, condition in self._deploys.conditions_of_instances.items() if move.joined else ():
+        for signal, names in self._deploys.tables_with_heirs.items() if move.joined else ():
             if failing := self._seen.firing(self._series(signal, move.left)):
                 history, successors = self._seen.notices(move.service), defaultdict[str, list[int]](list)
                 for joined in reversed(self._series(signal, move.joined)):
                     successors[listing(joined, self._world)[0] or history[-1].version].append(joined)
                 for left in failing:
-                    if waiting := successors.get(self._failing_version(left, condition, history)):
+                    if waiting := successors.get(self._failing_version(left, names, history)):
                         self._changes.inherit(left, waiting.pop(), self._position, self._time)
 
-    def _failing_version(self, series: int, condition: str, history: History) -> str:
+    def _failing_version(self, series: int, table_names: list[str], history: History) -> str:
         """If its pods fail on several, the oldest of them."""
         listed, is_named = listing(series, self._world)
-        pods = self._seen.pods(series, condition)
+        pods = [pod for name in table_names for pod in self._seen.pods(series, name)]
         fired = [pod.fired_ts for pod in pods if pod.state is FIRING and (is_named or pod.pod)]
         return listed or version_at(history, min(fired, default=math.inf))

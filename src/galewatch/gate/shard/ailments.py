@@ -67,7 +67,7 @@ def ailed_ts(found: Premises) -> float:
     for census in symptom.censuses(found):
         if census.premise.state != "firing":
             return found.time
-        members = tables.of_members(census.premise.condition)
+        members = tables.of_members(census.table_name)
         for table in (table for table in members if table.rule.silent_for_s):
             # A subject that is back still fires until it has sent a whole run, but its silence is over.
             slots = tables.slots_of(list(census.instances))

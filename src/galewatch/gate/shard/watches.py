@@ -248,7 +248,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             return not found.seen.firing(series)
         if len(found.action.when) > 1 or found.need.kind in world.sources or self.looks_at < NEVER:
             return False
-        return bool(series) and found.seen.are_clear(series, premise.condition)
+        table_name = found.seen.tables.read_by(found.action, premise.condition)
+        return bool(series) and found.seen.are_clear(series, table_name)
 
     def _look(self, found: Premises, shows: State) -> float:
         """Plans the next look, and returns the level's `ailed_ts`."""

@@ -143,9 +143,8 @@ class Beliefs:
     def _premise(self, need: Need, census: Census) -> Belief:
         name, series = census.premise.condition, list(census.instances)
         signal = self.world.policy.conditions[name].signal
-        readings = {
-            one: self.seen.reading(one, name) for one in self._most_telling(series, name, SERIES_EXAMINED_MAX)
-        }
+        telling = self._most_telling(series, census.table_name, SERIES_EXAMINED_MAX)
+        readings = {number: self.seen.reading(number, census.table_name) for number in telling}
         notable = {one: its for one, its in readings.items() if its.state is not State.CLEAR or its.toward}
         symptoms = [self._symptom(one, name, its) for one, its in notable.items()]
         if not symptoms:

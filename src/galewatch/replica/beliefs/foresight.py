@@ -101,7 +101,8 @@ class Quorums:
             few_max = -1
         elif action.reverts_deploy_within_s:  # Only the instances on the current version count.
             few_max = 1
-        table, targets = seen.tables.by_condition[premise.condition], world.catalog.instances[self._of]
+        table = seen.tables.by_condition[seen.tables.read_by(action, premise.condition)]
+        targets = world.catalog.instances[self._of]
         self._counter = Counter(
             table, targets, world.catalog.subjects(self._of), state, premise.on_more_than, few_max
         )
@@ -144,12 +145,11 @@ class Foresight:
             for place, premise in enumerate(action.when):
                 condition = policy.conditions[premise.condition]
                 self._in_unions.update(condition.any)
-                for name in policy.members(premise.condition):
+                table_name = seen.tables.read_by(action, premise.condition)
+                for name in condition.any or (table_name,):
                     self._read.setdefault(name, {})[kind] = action.target
                 if policy.signals[condition.signal].of == "instance" and not condition.any:
-                    self._quorums.setdefault(premise.condition, []).append(
-                        its := Quorums(seen, kind, premise)
-                    )
+                    self._quorums.setdefault(table_name, []).append(its := Quorums(seen, kind, premise))
                     if premise.state == "firing":
                         self._quorums_of[kind][place] = its
         for name, table in seen.tables.by_condition.items():
@@ -220,7 +220,7 @@ class Foresight:
 
     def _coming(self, found: Premises, census: Census, missing: int, shortest: int) -> list[Forecast]:
         """The soonest of the instances that are turning, if there are so many."""
-        seen, name, state = self._seen, census.premise.condition, State(census.premise.state)
+        seen, name, state = self._seen, census.table_name, State(census.premise.state)
         shortest = shortest if state is State.FIRING else 1
         sampled = None
         if len(census.instances) > SERIES_EXAMINED_MAX:

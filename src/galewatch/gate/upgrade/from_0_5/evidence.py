@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
+from galewatch.evidence.conditions.heirs import condition_of
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, conditions_by_signal
 from galewatch.native import layouts
 from galewatch.native.layouts import DEPTH, FIRES, GUESSED, NEITHER, SERIES, Records
@@ -59,7 +60,7 @@ def observed_from_0_5_0(old: Plain, world: World) -> Plain:
         slot_of[series] = np.arange(len(series))
         chosen = np.flatnonzero(slot_of[owners] >= 0)
         chosen = chosen[np.argsort(slot_of[owners[chosen]], kind="stable")]
-        for name in names:
+        for name in (name for name in names if name == condition_of(name)):
             new, records = _rows(rows[chosen], slot_of[owners[chosen]]), np.zeros(len(series), SERIES)
             new["since"] = new["began"] = recovered[owners[chosen]]
             for at in np.flatnonzero(np.isin(owners[chosen], list(old["tracks"]))).tolist():
