@@ -56,6 +56,33 @@ def test_pods_that_fire_and_are_replaced_in_turn_page(width, is_one_patch, polic
     assert (web.proposed, paged(web)) == (None, ["deploy cut short"])
 
 
+@pytest.mark.parametrize("width", [2, 3, 5])
+@pytest.mark.parametrize("are_spared", [False, True])
+def test_a_narrow_service_pages_once_each_of_its_pods_has_fired_in_turn(width, are_spared):
+    """Six could not fail at this pace within the deploy's 15 minutes."""
+    web, names = on_v2(width)
+    for at in range(width - are_spared):
+        for _ in range(8 // width * 2):
+            web.wait(40)
+            web.scrape(names, times=1)
+        web.scrape(names[:at] + names[at + 1 :], [names[at]])
+        swap(web, names, at)
+    for _ in range(3):
+        web.wait(40)
+        web.scrape(names)
+    assert (web.proposed, paged(web)) == (None, [] if are_spared else ["deploy cut short"])
+
+
+def test_a_narrow_service_whose_pods_each_show_errors_as_they_stop_does_not_page():
+    web, names = on_v2(3)
+    for at in range(3):
+        web.scrape(names)
+        web.scrape(names[:at] + names[at + 1 :], [names[at]], times=2)
+        swap(web, names, at)
+    web.scrape(names, times=40)
+    assert paged(web) == []
+
+
 def test_pods_whose_errors_come_only_as_alerts_page_too():
     policy = default_policy_text().replace(b"reset_by_deploy:", b"samples: 1, reset_by_deploy:")
     web, alert = Web(6, V1, policy), variant(Origin.ALERT, {"alertname": "Errors"})

@@ -51,6 +51,8 @@ class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     counts_from: Waits = ()
     listed_until: float = -math.inf
     """When the inventory last ceased to list any instance with it."""
+    cut_short_firing: int = 0
+    """How many of `cut_short` had a whole bad run."""
 
 
 class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -53,6 +53,8 @@ DEPARTED_MIN = 64
 UNREADY_PERIODS_MAX = 32
 CUT_SHORT_MIN = 6
 """Even with one healthy sample in five past the threshold, six in a row are no chance."""
+CUT_SHORT_FIRING_MIN = 2
+"""Instances that fired are no chance at all. As for a rollback, one alone is too few to blame its version."""
 
 
 def count_on(census: Census, current: str) -> Count:
@@ -402,7 +404,8 @@ class Rollouts:
         rollout = ledger.rollouts.get(current.version, NO_ROLLOUT)
         if rollout.cut_short_since < current.ts and current.cut_short_since == math.inf:
             rollout = NO_ROLLOUT  # That was under an earlier deploy of the version.
-        count, were_bad = rollout.cut_short, dict[int, bool]()
+        count, firing_count = rollout.cut_short, rollout.cut_short_firing
+        were_bad, were_firing = dict[int, bool](), set[int]()
         for name, table, signal in self._deploys.pasts.judged["instance"] if left else ():
             fired = []
             for slot, pods in zip(
@@ -415,16 +418,19 @@ class Rollouts:
                         fired.append(slot)
             if fired and self._are_too_few(len(fired), service, current.version, name, table):
                 were_bad |= dict.fromkeys(fired, True)
+                were_firing.update(fired)
         for slot in filter(were_bad.__contains__, left):
             if bounded(self._topology.instance_version(slot) or current.version) == current.version:
                 count = count + 1 if were_bad[slot] else 0
+                firing_count = firing_count + (slot in were_firing) if were_bad[slot] else 0
         census = self._topology.census(service)
         before = self._touched.old_census.get(service, census)
-        are_many = count >= max(
-            CUT_SHORT_MIN, *(count_on(one, current.version).total for one in (before, census))
-        )
+        width = max(count_on(counts, current.version).total for counts in (before, census))
+        are_many = count >= width and (count >= CUT_SHORT_MIN or firing_count >= CUT_SHORT_FIRING_MIN)
         since = min(rollout.cut_short_since, self._time) if are_many else math.inf
-        return _with_rollout(ledger, current.version, cut_short=count, cut_short_since=since)
+        return _with_rollout(
+            ledger, current.version, cut_short=count, cut_short_firing=firing_count, cut_short_since=since
+        )
 
     def _fired_on(self, slot: int, pod: Reading, history: History) -> str:
         listed = self._topology.instance_version(slot)
