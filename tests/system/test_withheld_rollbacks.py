@@ -1,8 +1,9 @@
-"""On real processes, a deploy notice with no time gets a page in place of a rollback, and `doctor` warns."""
+"""On real processes, a rollback is withheld and paged only if the log cannot show that it is right."""
 
 import time
 
 from tests.cluster import running_cluster, small_inventory
+from tests.gate.deploys.test_replaced_in_turn import deleting_pods
 from tests.ingest.decoding import attributes
 from tests.operations.stage import running_target
 from tests.programs import eventually
@@ -47,3 +48,62 @@ def test_only_the_deploy_with_a_dated_notice_is_rolled_back(tmp_path):
         (summary,) = eventually(paged_while_failing, "the page")
         assert "to s1 " in summary and "`timeUnixNano`" in summary
         assert eventually(lambda: paged_while_failing() and rolled_back(), "the rollback") == ["s20"]
+
+
+def test_pods_that_are_replaced_get_a_rollback_or_a_true_page(tmp_path):
+    """s1 and s20 have two pods each. s1's first is replaced once it has fired, and its heir is never heard.
+    s20's fell silent before the deploy, and their errors come late."""
+
+    def pod(name):
+        return {"id": name, "host": f"h{name[-1]}", "version": name[:2]}
+
+    def scrape(service, value, *names, ts=None):
+        events = [{"signal": "error_rate", "service": service, "instance": name} for name in names]
+        cluster.send([event | {"ts": ts or time.time(), "value": value} for event in events])
+
+    def replace_pods(service, old, new):
+        update = {"service": service, "version": "v2", "instances": list(map(pod, new)), "remove": old}
+        cluster.json("PATCH", "/v1/inventory", {"updates": [update]})
+
+    def deploy(service):
+        cluster.send([{"ts": time.time(), "signal": "deploy", "service": service, "text": "v2"}])
+        replace_pods(service, old_pods, new_pods)
+
+    def paged_while_failing():
+        scrape("s20", 0.4, *new_pods)
+        pages = cluster.json("GET", "/v1/overview")["pages"]
+        return [page["key"] for page in pages if page["key"].startswith("deploy") and not page["resolved"]]
+
+    def rolled_back():
+        decisions = (decision for decision in cluster.decisions() if decision["kind"] == "rollback_deploy")
+        return [decision["subject"] for decision in decisions if decision["outcome"] == "act"]
+
+    old_pods, new_pods, inventory = ["v1-1", "v1-2"], ["v2-1", "v2-2"], small_inventory()
+    for service in inventory["services"][1], inventory["services"][20]:
+        del service["hosts"]
+        service["instances"] = list(map(pod, old_pods))
+    # The other kind reads the rollback's condition, and selects no service, so that it takes no action.
+    kind = b"delete_pod: {target: instance, "
+    policy = deleting_pods().replace(kind, kind + b"select: [team=none], ")
+    (tmp_path / "policy.yaml").write_bytes(policy)
+    options = {"inventory": inventory, "extra": ["--policy", tmp_path / "policy.yaml"]}
+    with running_target() as target, running_cluster(tmp_path, actuator=target.url, **options) as cluster:
+        eventually(lambda: cluster.json("GET", "/v1/controls")["actuator"], "an executor to connect")
+        for _ in range(3):
+            scrape("s1", 0, *old_pods)
+        deploy("s1")
+        for _ in range(3):
+            scrape("s1", 0.4, "v2-1")
+        replace_pods("s1", ["v2-1"], ["v2-3"])
+        eventually(lambda: scrape("s1", 0.4, "v2-2") or rolled_back(), "the rollback")
+
+        silent_from = time.time() - 20
+        for age_s in 3, 2, 1:
+            scrape("s20", 0, *old_pods, ts=silent_from - age_s)
+        deploy("s20")
+        eventually(lambda: paged_while_failing() == ["deploy cannot tell"], "the page")
+        for second in range(20):
+            scrape("s20", 0.4, *old_pods, ts=silent_from + second)
+        cluster.decided("rollback_deploy", "s20", "no_action")
+        eventually(lambda: paged_while_failing() == ["deploy look-alike"], "the page to change")
+        assert rolled_back() == ["s1"]

@@ -143,6 +143,8 @@ def test_instances_that_stopped_and_instances_whose_errors_are_late_give_one_log
     assert after_bad_v3(web, V2, times=20) is None
     web.scrape(bad=V1 * had_failed, age_s=web.time - last_heard)
     assert once_settled(web, V2) == expected
+    if had_failed:  # The page that told a person to wait must not stand once no rollback will come.
+        assert list(web.pages) == ["deploy look-alike"]
 
 
 @pytest.mark.parametrize("proof", ["stale markers", "a patch"])

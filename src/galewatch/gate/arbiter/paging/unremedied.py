@@ -2,7 +2,8 @@
 
 A deploy is *bad* once most of its instances have fired or been unready for a minute, or they keep leaving
 with bad samples, or its rollout has passed its progress deadline. If only a doubt about the service's history
-withholds its rollback, it pages in the time in which that rollback was due.
+withholds its rollback, it pages in the time in which that rollback was due. If that doubt ends in another
+reason not to roll back, the page gives way to one for that reason.
 
     no row ──bad, and nothing is being done──▶ paging ──no longer bad──▶ over ──the next deploy──▶ no row
        └─────bad, and it has had an action or another page────────────────┘
@@ -29,6 +30,9 @@ from galewatch.policy.world import Need
 FAILING_S = 60.0
 WITHHELD_S = 13.0
 """A slot whose replicas do not agree pages after the same time."""
+CANNOT_TELL = "deploy cannot tell"
+TOO_FEW = "deploy too few"
+"""`_why_not` also gives this when nothing stands in a rollback's way."""
 
 
 class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -36,6 +40,9 @@ class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     page_key: str = ""
     """Empty once its page is over."""
     summary: str = ""
+
+    def cause(self, need: Need) -> Cause:
+        return Cause(self.page_key, self.summary, {"target": need.target}, is_own_incident=True)
 
 
 class Unremedied:
@@ -83,9 +90,10 @@ class Unremedied:
                 and (level.is_stalled or since < NEVER)
                 and release.version == level.notices[-1].version
             ):
-                return [
-                    Cause(row.page_key, row.summary, {"target": need.target}, is_own_incident=True)
-                ], NEVER
+                if row.page_key == CANNOT_TELL and level.symptoms:  # The doubt may since have been settled.
+                    retold = self._row(need, case, release, window(release, standing.excuse, within_s)[1])
+                    self._rows[need] = row = row if retold.page_key == TOO_FEW else retold
+                return [row.cause(need)], NEVER
             if row.page_key:
                 self._rows[need] = BadDeploy(row.position)
             return [], NEVER
@@ -107,11 +115,14 @@ class Unremedied:
         is_held = objection is not None and not objection.page_key  # By a person, who then knows.
         if is_held or (not level.is_stalled and self._outages.touch(need.target)):
             return [], time + FAILING_S
+        self._rows[need] = row = self._row(need, case, release, expires)
+        return [row.cause(need)], NEVER
+
+    def _row(self, need: Need, case: Case, release: Release, expires: float) -> BadDeploy:
         cause, reason = self._why_not(need, case, release, expires)
-        what = "has passed its progress deadline" if level.is_stalled else "is failing"
+        what = "has passed its progress deadline" if case.level.is_stalled else "is failing"
         summary = f"The deploy of {release.version} to {need.target} {what}, and is not rolled back: {reason}"
-        self._rows[need] = row = BadDeploy(release.position, f"deploy {cause}", summary)
-        return [Cause(row.page_key, summary, {"target": need.target}, is_own_incident=True)], NEVER
+        return BadDeploy(release.position, f"deploy {cause}", summary)
 
     def _why_not(self, need: Need, case: Case, release: Release, expires: float) -> tuple[str, str]:
         """The cause, by which pages are grouped, and its words."""
@@ -186,11 +197,10 @@ def _flaw_of_last_hole(notices: History) -> str:
 def _doubt_of(version: str, notices: History, time: float) -> str:
     """Says why an earlier version is unknown, and which input would settle that."""
     verdicts = (notice.before for notice in notices if notice.before and notice.before.version == version)
-    if (settles_at := max((verdict.settles_at for verdict in verdicts), default=time)) > time:
+    if any(verdict.settles_at > time for verdict in verdicts):
         return (
-            f"samples that would show whether {version} was good are awaited for another"
-            f" {math.ceil(settles_at - time)} s. To spare that wait, remove instances from the inventory as"
-            " they stop, or send their stale markers"
+            f"samples that would show whether {version} was good are awaited for up to two minutes. To spare"
+            " that wait, remove instances from the inventory as they stop, or send their stale markers"
         )
     return (
         f"the samples do not show whether {version} was good to go back to. That takes a healthy sample,"
