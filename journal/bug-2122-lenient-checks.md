@@ -87,4 +87,4 @@ These changes are model-run, and nobody else has reviewed them. [The counts](bug
 
 **A failed attempt.** To forbid the undo whenever no leaver was heard after the last unwell one objected to two of 204 histories, in which other instances had come and gone since. It was dropped.
 
-**Tests.** `tests/check/test_former_leniencies.py`, `test_traced_histories.py` and `tests/demo/test_summary.py`. The rates have an expected failure in `tests/known_bugs/test_lenient_checker.py`.
+**Tests.** `tests/check/test_former_leniencies.py`, `test_traced_histories.py` and `tests/demo/test_summary.py`. The rates were [tightened for 0.10.0](teaching-the-checker-the-rules-of-0-10-0.md).

@@ -1,6 +1,6 @@
 # Bug 2439: the gate and the checker disagree on some random histories
 
-**Found by** model-run fixers and testers, in rehearsals. The first six are traced. **Three later ones are open.**
+**Found by** model-run fixers and testers, in rehearsals. The first six are traced. Three later ones were [settled for 0.10.0](teaching-the-checker-the-rules-of-0-10-0.md#the-disputed-histories).
 
 ## The six
 
@@ -34,7 +34,7 @@ The new one also has the tighter checks of [bug 2122](bug-2122-lenient-checks.md
 The five are undos on hosts that had been taken out repeatedly by a kind with no undo. Seven histories lost an objection to a veto, of which only the two above were read.
 Every planted bug and doctored record in `tests/check` is still caught.
 
-## Open
+## The three later ones
 
 In each the gate withholds an action that the checker requires. None was run on real processes, and no fix was tried.
 
@@ -44,4 +44,4 @@ In each the gate withholds an action that the checker requires. None was run on 
 | 39, with `rivals ladders instances blinks` | A person undid an action whose symptom had gone. The host left and returned, and the gate then had a veto |
 | 9, with `items instances` | A rollback is not taken for 20 s, beside repeated actions on the service's instances |
 
-**Test.** `tests/known_bugs/test_untraced_histories.py` has the first two. A seed's course changes with the gate, so one that begins to pass has not thereby been fixed.
+A seed's course changes with the gate, so each of these now has a scripted test.

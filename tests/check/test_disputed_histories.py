@@ -80,3 +80,38 @@ def test_a_host_that_leaves_firing_just_after_a_change_of_version_may_count_agai
     story.deploy("v4")
     story.errors(0.1, hosts=["h4"])
     assert story.taken() == taken
+
+
+@pytest.mark.parametrize(("is_retracted", "taken"), [(True, []), (False, [("rollback_deploy", "v1")])])
+def test_a_successor_whose_healthy_run_is_retracted_may_be_judged_by_its_predecessor(is_retracted, taken):
+    story, web = Story(), INVENTORY.services[0]
+    story.change(api.Patch(services=[replace(web, hosts=["h1"])]))
+    story.wait(200)
+    story.errors(0.1, hosts=["h1"])
+    story.change(api.Patch(services=[replace(web, hosts=["h6"])]))
+    joined = story.position
+    for _ in range(3):
+        story.errors(0.0, count=1, hosts=["h6"])
+        story.wait(2)
+    if is_retracted:
+        story.retract("error_rate", {"host": "h6"}, joined, story.position)
+    story.wait(2)
+    story.deploy("v2")
+    story.errors(0.1, hosts=["h6"])
+    assert story.taken() == taken
+
+
+@pytest.mark.parametrize("is_superseded", [False, True])
+def test_a_rollback_owes_its_page_only_if_no_other_version_has_come_since(is_superseded):
+    scene = Scene(policy=edited("conditions", "service_errors", reset_by_deploy=False))
+    scene.run = replace(scene.run, pager=True)
+    scene.errors("h0", "h1", "h2", value=0.0)
+    scene.deploy("v2")
+    scene.errors("h0", "h1", "h2")
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
+    for version in ("v3", "v1") * is_superseded:
+        scene.patch(services=[replace(INVENTORY.services[0], version=version)])
+    for _ in range(14):
+        scene.wait(10)
+        scene.errors("h0", "h1", "h2")
+    assert ("ROLLBACK_PAGES" in scene.judge().broken) != is_superseded

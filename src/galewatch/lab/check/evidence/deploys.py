@@ -463,7 +463,11 @@ class Deploys:
         def is_untried(member: Member) -> bool:
             kept = self._kept(service, condition.signal, member)
             calm = count_before(kept.all, dated) - count_before(kept.within(condition.fires.interval), dated)
-            return came < member.joined and calm < condition.samples
+            # Retracted samples, and those of several labelled series, may make no run between them.
+            may_have_no_run = (
+                calm < condition.samples or not self.history(service, condition.signal, member).is_plain
+            )
+            return came < member.joined and may_have_no_run
 
         if self._epoch().policy.signals[condition.signal].of != "instance":
             return
@@ -474,7 +478,7 @@ class Deploys:
         lately = max(came.date, min(each.joined.date for each in new) - LATE_S)
         gone = (
             each
-            for each in sorted(roster.ever, key=lambda each: each.left, reverse=True)
+            for each in roster.ever
             if each.version in {one.version for one in new}
             and lately < each.left.date
             and each.left < dated
@@ -483,7 +487,9 @@ class Deploys:
                 or self._fired_by_late_samples(service, condition, each)
             )
         )
-        if replaced := list(islice(takewhile(may_fire, gone), len(new))):
+        # Of those that left together, any may be the one whose place a new instance took.
+        ordered = sorted(gone, key=lambda each: (each.left, may_fire(each)), reverse=True)
+        if replaced := list(islice(takewhile(may_fire, ordered), len(new))):
             yield [each for each in members if each not in new[: len(replaced)]] + replaced
 
     def _may_be_unknown(self, service: str, deploy: Release, successor: Release, time: float) -> bool:

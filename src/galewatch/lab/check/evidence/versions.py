@@ -110,6 +110,10 @@ class Versions:
         its = (each for each in self._releases if each.version == version and each.date < until)
         return max(its, default=None)
 
+    def has_run_another(self, version: str, since: int) -> bool:
+        """Whether a version other than this one was learnt of after that position."""
+        return any(each.position > since and each.version != version for each in self._releases)
+
     def has_run_before(self, release: Release) -> bool:
         return any(each.version == release.version and each < release for each in self._releases)
 

@@ -614,6 +614,7 @@ class Replay:
                 and world.ledger.of[taken.subject].counted[-1:] == [taken]
                 and world.epoch.subject_of(taken.action.kind, service)
                 and (latest := world.evidence.versions(service).newest).version == taken.action.params["to"]
+                and not world.evidence.versions(service).has_run_another(latest.version, taken.position)
                 and (episode := self.needs.episode(taken.remedy, taken.subject))
                 and (
                     episode.onset < taken.position

@@ -1,0 +1,99 @@
+# Teaching the checker the rules of 0.10.0
+
+Bugs 2751, 2753, 2439, 237 and 2122. All of this is model-run.
+
+**The problem.** 0.10.0 replaces many guesses with rules, and the checker still held the gate to the guesses. It also disagreed with the gate on five random histories, and knew only plain events.
+So nothing independent judged the input behind most of the wrong answers: scrapes, stale markers, `up`, alerts and backlogs.
+
+**The method.** The checker was taught from written rules, while others changed the gate. The two then met on random histories, and each disagreement was traced before either side changed.
+
+## The disputed histories
+
+Seeds shift with the code, so these were traced at `7a7ddac6`, and each is pinned by a script. Unless the table says otherwise, that is in `tests/check/test_disputed_histories.py`, and failed before its fix.
+
+| History | What happened | Who was wrong |
+|---|---|---|
+| 5005 `rivals items undos` | One item recovered during its action, so the gate aborted it, with the outcome `unknown` | The checker asked only about the whole target |
+| 5030 `rivals holds items labels` | Four replicas said no while a hold-down blocked the need. The dismissal came 0.2 s before the checker's need began, and listed no votes | The checker. The gate's reason, "0 to 0", was false too, and was reworded |
+| 9 `items instances` | The old version's only sample on its old host was bad. The new host came 1.9 s before the notice, so its healthy sample may be of the new version | The checker let that host vouch for the old version |
+| 35 `rivals` | A healthy instance left just after a reboot. The gate then kept the reboot in force and the host drained, though other instances reported for minutes | **The gate.** The earlier guess, an edit of the policy, was wrong: the edit came at 27 s, and the departure at 191 s. The script is in `test_absences.py` |
+| 39 `rivals ladders instances blinks` | A person undid a drain, and the host left and returned. The gate had a veto, and the checker none | The checker. This rests on an earlier tracing, and the new rule on departures decides it. The script in `test_absences.py` shows that both now agree, and was not run against the old checker |
+
+Bug 2751's patch was applied as it stood. Three more disagreements turned up. The gate of 0.9.0 does the same in the first two, and the third was not scripted against it.
+
+| History | What happened | Who was wrong |
+|---|---|---|
+| `system` 50030 | A host left firing 0.8 s after the inventory named a new version, and its successor had one sample. The gate called that version no better | The checker. The manual counts the leaver against its successor. The gate stops doing so about 8 s after the change, which the manual does not say |
+| 6 `rivals instances labels` | Retractions left new pods with no whole run, so the gate judged the failing pod that they had replaced | The checker counted retracted samples as healthy, and stopped at a well pod that had left in the same patch |
+| 4 `unions rivals blinks` | Two other versions came and went after a rollback, and the checker still wanted `no better` | The checker |
+
+## What the checker found in the new gate
+
+- **A repeat counted copies.** After a failed action, three samples from two scrapes were a fresh run. The interval bound the first run only. `python -m tests.check.scraped 2 2` showed it.
+- **A return across an undated notice was rolled back.** Had the notice been dated, the deploy would have been a person's return to the last good version. It now pages.
+
+Both were fixed in the gate.
+
+## Every change to what it requires
+
+| Change | Direction | Rule or reason |
+|---|---|---|
+| No sample ends a veto once its target, or a failing instance, has left since the vetoed action | Stricter on actions. It no longer requires those that such a veto blocks | A person's word |
+| A veto that may have ended before its target left stays in doubt | Looser | The old checker forgot the doubt, and then ended the veto at the first sample |
+| An ended veto no longer returns with an instance | Looser | The departure now prevents the end |
+| Every lift with no prefix is refused, and so is a hold that would shorten its author's own without one | Stricter. Needs begin later | A person's word |
+| Each author's stop stands by itself, and `stops` must list them all | Stricter | A person's word |
+| An outage does not count towards a timed hold | Stricter on an early end, and no action is required meanwhile | A person's word |
+| A person's undo lifts the vetoes on the undos whose work it does | Allows and requires more | A person's word |
+| The agent's undo waits for one in shadow, and pages | Stricter | A person's word |
+| A person's action on an instance must name its host | Stricter | A person's word |
+| Implied caps, a place for each item, and a place for each repeat of a kind | Stricter, and `LIMIT_PAGES` covers them. Blocked actions are not required | Limits |
+| Brakes with `per: rack` | New, both ways | Limits |
+| A host that leaves in the round in which its symptom went may keep its place | Looser | The gate frees places at a round's end. Seed 4 `caps rivals` |
+| A kind that has only been in shadow pages nobody (`QUIET_SHADOW`) | Stricter | Pages |
+| A kind in shadow owes no page for a label, an escalation, a miss or a failing deploy | Looser | Pages |
+| A need in shadow is not required once a budget, `keep` or `exclusive` blocks it, if another target has a shadow action | Looser | The checker does not count shadows. Seeds 1 and 6 `shadows` |
+| An undated notice is a hole that nothing fills | New, both ways | Rollbacks |
+| A series that is behind supports no action or undo, and must once its lag is steady | Stricter on actions, and requires them later | Backlogs |
+| A series whose lag and three gaps exceed `unknown_after_s` may be unknown | Looser | It falls silent between samples, in 0.9.0 too. Seeds 1 and 5 `backlogs` |
+| An outcome may wait while a series is behind, or has a stale marker | Looser | The gate waits for it to resume. The manual says only `unknown` |
+| A gap in a counter is a clock's step only if its lag undercuts the least lately | Stricter | Bug 2122 |
+| Intervals, stale markers, moves, crossings and resolved alerts | New, both ways. Records with no `Telemetry` are not affected | Exporters and readings |
+| The three recoveries of bug 2751 | Looser | [Its entry](bug-2751-recoveries-that-the-checker-missed.md) |
+| An action may be aborted when its own item recovers | Looser | Seed 5005 |
+| A need that four logged noes on its item dismissed earlier in its episode is owed no decision | Looser. Noes on another item no longer excuse a miss, which is stricter | Seed 5030 |
+| Hosts that all came within 5 s of a notice do not alone vouch for the old version | Looser | Seed 9 |
+| A successor that joined within 10 s of an undated version, or whose samples are retracted or labelled, may be judged by its predecessor | Looser | Seeds 50030 and 6 |
+| A rollback owes no page once another version has come | Looser | Seed 4 |
+
+### Counts
+
+Today's gate made 81 histories with `tests.check.rehearsed`, and the checkers of 0.9.0 and of today each judged the stored records.
+
+COUNTS
+
+The five required actions that went were read one by one. Three waited longer for a lift that had been refused, and then did not stay right for 15 s. One was blocked by a budget that now counts items, and one by a veto after a departure.
+Those last two were the old checker's two false misses. Its third violation was seed 6, above.
+
+## Tests that changed
+
+- Random histories lift the implied caps unless given `caps`, and so do the `runbooks` and `episodes` simulations. In fleets of two to nine hosts the cap would have blocked most of what they exercise.
+- `test_conditions.py` turns the rule on backlogs off, since its definition has none. `test_backlogs.py` covers that rule, with the sieve.
+- `test_recorded.py` ignores budgets, since an older gate made its two records.
+
+## What failed, and wrong guesses
+
+- The first model of a backlog bounded what the gate might take for a usual lag, in 80 lines. The gate's rule then became simpler, and the exact model takes 20.
+- A resolved alert was first taken as unknown until `resolved_for_s` had passed. The gate calls the action `helped` at once, and only undos wait, as the manual says.
+- A run of bad samples was expected to start afresh at a moved exporter. The gate carries it over, which the interval's rule permits, so the checker allows that.
+- With `follow_exporters: always`, and two exporters after all, the second one's counter undid the first one's action (`scraped` 6). The setting was then untrue, so the checker allows either answer. With the default, that history passes.
+- The hunt for planted bugs showed that `runbooks` seeds 1 and 2 failed under the new caps. No test ran that scope without a planted bug, and now one does.
+
+## What is left
+
+The checker still does not judge queries, replica labels, discovered intervals, start times, scrapes of instances or facts, aliases or unlisted pods. Only `tests/check/scraped.py` sends remote write and alerts: the simulator's clients and the fleet on real processes do not.
+It does not check the 13 s of `deploy cannot tell`, the pages `behind` and `old_veto`, a veto's 30 days, or that a failing cycle is excused.
+Of bug 2122, three leniencies stay: an episode that may be over, a joint symptom before any action, and an undo after only a leaver reported.
+
+**Cost.** SPEED
+The sieve now keeps every sample that is over 15 s late, so a run with a long backlog takes longer to judge.
