@@ -42,7 +42,8 @@ Both were fixed in the gate.
 | A veto that may have ended before its target left stays in doubt | Looser | The old checker forgot the doubt, and then ended the veto at the first sample |
 | An ended veto no longer returns with an instance | Looser | The departure now prevents the end |
 | Every lift with no prefix is refused, and so is a hold that would shorten its author's own without one | Stricter. Needs begin later | A person's word |
-| Each author's stop stands by itself, and `stops` must list them all | Stricter | A person's word |
+| A veto that a retraction restores may need a person, if any instance has left | Looser: the action is allowed, and not required | A person's word |
+| Each author's stop stands by itself, a resume may spare the others', and `stops` must list them all | Stricter | A person's word |
 | An outage does not count towards a timed hold | Stricter on an early end, and no action is required meanwhile | A person's word |
 | A person's undo lifts the vetoes on the undos whose work it does | Allows and requires more | A person's word |
 | The agent's undo waits for one in shadow, and pages | Stricter | A person's word |
@@ -70,10 +71,18 @@ Both were fixed in the gate.
 
 Today's gate made 81 histories with `tests.check.rehearsed`, and the checkers of 0.9.0 and of today each judged the stored records.
 
-COUNTS
+| Options | Histories | Required, before | Required, after | Violations, before | Violations, after |
+|---|--:|--:|--:|--:|--:|
+| none (seeds 0 to 40) | 41 | 465 | 465 | 0 | 0 |
+| `rivals blinks` (seeds 0 to 7, as below) | 8 | 243 | 243 | 0 | 0 |
+| `rivals instances labels` | 8 | 124 | 123 | 2 | 0 |
+| `items instances undos` | 8 | 126 | 125 | 1 | 0 |
+| `bare holds` | 8 | 82 | 79 | 0 | 0 |
+| `meters` | 8 | 59 | 59 | 0 | 0 |
+| All | 81 | 1,099 | 1,094 | 3 | 0 |
 
-The five required actions that went were read one by one. Three waited longer for a lift that had been refused, and then did not stay right for 15 s. One was blocked by a budget that now counts items, and one by a veto after a departure.
-Those last two were the old checker's two false misses. Its third violation was seed 6, above.
+Of the five required actions that went, one is blocked by a budget that now counts items, and one by a veto. Those were two of the old checker's three violations, and the third was seed 6, above.
+The other three lie in seed 4 of `bare holds`, where lifts are now refused and needs begin later. They were not traced singly.
 
 ## Tests that changed
 
@@ -83,7 +92,7 @@ Those last two were the old checker's two false misses. Its third violation was 
 
 ## What failed, and wrong guesses
 
-- The first model of a backlog bounded what the gate might take for a usual lag, in 80 lines. The gate's rule then became simpler, and the exact model takes 20.
+- The first model of a backlog bounded what the gate might take for a usual lag, in about 80 lines. The gate's rule then became simpler, and the exact model takes half that.
 - A resolved alert was first taken as unknown until `resolved_for_s` had passed. The gate calls the action `helped` at once, and only undos wait, as the manual says.
 - A run of bad samples was expected to start afresh at a moved exporter. The gate carries it over, which the interval's rule permits, so the checker allows that.
 - With `follow_exporters: always`, and two exporters after all, the second one's counter undid the first one's action (`scraped` 6). The setting was then untrue, so the checker allows either answer. With the default, that history passes.

@@ -31,14 +31,26 @@ def test_caps_go_by_what_a_kind_does():
         for name, kind in REFERENCE.actions.items()
     }
     more = {"reboot": Kind("host", FAULTY), "tune": Kind("host", FAULTY, stays_in_service=True)}
+    more["restart"] = Kind("instance", [Premise("service_errors", "firing")])
     caps = with_caps(replace(REFERENCE, actions=renamed | more, rules={})).rules
     assert {name: rule.action for name, rule in caps.items()} == {
         "host_budget": "my_drain_host",
         "rollback_budget": "my_rollback_deploy",
         "throttle_budget": "my_throttle_tenant",
         "host_budget_reboot": "reboot",
+        "disruption_budget": "restart",
     }
     assert with_caps(REFERENCE) == REFERENCE
+
+
+@pytest.mark.parametrize(("rack_share", "shares"), [(0.1, [0.15]), (0.5, [0.5]), (1, [])])
+def test_a_racks_budget_widens_the_cap_and_does_not_replace_it(rack_share, shares):
+    policy = replace(
+        REFERENCE,
+        actions={"reboot": Kind("host", FAULTY)},
+        rules={"few": Budget("reboot", "rack", rack_share)},
+    )
+    assert [rule.share for rule in with_caps(policy).rules.values() if rule.per == "fleet"] == shares
 
 
 def test_kinds_that_keep_names_share_one_cap():

@@ -62,6 +62,18 @@ def test_a_resume_lifts_only_the_stops_that_its_sender_saw(saw, broken):
     assert broken_by_a_drain(scene) == broken
 
 
+@pytest.mark.parametrize(
+    ("resumers", "broken"), [("ada", {"HELD"}), ("ada ada", {"HELD"}), ("ada bob", set()), ("cy", set())]
+)
+def test_someone_who_has_stopped_too_resumes_only_for_themselves(resumers, broken):
+    scene = Scene()
+    for author in "ada", "bob":
+        scene.order(Stop(True, author=author))
+    for author in resumers.split():
+        scene.order(Stop(False, spares_others=True, author=author, prefix=scene.head))
+    assert broken_by_a_drain(scene) == broken
+
+
 def test_an_older_stop_is_lifted_though_a_newer_one_stays():
     scene = Scene()
     scene.order(Stop(True, author="ada"))

@@ -213,6 +213,8 @@ class _Switch(_Order, frozen=True, kw_only=True):
 
 class Stop(_Switch, frozen=True, tag="stop"):
     stopped: bool
+    spares_others: bool = False
+    """In the log, of a resume: if its sender has or had a stop beside others', those stay."""
 
 
 class Hold(_Switch, frozen=True, tag="hold"):

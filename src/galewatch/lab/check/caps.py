@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from galewatch.lab.check.policy import Budget, Keep, Policy
+from galewatch.lab.check.policy import Budget, Keep, Param, Policy
 
 
 class HostCap(Budget, frozen=True):
@@ -17,8 +17,11 @@ def with_caps(policy: Policy) -> Policy:
     rules, used = dict(policy.rules), set()
     kept = {rule.action for rule in rules.values() if isinstance(rule, Keep)}
     for kind in policy.actions:
-        capped = {rule.action for rule in rules.values() if isinstance(rule, Budget)}
-        if capped.isdisjoint(kept if kind in kept else {kind}) and (implied := _cap(policy, kind)):
+        pooled = kept if kind in kept else {kind}
+        budgets = [rule for rule in rules.values() if isinstance(rule, Budget) and rule.action in pooled]
+        if any(rule.per == "fleet" or rule.share == 1 for rule in budgets):
+            continue
+        if implied := _cap(policy, kind, max((rule.share for rule in budgets), default=0)):
             word, cap = implied
             name = f"{word}_{kind}" if word in used else word
             rules[f"default {name}" if name in policy.rules else name] = cap
@@ -26,13 +29,16 @@ def with_caps(policy: Policy) -> Policy:
     return replace(policy, rules=rules)
 
 
-def _cap(policy: Policy, name: str) -> tuple[str, Budget] | None:
-    kind = policy.actions[name]
-    does = kind.target, kind.verb or name
-    if kind.reverts_deploy_within_s or does == ("service", "rollback_deploy"):
+def _cap(policy: Policy, name: str, rack_share: float) -> tuple[str, Budget] | None:
+    kind, has_undo = policy.actions[name], policy.undo_of(name) is not None
+    verb, by = kind.verb or name, kind.params.get("by", Param()).value
+    if kind.undoes or kind.stays_in_service or (verb == "scale" and not isinstance(by, str) and by > 0):
+        return None
+    if kind.target == "host":
+        return "host_budget", HostCap(name, "fleet", max(0.15, rack_share), at_least=1, page=True)
+    if kind.reverts_deploy_within_s or (kind.aimed_at, verb) == ("service", "rollback_deploy"):
         return "rollback_budget", Budget(name, "fleet", 0.1, at_least=4, within_s=900, page=True)
-    if does == ("tenant", "throttle_tenant") or (kind.target == "tenant" and policy.undo_of(name)):
+    if kind.target == "tenant" and (verb == "throttle_tenant" or has_undo):
         return "throttle_budget", Budget(name, "fleet", 0.25, at_least=2, page=True)
-    if policy.takes_out(name):
-        return "host_budget", HostCap(name, "fleet", 0.15, at_least=1, page=True)
-    return None
+    within_s = None if has_undo else kind.settling_s
+    return "disruption_budget", Budget(name, "fleet", 0.25, at_least=5, within_s=within_s, page=True)

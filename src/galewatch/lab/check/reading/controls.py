@@ -117,6 +117,8 @@ class Orders:
         """Where the target first refused each action. One ends later if another executor was settling it."""
         self._stops: dict[str, Ordered] = {}
         """The stops that stand, by author."""
+        self._resumed: set[str] = set()
+        """The people who have lifted their own stops beside those."""
         self.generation_at = 0
         """Where the last generation began."""
         self.unordered: list[tuple[int, set[Subject]]] = []
@@ -222,16 +224,24 @@ class Orders:
 
     def _stop_or_resume(self, position: int, logged: Stop) -> None:
         """Each author's stop stands by itself. A resume lifts those that its sender can have seen."""
-        order = Ordered(position, msgspec.structs.replace(logged, prefix=None, saw=None, key="", author=""))
+        order = Ordered(position, Stop(logged.stopped, reason=logged.reason))
         if logged.stopped:
             self._stops[logged.author] = order
         else:
             shown = {name: max(self.generation_at, stop.position) for name, stop in self._stops.items()}
             if self._is_stale(position, logged, [*shown.values()] or [self.generation_at], bool(shown)):
                 return
-            for author, prefix in shown.items():
-                if logged.prefix is None or prefix <= logged.prefix:
-                    self.lifts.append((self._stops.pop(author).order, order.order))
+            spares_others = logged.spares_others and logged.author in {*shown, *self._resumed}
+            lifted = [
+                author
+                for author, prefix in shown.items()
+                if logged.prefix is None or prefix <= logged.prefix
+                if author in (logged.author, AGENT) or not spares_others
+            ]
+            if shown and not lifted:
+                return
+            self.lifts += [(self._stops.pop(author).order, order.order) for author in lifted]
+            self._resumed = self._resumed | ({logged.author} & {*lifted}) if self._stops else set()
         self.all.append(order)
         self._put_in_force(replace(self._controls[-1], position=position, stops=frozenset(self._stops)))
 

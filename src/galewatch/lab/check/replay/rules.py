@@ -95,6 +95,8 @@ class Standing:
     departures_from: dict[Remedy, int] = field(default_factory=dict)
     """For each veto, the commit of the action that it went against. After a later departure, only a person
     can end it."""
+    restored_in_doubt: set[Remedy] = field(default_factory=set)
+    """The vetoes that a retraction brought back after some instance had left. They may need a person."""
     left_at: int = -1
     """Where the subject last left the inventory."""
     vetoed_by: dict[Remedy, set[str]] = field(default_factory=dict)

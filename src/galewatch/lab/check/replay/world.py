@@ -189,6 +189,7 @@ class World:
         )
         if remedy not in standing.vetoed:
             standing.vetoed_by[remedy] = set()
+            standing.restored_in_doubt.discard(remedy)
         standing.vetoed.add(remedy)
         (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         standing.vetoed_at[remedy] = self._position()
@@ -204,6 +205,8 @@ class World:
         standing = self.ledger.of[subject]
         if remedy in standing.unapproved:
             return False
+        if remedy in standing.restored_in_doubt and not surely:
+            return True
         since = standing.departures_from[remedy]
         return standing.left_at >= since or self.evidence.lost_a_failing_instance(
             self.policy.kind_of(remedy), subject, since, surely
@@ -250,6 +253,8 @@ class World:
                         is_open = False  # That recovery was in doubt, and there can have been no other.
                     if since == recovery.position and self._is_well_since_taken(remedy, subject):
                         is_open, standing.recovered[remedy] = True, recovery  # It came before the veto.
+                    if self.evidence.absences.last_heard[subject, order.signal] > -math.inf:
+                        standing.restored_in_doubt.add(remedy)
                     standing.vetoed.add(remedy)
                     (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         return subjects
