@@ -104,5 +104,5 @@ The checker still does not judge queries, replica labels, discovered intervals, 
 It does not check the 13 s of `deploy cannot tell`, the pages `behind` and `old_veto`, a veto's 30 days, or that a failing cycle is excused.
 Of bug 2122, three leniencies stay: an episode that may be over, a joint symptom before any action, and an undo after only a leaver reported.
 
-**Cost.** SPEED
+**Cost.** On a chaos record of 87,222 entries it makes 6,294,896 calls, where 0.9.0's checker makes 6,297,696. With ten rehearsals besides, it took 5.7 and 5.6 s of CPU, against 5.3 and 6.2 s, at a load of about 90. No full-size record was judged.
 The sieve now keeps every sample that is over 15 s late, so a run with a long backlog takes longer to judge.
