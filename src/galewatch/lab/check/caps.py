@@ -40,5 +40,5 @@ def _cap(policy: Policy, name: str, rack_share: float) -> tuple[str, Budget] | N
         return "rollback_budget", Budget(name, "fleet", 0.1, at_least=4, within_s=900, page=True)
     if kind.target == "tenant" and (verb == "throttle_tenant" or has_undo):
         return "throttle_budget", Budget(name, "fleet", 0.25, at_least=2, page=True)
-    within_s = None if has_undo else kind.settling_s
+    within_s = None if has_undo else max(1, kind.settling_s)
     return "disruption_budget", Budget(name, "fleet", 0.25, at_least=5, within_s=within_s, page=True)
