@@ -70,7 +70,7 @@ def check_policy(file: File) -> None:
     ]
     say(f"{file} is valid ({', '.join(counts)}).")
     for name, cap in implied_caps(found).items():
-        say(f"It has no budget of {cap.action}, so a cap of {cap.share:.0%} of the fleet applies, as {name}.")
+        say(f"{cap.action} has no budget for the fleet, so a cap of {cap.share:.0%} applies, as {name}.")
 
 
 @policy.command("diff")

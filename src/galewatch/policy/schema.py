@@ -164,7 +164,7 @@ class Action(Declared, frozen=True, dict=True):
     second_group: bool = False
     timeout_s: Seconds = 600.0
     stays_in_service: bool = False
-    """For a host: it goes on serving under this action, so `keep` rules still count on it."""
+    """The target goes on serving under this action. It then needs no cap, and `keep` rules count on it."""
     notes: Annotated[str, Meta(max_length=4000)] = ""
     """From the runbook, for a model that reasons about this action."""
     actuator: Annotated[str, Meta(pattern=rf"^{ACTUATOR_NAME}(?!\n)$")] | None = None

@@ -62,8 +62,12 @@ class Requests:
         if self._merges(need, item, params, release, request):
             reason = f"{need.kind} is already in force"
             return close(slot, need, "merged", reason, by=by, prefix=request.prefix).number
-        block = self._makes_no_sense(need, item, params, release) or self._rules.at_commit(
-            need, params, item=item, by_person=True, override_hold_down=request.override_hold_down
+        block = (
+            self._makes_no_sense(need, item, params, release)
+            or self._held_elsewhere(need, item)
+            or self._rules.at_commit(
+                need, params, item=item, by_person=True, override_hold_down=request.override_hold_down
+            )
         )
         if block:
             return close(
@@ -133,6 +137,15 @@ class Requests:
         known = (labels_in(item) for item in items if is_undo or level.of(item).left_at == NEVER)
         hosts = {labels[HOST] for labels in known if instance and labels.get(INSTANCE) == instance}
         return {"host": hosts.pop()} if len(hosts) == 1 else {}
+
+    def _held_elsewhere(self, need: Need, item: Item) -> Block | None:
+        """The inventory cannot place a pod that it does not list. If the pod's samples name another host
+        than the request does, a hold on either host counts."""
+        labels = labels_in(item)
+        host = HOST in labels and self._host_of(need, labels[INSTANCE]).get("host")
+        if not host or host == labels[HOST]:
+            return None
+        return self._rules.objection(need, True, item_of({**labels, HOST: str(host)}))
 
     def _merges(
         self, need: Need, item: Item, params: Params, release: Release | None, request: Request
