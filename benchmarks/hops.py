@@ -128,7 +128,7 @@ def show_machines(run: Run) -> None:
     read_to, served = defaultdict(list), defaultdict(list)
     for report in run.reports:
         read_to[report.worker].append((run.time_at(report.prefix), report.time))
-    for read in run.reads:
+    for read in (read for read in run.reads if read.decisions):
         served[read.machine] += [(decision.time, read.returned) for decision in read.decisions]
     ticks = np.arange(start, end, 0.1)
     decided = np.array([each.time for each in run.decisions.values() if start <= each.time <= end])

@@ -78,6 +78,7 @@ class Meeting(NamedTuple):
             listener = socket.create_server(self)
         except OSError as error:
             raise InvalidInput(f"the record cannot be served on {self.host}:{self.port}: {error}") from None
+        record.mkdir(exist_ok=True)
         command = [sys.executable, "-m", __name__, str(record), str(listener.fileno())]
         with listener, subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=[listener.fileno()]):
             yield
