@@ -134,6 +134,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [A decision's hops](a-decisions-hops.md) | A deciding vote ends the gate's lull, and workers follow the gate's beat | The median action from 37 ms behind 0.7.0 to 1 | Ordinary CPU was not lowered |
 | [Beside VictoriaMetrics](beside-victoriametrics.md) | Keep the gateways as they are | About 0.3 s from a sample to its webhook at p99, against over 4 | 10 to 25% more CPU than the rival at one incident a second, and 44% at five |
 | [Memory over hours](memory-over-hours.md) | Pack what has not changed for 90 s | In a replay, a gate and a worker grow 134 MB from minute 15 to 45, in place of 198 | 1.2% of CPU, and memory is still not level |
+| [Where the time goes](where-the-time-goes.md) | Measure each phase and each machine before the redesign | The order of the limits: the arbiter, one member's link, and the answers to patches | At ten times a hard storm is 7.5 times its limit |
 
 ## In and out
 
@@ -205,6 +206,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Upgrading under load](upgrading-under-load.md) | Upgrade ten machines from 0.7.0, and cut the upgrade short | Nothing lost or repeated | No action for 13 to 28 s on a crowded host, against a goal of 15 |
 | [A manual that teaches](the-manual.md) | Rewrite it for a user, and leave the inner rules to the source | About half the words, and a glossary | Maintainers find the finer rules in docstrings and here |
 | [Reading the manual](readers-of-0.8.0.md) | A model-run reader writes a runbook from the manual alone | Five gaps mended, and 1,800 lost words restored | The restored steps were not tried again |
+| [A harness for a hundred times](a-harness-for-a-hundred-times.md) | Read back an outline and a sample, and replay slices beside the load | The same verdicts with no process reading all events, and no copying by hand | Runs with orders or restores must still be read back whole |
 
 ## Replaced
 
@@ -222,6 +224,23 @@ These designs are gone. Their entries keep the reasons and the mistakes.
 ## Bugs
 
 One file for each: who found it, how it showed, its cause, the fix, its test and its cost. [Known issues](../docs/known-issues.md) lists those that are open.
+
+The families of bugs that 0.10.0 ended, each by one rule:
+
+| entry | rule | gained | cost |
+|---|---|---|---|
+| [What a start keeps](what-a-start-keeps.md) | Copy all open segments before a disk in doubt loses a byte, and have `recover` read the copies | Seeds that lost entries to a start: from 37 of 60 with the first trial to 0 | Room for one more copy of the open segments |
+| [Refusals after an outage](refusals-after-an-outage.md) | Only `"fenced": false` clears a refusal in a log that was away | A restored cluster stops at a refused fence, whatever the words | A webhook without the field stops the cluster once after each outage |
+| [One release back](one-release-back.md) | Share a log only with the last release, and shut older ones out at the link | No guards for 0.8.0's habits, and no scrape counted twice | An upgrade from 0.8.0 or earlier stops every machine |
+| [A person's word](a-persons-word.md) | A restraint ends only by a later release, its full time, or a recovery with no departure | Nine bugs end, and the list of debtors goes | A veto needs a `release` after a departure, and outages prolong holds |
+| [Limits that limit](limits-that-limit.md) | Caps follow from what a kind does, budgets count items, and brakes take `per: rack` | Drains with no rule take 6 of 40 hosts, not 40, and a dead zone is left alone | A policy that wants no cap must say so |
+| [What is one reading, and how old](what-is-one-reading.md) | The interval is declared or discovered, and a series whose lag shrinks is unknown | No run of copies, and no action on a backlog | Two minutes' wait until an interval is set; 15 s once for a late sender |
+| [Only `up` proves which exporter speaks](only-up-proves-an-exporter.md) | No guess stands in for `up` | No wrong undo or blame without it | Without `up`, moves and alerts' ends page |
+| [A rollback is the true one, or none](the-true-rollback-or-none.md) | Where two stories give one log, page in time and name the missing input | No wrong rollback from undated or late notices, or from cycles. Rollbacks after long outages: 70 of 200 late, now 0 | Undated notices and cycles that fail at once get pages in place of rollbacks |
+| [Drills and incidents](drills-and-incidents.md) | Each episode of a page has its own incident, the operator declares a drill, and a shadow pages nobody | Nine bugs, and a page for dead members | One flag, new alert names, and four more events for each incident |
+| [Two stories of a missing target](two-stories-of-a-missing-target.md) | Log a subject with and without its missing targets, and obey both | No last host, hold or budget rests on a guess | Such edits wait up to ten minutes. A partial list takes about a quarter more CPU |
+| [Leaving alone what is not ours in Kubernetes](leaving-alone-in-kubernetes.md) | Look up what a template needs, and heed cordons, marks, heartbeats and the cluster's UID | Eight wrong or silent actions | More rights, a request for each call, and pools need a label |
+| [Queries, and whose series it is](queries-and-whose-series.md) | The fold keeps each series' clusters, and a host's sum counts its series | No action on another cluster's fault, and no recovery by a vanished disk | 6 to 14 ns a scraped row; a GET-only proxy no longer carries long queries |
 
 Redesigns and checks that came of them:
 
@@ -500,7 +519,7 @@ Redesigns and checks that came of them:
 | [375](bug-375-pods-that-never-start-count-as-ready.md) | under Prometheus discovery, pods that never started counted as ready |
 | [376](bug-376-rack-under-a-shared-service.md) | a rack's outage rolled back a service that its neighbours depend on |
 | [377](bug-377-cycle-with-a-well-service.md) | an innocent deploy in a cycle was rolled back |
-| [377](bug-377-innocent-in-a-cycle.md) | an innocent deploy in a cycle is rolled back (open) |
+| [377](bug-377-innocent-in-a-cycle.md) | an innocent deploy in a cycle is rolled back |
 | [378](bug-378-dependants-before-the-first-scrape.md) | dependants that failed before the first scrape excused a bad deploy |
 | [379](bug-379-excuse-outlives-the-outage.md) | an excuse outlived the outage |
 | [380](bug-380-a-failed-second-drain.md) | Resolving a failed second drain forgets the first |
@@ -690,7 +709,7 @@ Redesigns and checks that came of them:
 | [651](bug-651-policy-test-pages-for-its-own-end.md) | `policy test` paged a reporting host as silent |
 | [652](bug-652-stamped-host-beside-a-bare-instance.md) | a scraper's `host` label took the blame for a target whose `instance` had no port |
 | [653](bug-653-veto-outlasts-a-recovery.md) | a veto outlasted a recovery while another condition on the same signal fired |
-| [654](bug-654-short-lived-series-show-no-touch.md) | a resolved look-alike never ends on a host whose series are all short-lived (open) |
+| [654](bug-654-short-lived-series-show-no-touch.md) | a resolved look-alike never ends on a host whose series are all short-lived |
 | [665](bug-665-new-member-and-room.md) | a new member never leads, although only it reaches three disks with room |
 | [675](bug-675-tables-missing-from-marks.md) | an upgrade forgets which kinds have their own actuator |
 | [680](bug-680-password-that-cannot-be-sent.md) | a webhook's password outside Latin-1 is accepted, and cannot be sent |
@@ -963,7 +982,7 @@ Redesigns and checks that came of them:
 | [2403](bug-2403-second-stop-resolves-lost-facts-page.md) | a second entry that is set aside resolves the page about lost facts |
 | [2404](bug-2404-deaths-on-two-entries.md) | a divided gate takes minutes to set a deadly batch aside |
 | [2405](bug-2405-a-paused-shards-metric.md) | the test of a paused shard failed once |
-| [2410](bug-2410-relisted-service-loses-its-veto.md) | a service that leaves and returns loses its rollback's veto (open) |
+| [2410](bug-2410-relisted-service-loses-its-veto.md) | a service that leaves and returns loses its rollback's veto |
 | [2411](bug-2411-brake-forgets-its-wait.md) | a stop makes a brake skip its wait |
 | [2412](bug-2412-rate-with-same-params-binds-nothing.md) | a `rate` with `same_params` never limits a kind with no parameters |
 | [2413](bug-2413-undo-lifts-a-drain-whose-symptom-lasts.md) | an undo lifts another drain whose symptom has only eased |
@@ -985,11 +1004,11 @@ Redesigns and checks that came of them:
 | [2436](bug-2436-a-clocks-step-lowers-a-rate.md) | a step of a sender's clock lowered its rates, and undrained a faulty host |
 | [2437](bug-2437-a-lost-historys-prefix-lifts-a-hold.md) | a prefix from a lost history lifted a newer hold |
 | [2438](bug-2438-a-late-notice-passes-for-ready.md) | a rollback went back to a version that was never ready, if its notice came late |
-| [2439](bug-2439-untraced-histories.md) | the gate and the checker disagree on six random histories (open) |
+| [2439](bug-2439-untraced-histories.md) | the gate and the checker disagree on six random histories |
 | [2440](bug-2440-a-flap-passes-for-a-rollbacks-echo.md) | a flapping inventory passed for the echo of an earlier rollback |
 | [2441](bug-2441-an-outcome-overlooks-a-newcomer.md) | an outcome overlooks a newcomer's healthy samples |
 | [2445](bug-2445-a-drill-stopped-its-original.md) | a drill stopped its original, and resolved its incidents |
-| [2455](bug-2455-late-message-from-a-dead-machine.md) | a late message from a machine that then dies is not put right (open) |
+| [2455](bug-2455-late-message-from-a-dead-machine.md) | a late message from a machine that then dies is not put right |
 | [2485](bug-2485-an-archives-outage-made-a-recovery-yield.md) | an archive's outage made a real recovery yield to the old members |
 | [2486](bug-2486-a-drills-own-page-closed-an-incident.md) | a drill's own page closed its original's incident |
 | [2495](bug-2495-a-passing-lag-refuses-ordinary-load.md) | a lag that would pass made gateways refuse ordinary load |
@@ -998,7 +1017,7 @@ Redesigns and checks that came of them:
 | [2506](bug-2506-many-clusters-hide-a-failed-scrape.md) | among many clusters, a series ignored its own cluster's `up` |
 | [2507](bug-2507-uneven-batches-have-no-rate.md) | a counter that came in uneven batches had no rate |
 | [2520](bug-2520-constant-label-breaks-a-query.md) | a query that adds a constant label gets no answer |
-| [2521](bug-2521-late-notice-after-a-recovery.md) | a version that was never ready still passes for ready, if its notice comes after a recovery (open) |
+| [2521](bug-2521-late-notice-after-a-recovery.md) | a version that was never ready still passes for ready, if its notice comes after a recovery |
 | [2552](bug-2552-backup-ended-at-zeros.md) | a backup ended at zeroed sectors, and said nothing |
 | [2530](bug-2530-one-clock-dates-a-call.md) | one executor's clock dated its calls and its alerts |
 | [2690](bug-2690-an-edit-forgets-up.md) | a gateway forgot `up`, and a host under test was drained (partly open) |
@@ -1030,11 +1049,11 @@ Redesigns and checks that came of them:
 | [2730](bug-2730-stuck-pods-beside-ones-that-serve.md) | a late notice sent a rollback to a version whose pods were stuck |
 | [2731](bug-2731-one-lost-zone-pages-cut-short.md) | half of a service's pods failed once, and a good deploy paged `cut short` |
 | [2740](bug-2740-one-slow-clock-dates-every-call.md) | after an outage, one slow clock expired every machine's calls |
-| [2741](bug-2741-recover-after-a-start-mends-no-open-segment.md) | once the members have started, `recover` mends no open segment (open) |
-| [2742](bug-2742-a-late-trigger-after-a-retry.md) | a dead sender's late trigger stands, if its own retry was taken (open) |
-| [2743](bug-2743-a-backup-lacks-a-sealed-segment.md) | `backup` accepts a stopped member that has lost a sealed segment (open) |
+| [2741](bug-2741-recover-after-a-start-mends-no-open-segment.md) | once the members have started, `recover` mends no open segment |
+| [2742](bug-2742-a-late-trigger-after-a-retry.md) | a dead sender's late trigger stands, if its own retry was taken |
+| [2743](bug-2743-a-backup-lacks-a-sealed-segment.md) | `backup` accepts a stopped member that has lost a sealed segment |
 | [Entry](record-of-the-promises-of-0.9.0.md) | A record against every promise |
 | [2696](bug-2696-an-agent-that-exports-once-a-run.md) | an agent that exports once a run got its healthy host drained |
-| [2732](bug-2732-fast-churn-hides-a-bad-deploy.md) | pods that are replaced while most fire hide a barred rollback (open) |
-| [2733](bug-2733-an-old-veto-strands-a-later-drain.md) | an old veto of an undo keeps a later drain in force (open) |
-| [2734](bug-2734-an-undo-in-shadow-is-bypassed.md) | a live undo lifts a drain whose own undo is in shadow (open) |
+| [2732](bug-2732-fast-churn-hides-a-bad-deploy.md) | pods that are replaced while most fire hide a barred rollback |
+| [2733](bug-2733-an-old-veto-strands-a-later-drain.md) | an old veto of an undo keeps a later drain in force |
+| [2734](bug-2734-an-undo-in-shadow-is-bypassed.md) | a live undo lifts a drain whose own undo is in shadow |
