@@ -64,6 +64,6 @@ The rows on workers and gateways are medians over the storm and the ten seconds 
 
 ## What went wrong in these runs
 
-- The check of the hard storm at ten times reported 272 inadmissible rollbacks. That commit's checker already held back a series whose sender is catching up, and its gate did not yet. The two that I traced came after their senders had fallen 20 s behind. NOLAG
+- The check of the hard storm at ten times reported 272 inadmissible rollbacks. That commit's checker already held back a series whose sender is catching up, and its gate did not yet. The two that I traced came after their senders had fallen 20 s behind. The slice that held those two has no violation among its 3,001 actions once the checker leaves that rule out. The other eleven slices were not judged again.
   With that rule in the gate, an overloaded cluster that holds its senders back for over 15 s also holds back their needs, so this storm would now be later still.
 - The harness had three faults that one host had not shown. [Its entry](a-harness-for-a-hundred-times.md#what-separate-machines-showed) has them, and the answers to the other two questions.
