@@ -92,7 +92,7 @@ The other three lie in seed 4 of `bare holds`, where lifts are now refused and n
 
 ## What failed, and wrong guesses
 
-- The first model of a backlog bounded what the gate might take for a usual lag, in about 80 lines. The gate's rule then became simpler, and the exact model takes half that.
+- The first model of a backlog bounded what the gate might take for a usual lag. The rule then changed twice, and is now simple enough to model exactly. So the checker would share a mistake in the rule itself: a model-run tester found two.
 - A resolved alert was first taken as unknown until `resolved_for_s` had passed. The gate calls the action `helped` at once, and only undos wait, as the manual says.
 - A run of bad samples was expected to start afresh at a moved exporter. The gate carries it over, which the interval's rule permits, so the checker allows that.
 - With `follow_exporters: always`, and two exporters after all, the second one's counter undid the first one's action (`scraped` 6). The setting was then untrue, so the checker allows either answer. With the default, that history passes.

@@ -49,3 +49,21 @@ def test_a_sender_that_was_already_late_while_healthy_waits_no_more(page_entries
     replay(scene, 20, 60, 0, 3)
     scene.act("drain_host", "h7")
     assert scene.judge(page_entries).violations == []
+
+
+def test_a_replay_that_stalls_is_still_behind():
+    scene = Scene()
+    replay(scene, 20, 70, 3, 10)
+    scene.wait(30)
+    scene.act("drain_host", "h7")
+    assert "ADMISSIBLE" in scene.judge().broken
+
+
+def test_a_lag_that_wavers_around_the_limit_waits_only_once():
+    scene = Scene()
+    for step in range(12):
+        scene.hardware("h7", 20, age=14.5 if step % 2 else 15.5)
+        scene.tick(2)
+    scene.hardware("h7", 20, age=15.5)
+    scene.act("drain_host", "h7")
+    assert "ADMISSIBLE" not in scene.judge().broken

@@ -1,7 +1,7 @@
 """Whether a series' sender is catching up, so that its newest sample says nothing of the present.
 
 A series is *behind* from its first late sample until its lag has stopped shrinking for a while. So one that
-is always equally late is behind only at first.
+is always equally late is behind only at first, and a replay that stalls is behind until it goes on.
 """
 
 import math
@@ -14,22 +14,35 @@ EARLY_S, NOTICED_S = 1.0, 2.0
 
 
 class Lag:
-    """The lag of a series whose newest sample came late."""
+    """The lag of a series that has been late."""
 
     def __init__(self) -> None:
         self.until = -math.inf
-        """The series is behind up to this log time."""
-        self._least_s = math.inf
+        """The series is behind up to this log time, and for as long as it is gaining."""
+        self.least_s = 0
+        """Its least lag lately, or 0 if none is remembered."""
+        self._is_gaining, self._since = False, 0
 
     def hear(self, time: float, lag_s: float, gap_s: float) -> bool:
-        """Takes a late sample that is `gap_s` newer than the last. Returns whether the wait begins again."""
-        if self._least_s - 1 <= lag_s <= self._least_s + 2 * LATE_S:
+        """Takes a sample that is `gap_s` newer than the last. Returns whether the wait has a new end."""
+        least_s, was_gaining = self.least_s, self._is_gaining
+        if lag_s <= LATE_S:
+            self.least_s = max(0, math.floor(lag_s)) if least_s and not was_gaining else 0
+            self.until, self._is_gaining = -math.inf, False
             return False
-        self._least_s, self.until = math.floor(lag_s), math.floor(time + max(LATE_S, gap_s))
+        allowed_s = 2 * LATE_S if least_s >= LATE_S and not was_gaining else LATE_S
+        falls, gains = not least_s or lag_s > least_s + allowed_s, lag_s < least_s - 1
+        if not (falls or gains or (was_gaining and time > self.until)):
+            return False
+        was_behind = was_gaining or time <= self.until
+        self._since = self._since if was_behind else math.ceil(time)
+        self._is_gaining = gains and was_behind and time >= self._since + 1
+        self.least_s = math.floor(lag_s) if falls or gains else least_s
+        self.until = math.floor(time + (LATE_S if self._is_gaining else max(LATE_S, gap_s)))
         return True
 
     def veil_at(self, time: float) -> Veil:
-        if time < self.until - EARLY_S:
+        if self._is_gaining or time < self.until - EARLY_S:
             return Veil.SURE
         return Veil.POSSIBLE if time < self.until + NOTICED_S else Veil.NONE
 

@@ -13,7 +13,7 @@ from galewatch.lab.check.policy import LATE_S, WINDOW, Condition
 
 class SeriesHistory:
     lag: Lag | None = None
-    """None while its newest sample came in time."""
+    """None while no lag is remembered."""
     replaced = Veil.NONE
     """Whether another exporter's series has taken this variant's place."""
     undos_wait = ended = _behind = Veil.NONE
@@ -200,14 +200,13 @@ class SeriesHistory:
     # Lag, stale markers and moves. These are about this variant alone.
 
     def note_lag(self, time: float, lag_s: float, gap_s: float) -> bool:
-        """Takes the lag of a sample before the conditions do. Returns whether a wait begins."""
-        if lag_s <= LATE_S:
-            self.lag = None
-            return False
-        self.lag = self.lag or Lag()
-        for fold in self._folds.values():
+        """Takes the lag of a sample before the conditions do. Returns whether its wait has a new end."""
+        lag = self.lag or Lag()
+        for fold in self._folds.values() if lag_s > LATE_S else ():
             fold.expect_late_sample()
-        return self.lag.hear(time, lag_s, gap_s if gap_s < math.inf else self.interval_s)
+        has_a_new_end = lag.hear(time, lag_s, gap_s if gap_s < math.inf else self.interval_s)
+        self.lag = lag if lag.least_s else None
+        return has_a_new_end
 
     def follow_lag(self, time: float) -> bool:
         """Returns whether it may read otherwise now."""
