@@ -34,6 +34,27 @@ def test_a_web_page_is_named_as_the_cause(path, status, cause):
         asyncio.run(read())
 
 
+@pytest.mark.parametrize("path", ["/fleet", "/api/v1/targets"])
+def test_a_source_gets_the_urls_headers_and_its_errors_do_not_show_them(path, tmp_path):
+    async def answer(request):
+        got.append((request.headers["X-Scope-OrgID"], request.headers["Authorization"], {*request.query}))
+        return web.Response(status=401, text=f"refused {dict(request.headers)}")
+
+    async def read():
+        app = web.Application()
+        app.router.add_get(path, answer)
+        async with TestServer(app) as server:
+            query = {"header.X-Scope-OrgID": "hunter2", "bearer_token_file": str(tmp_path / "token")}
+            await read_once(str(server.make_url(path).with_query(query)), None)
+
+    got = []
+    (tmp_path / "token").write_text("hunter3\n")
+    with pytest.raises(InvalidInput, match="401: refused") as refusal:
+        asyncio.run(read())
+    assert got == [("hunter2", "Bearer hunter3", set() if path == "/fleet" else {"state"})]
+    assert "hunter" not in str(refusal.value)
+
+
 def test_a_named_pipe_is_refused_without_waiting_for_a_writer(tmp_path):
     os.mkfifo(tmp_path / "pipe")
     with pytest.raises(InvalidInput, match="is not a file"):

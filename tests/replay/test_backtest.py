@@ -16,13 +16,14 @@ from yarl import URL
 
 from galewatch.cli import configure
 from galewatch.cli.main import main
+from galewatch.ingest import site_match
 from galewatch.ingest.remote_write import WriteRequest
 from galewatch.lab.replay import prometheus as fetching
 from galewatch.lab.replay.prometheus import QueryAnswer, Samples, read_history, selectors_of
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import World
-from tests.monitoring import backfill, prometheus
+from tests.monitoring import backfill, fetch, prometheus
 from tests.programs import eventually, free_port
 
 NOW, LAST_S, WEEK = 1_700_611_200, 600, 7 * 86400
@@ -46,6 +47,8 @@ def stored():
             if n == 2 and ts % 600 < 300:
                 yield f"sometimes{{{target}}} 1 {ts}"
         yield f'inf{{host="h1",path="a\\\\b\\"é"}} 85 {ts}'
+        for cluster, host in ("prod", "h1"), ("staging", "h2"):
+            yield f'shared{{host="{host}",cluster="{cluster}"}} {85 if ts in HOT else 40} {ts}'
         yield f'foreign{{host="elsewhere"}} 85 {ts}'
         yield f'unlisted{{service="web",host="h0",pod="web-9"}} 1 {ts}'
     yield from (f'wide{{host="h0",n="{n}"}} 1 {NOW}' for n in range(300))
@@ -89,12 +92,17 @@ def points_in(found, *fields):
 
 
 @pytest.fixture
-def command(tmp_path, monkeypatch, capsys):
+def settings():
+    return {}
+
+
+@pytest.fixture
+def command(tmp_path, monkeypatch, capsys, settings):
     """Runs it at the time `NOW`, with a stand-in for the cluster. Returns its status, output and errors."""
 
     async def request(method, path, **_):
         if (method, path) == ("GET", "/v1/settings"):
-            return b"{}"
+            return json.dumps(settings).encode()
         assert (method, path) == ("GET", "/v1/replay/world")
         return World.of(parse_policy(policy({"metric": "celsius"}, above=90)), FLEET).pack()
 
@@ -240,6 +248,48 @@ def test_it_finds_the_host_that_only_the_candidate_drains(server, command, candi
 
     assert found["differences"] == [{"kind": "drain_host", "target": "h1", "current": 0, "candidate": 1}]
     assert (status, found["no_samples"], found["doubts"], found["seconds"]) == (0, [], [], LAST_S)
+
+
+@pytest.mark.parametrize("signal", [{"metric": "shared"}, {"query": "max by (host) (shared)"}])
+@pytest.mark.parametrize(("match", "drained"), [(None, ["h1", "h2"]), ("cluster=prod", ["h1"])])
+def test_it_reads_only_the_series_that_the_match_setting_chooses(
+    server, command, settings, signal, match, drained
+):
+    settings["match"] = {"value": match and site_match.checked(match)}
+    found = json.loads(command(server, policy(signal), "--json")[1])
+
+    assert sorted(difference["target"] for difference in found["differences"]) == drained
+
+
+@contextmanager
+def front_of(server):
+    """It passes only GETs of 8 KiB with the right header, and its refusals quote the headers."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            is_allowed = self.headers["X-Scope-OrgID"] == "hunter2" and len(self.path) < 8192
+            body = fetch(server + self.path) if is_allowed else str(self.headers).encode()
+            self.send_response_only(200 if is_allowed else 401)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as front:
+        threading.Thread(target=front.serve_forever, args=[0.01]).start()
+        try:
+            yield f"http://127.0.0.1:{front.server_port}"
+        finally:
+            front.shutdown()
+
+
+def test_a_long_query_passes_a_front_that_wants_a_header_which_no_error_shows(server, command):
+    terms = " + ".join(f'shared{{cluster="prod",job!="number-{n}"}}' for n in range(8))
+    candidate = policy({"query": f"max by (host) ({terms}) / 8", "every_s": 60})
+    with front_of(server) as front:
+        output = command(f"{front}?header.X-Scope-OrgID=hunter2", candidate, "--json")[1]
+        status, _, errors = command(f"{front}?header.X-Scope-OrgID=hunter3", candidate)
+
+    assert [difference["target"] for difference in json.loads(output)["differences"]] == ["h1"]
+    assert status == 1 and "401" in errors and "hunter3" not in errors
 
 
 def test_the_policy_in_force_is_no_different_from_itself(server, command):

@@ -10,7 +10,7 @@ from yarl import URL
 from galewatch.actuators.http import Caller
 from galewatch.actuators.prometheus import QUERY_BYTES_MAX
 from galewatch.errors import InvalidInput
-from galewatch.evidence.clusters import MIXED
+from galewatch.evidence.clusters import HIDDEN_CLUSTER, SEVERAL
 from galewatch.evidence.sums import LIVE_SERIES
 from galewatch.gateway.api import promql
 from galewatch.ingest.queries import elements_of
@@ -84,7 +84,7 @@ def test_an_error_keeps_its_cause_although_the_server_first_quotes_the_query(ser
 
 
 def test_two_clusters_under_a_sum_are_seen(server):
-    assert ask(server, of_host("sum by (host) (shared)")).mark == MIXED
+    assert ask(server, of_host("sum by (host) (shared)")).labels[HIDDEN_CLUSTER] == SEVERAL
 
 
 def test_the_labels_of_a_metrics_type_part_no_value_from_its_date():

@@ -1,5 +1,6 @@
 """No action rests on another cluster's series, however they come. Each cluster here has a host `h0`."""
 
+import contextlib
 import json
 import math
 import random
@@ -8,7 +9,7 @@ from datetime import UTC, datetime
 import pytest
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.clusters import MIXED, OWN, mark_of
+from galewatch.evidence.clusters import HIDDEN_CLUSTER, SEVERAL, THE_MATCHED
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.sums import LIVE_SERIES
 from galewatch.gate import records
@@ -19,7 +20,7 @@ from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
-from galewatch.ingest.scrape_dates import Measurement, Query
+from galewatch.ingest.scrape_dates import AllEnded, Measurement, Query
 from galewatch.ingest.series import SeriesReader
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.rounds import ends_round
@@ -41,8 +42,8 @@ ROUTES = "remote write", "otlp", "alerts", "query"
 
 
 class TwoClusters(Site):
-    def __init__(self, route):
-        super().__init__(POLICY % (", query: errors" * (route == "query")) + DRAINS)
+    def __init__(self, route, policy=POLICY + DRAINS):
+        super().__init__(policy.replace("%s", ", query: errors" * (route == "query")))
         self.route, self.match = route, ()
 
     def name_own(self, text):
@@ -129,6 +130,50 @@ def test_a_match_that_names_both_makes_both_the_sites_own():
     assert list(site.acted()) == ["drain h0"] and not site.is_paging
 
 
+GUARDED = """
+scrape_interval_s: 5
+unknown_after_s: 30
+signals: {errors: {of: host%s}, load: {of: host}}
+conditions:
+  bad: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}
+  busy: {signal: load, fires: {above: 0.5}, clears: {below: 0.5}}
+actions:
+  drain: {target: host, when: [{condition: bad, is: firing}]}
+  undrain: {target: host, undoes: drain, when: [{condition: bad, is: clear}, {condition: busy, is: clear}]}
+rules: {hold_down: {type: hold_down, seconds: 0}}
+"""
+
+
+@pytest.mark.parametrize("route", ["remote write", "otlp", "query"])
+def test_an_undo_rests_on_no_premise_that_only_the_other_cluster_has_shown(route):
+    def rounds(times, cluster_of_load):
+        for _ in range(times):
+            site.scrape(1, (of("prod"), 0))
+            site.scrape(1, (of(cluster_of_load), 0), signal="load")
+
+    site = TwoClusters(route, GUARDED)
+    site.scrape(8, (of("prod"), 1))
+    rounds(20, "staging")
+    assert list(site.acted()) == ["drain h0"] and site.is_paging
+    site.name_own("cluster=prod")
+    rounds(20, "staging")
+    assert list(site.acted()) == ["drain h0"]
+    rounds(20, "prod")
+    assert list(site.acted()) == ["drain h0", "undrain h0"] and not site.is_paging
+
+
+def test_an_undo_that_waits_pages_although_a_match_is_set():
+    site = TwoClusters("remote write")
+    site.scrape(8, (of("prod"), 1))
+    site.name_own("env=live")
+    site.scrape(1, (of("staging"), 0))
+    site.scrape(30, (of("prod"), 0))
+    assert list(site.acted()) == ["drain h0"] and site.is_paging
+    site.name_own("cluster=prod")
+    site.scrape(8, (of("prod"), 0))
+    assert list(site.acted()) == ["drain h0", "undrain h0"] and not site.is_paging
+
+
 def test_a_gate_that_restarts_remembers_a_cluster_that_has_fallen_silent():
     site = TwoClusters("remote write")
     site.scrape(1, (of("prod"), 0))
@@ -200,6 +245,11 @@ def ask(tmp_path_factory):
             history[f'errors{{host="{host}",cluster="{cluster}"}}'] = [value] * 9
             history[f'of_pod{{pod="{cluster}-{host}",cluster="{cluster}"}}'] = [value] * 9
             history[f'about{{pod="{cluster}-{host}",host="{host}",cluster="{cluster}"}}'] = [1] * 9
+    history['ours_ends{host="h0",cluster="prod"}'] = [1] * 8
+    history['ours_ends{host="h0",cluster="staging"}'] = [None] * 30 + [0] * 30
+    history['theirs_is_bad{host="h0",cluster="staging"}'] = [1] * 60
+    history['theirs_is_bad{host="h0",cluster="prod"}'] = [None] * 9 + [0] * 51
+    history['ours_is_bad{host="h0",cluster="prod"}'] = [1] * 30 + [0] * 30
     with serving(tmp_path_factory.mktemp("prometheus"), history) as ask:
         yield ask
 
@@ -216,10 +266,65 @@ def ask(tmp_path_factory):
 def test_an_element_that_mixes_clusters_has_no_value_until_the_match_limits_its_query(ask, text):
     def answer(*match):
         measured = measure(ask, Query(text, 15, 120, None, match=match), START + 100)
-        return {m.labels["host"]: (None if math.isnan(m.value) else m.value, m.mark) for m in measured}
+        return {
+            m.labels["host"]: (None if math.isnan(m.value) else m.value, m.labels[HIDDEN_CLUSTER])
+            for m in measured
+        }
 
-    assert answer() == {"h0": (None, MIXED), "h1": (1, mark_of("prod")), "h2": (7, mark_of("staging"))}
-    assert answer("cluster=prod") == {"h0": (1, OWN), "h1": (1, OWN)}
+    assert answer() == {"h0": (None, SEVERAL), "h1": (1, "prod"), "h2": (7, "staging")}
+    assert answer("cluster=prod") == {"h0": (1, THE_MATCHED), "h1": (1, THE_MATCHED)}
+
+
+class Summing(TwoClusters):
+    """Its query drops the cluster's label, and a real Prometheus answers it."""
+
+    def __init__(self, ask, metric):
+        policy = POLICY.replace("%s", f", query: sum by (host) ({metric})").replace(": 30", ": 60")
+        super().__init__("remote write", policy + DRAINS)
+        self._ask, self._shift, self._asked = ask, self.time - START, 0
+
+    def ask_until(self, scrape):
+        while self._asked < scrape:
+            self._asked += 1
+            self.run_until(now := self._shift + START + 15 * self._asked + 1)
+            query = Query.all_of(self.policy_in_force, self.match)["errors"]
+            measured = []
+            with contextlib.suppress(AllEnded):
+                measured = measure(self._ask, query, now - self._shift)
+            for measurement in measured:
+                measurement.ts += self._shift
+            reader = SeriesReader(self.policy_in_force, Directory(), match=self.match)
+            self.send_rows(decode_answer("errors", measured, reader, now).rows(self.series, Directory()))
+
+
+def test_the_other_clusters_healthy_sum_is_no_recovery_of_a_host_that_has_fallen_silent(ask):
+    site = Summing(ask, "ours_ends")
+    site.ask_until(50)
+    assert list(site.acted()) == ["drain h0"] and site.is_paging
+    site.name_own("cluster=prod")
+    site.scrape(1, (of("prod"), 0), signal="load")
+    site.ask_until(59)
+    assert list(site.acted()) == ["drain h0"]
+
+
+@pytest.mark.parametrize("named_at", [6, 9])
+def test_the_other_clusters_bad_sum_drains_nothing_when_the_own_is_first_heard(ask, named_at):
+    site = Summing(ask, "theirs_is_bad")
+    site.scrape(1, (of("prod"), 0), signal="load")
+    site.ask_until(named_at - 1)
+    site.name_own("cluster=prod")
+    site.ask_until(30)
+    assert not site.acted() and not site.is_paging
+
+
+def test_the_own_clusters_bad_sum_is_acted_on_and_undone_once_it_is_named(ask):
+    site = Summing(ask, "ours_is_bad")
+    site.scrape(1, (of("staging"), 0), signal="load")
+    site.ask_until(10)
+    assert not site.acted() and site.is_paging
+    site.name_own("cluster=prod")
+    site.ask_until(50)
+    assert list(site.acted()) == ["drain h0", "undrain h0"] and not site.is_paging
 
 
 def test_a_query_that_keeps_the_label_is_asked_nothing_more(ask):

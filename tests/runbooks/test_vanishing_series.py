@@ -4,10 +4,12 @@ A real Prometheus answers. A server that lags is one that is asked about an earl
 """
 
 import random
+from importlib.resources import files
 from itertools import accumulate
 
 import pytest
 
+from galewatch.policy.parse import parse_policy
 from tests.runbooks.asking import POLICY, serving, states
 
 SCRAPES, SEEDS = 64, range(24)
@@ -47,9 +49,13 @@ def ask(tmp_path_factory):
         'grown{host="h0",disk="a"}': bad + [0] * 48,
         'grown{host="h0",disk="b"}': [None] * 12 + [100] * 12,
     }
+    history |= {'both{host="h0",disk="a"}': bad, 'both{host="h0",disk="b"}': bad + [100] * 28 + [0] * 20}
     history |= {'back{host="h0",disk="a"}': bad + [None] * 28 + [0] * 20, 'back{host="h0",disk="b"}': good}
     history |= {'fault{host="h0",why="x"}': [None] * 8 + [100] * 8, 'present{host="h0"}': good}
     history |= {'load{host="h0"}': bad + [0] * 48, 'load{host="h1"}': good, 'load{host="h2"}': [0] * 16}
+    for exporter, values in ("old", bad), ("new", [None] * 14 + [100] * 26 + [0] * 24):
+        labels = f'exported_node="h0",node="of-{exporter}",instance="{exporter}:8080",status="true"'
+        history[f'kube_node_status_condition{{{labels},condition="KernelDeadlock"}}'] = values
     with serving(tmp_path_factory.mktemp("prometheus"), history) as ask:
         yield ask
 
@@ -68,12 +74,26 @@ def test_a_sum_fires_on_three_bad_scrapes_alone_and_clears_only_if_its_bad_serie
     ("text", "ends"),
     [
         ("sum by (host) (grown)", "unknown"),
+        ("sum by (host) (both)", "unknown"),
         ("sum by (host) (back)", "clear"),
         ("max by (host) (fault or 0 * present)", "clear"),
         ('sum by (host) (load{host="h0"}) - scalar(min(load))', "clear"),
     ],
-    ids=["a bad series comes later", "it returns", "`or` bridges its end", "another host leaves a yardstick"],
+    ids=[
+        "a bad series comes later",
+        "the other bad series recovers",
+        "it returns",
+        "`or` bridges its end",
+        "another host leaves a yardstick",
+    ],
 )
 def test_only_a_hosts_own_series_that_are_meant_to_last_are_awaited(ask, text, ends):
     found = states(ask, text, 15 * SCRAPES)
     assert "firing" in found and found[-1] == ends
+
+
+def test_the_starters_node_recovers_after_its_exporter_was_replaced_while_it_was_bad(ask):
+    """A drain may evict kube-state-metrics, whose old and new pods are then both scraped for a while."""
+    starter = parse_policy((files("galewatch.policy") / "starter.yaml").read_bytes())
+    found = states(ask, starter.signals["kernel_problem"].query, 15 * SCRAPES)
+    assert "firing" in found and found[-1] == "clear"

@@ -1,5 +1,5 @@
-"""A real cluster reads a real VictoriaMetrics that answers as of 10 s ago, holds two clusters, and stands
-behind a front that wants a tenant's header. The scenes run side by side, each on its own subject."""
+"""A real cluster reads a real VictoriaMetrics that answers as of 10 s ago and holds two clusters. Its front
+wants a tenant's header, and passes only GETs of 8 KiB. Each scene has a subject of its own."""
 
 import threading
 import time
@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from galewatch.evidence.sums import SERIES_IN_RANGE
 from tests.cluster import running_cluster, small_inventory, webhook
 from tests.ingest.decoding import STALE, write_request
 from tests.monitoring import fetch, victoria_metrics
@@ -19,22 +20,27 @@ format: 1
 unknown_after_s: 30
 signals:
   sectors: {of: host, query: sum by (host) (sectors), every_s: 1}
-  raid: {of: host, query: raid_failed or 0 * raid_present, every_s: 1}
+  raid: {of: host, query: 'raid_failed or 0 * raid_present', every_s: 1}
+  long: {of: host, query: '%s', every_s: 1}
   errors: {of: instance, query: errors, every_s: 1}
 conditions:
   worn: {signal: sectors, fires: {above: 10}, clears: {below: 1}}
   degraded: {signal: raid, fires: {above: 0.5}, clears: {below: 0.5}}
+  high: {signal: long, fires: {above: 0.5}, clears: {below: 0.5}}
   failing: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}
 actions:
   replace: {target: host, stays_in_service: true, when: [{condition: worn, is: firing}]}
   replaced: {target: host, undoes: replace, when: [{condition: worn, is: clear}]}
   rebuild: {target: host, stays_in_service: true, when: [{condition: degraded, is: firing}]}
   rebuilt: {target: host, undoes: rebuild, when: [{condition: degraded, is: clear}]}
+  lower: {target: host, stays_in_service: true, when: [{condition: high, is: firing}]}
+  lowered: {target: host, undoes: lower, when: [{condition: high, is: clear}]}
   restart: {target: service, when: [{condition: failing, is: firing}]}
 rules:
   hold_down: {type: hold_down, seconds: 0}
   all_at_once: {type: budget, action: replace, per: fleet, share: 1}
 """
+LONG_QUERY = "max by (host) (" + " + ".join(f'level{{job!="number-{n}"}}' for n in range(8)) + ")"
 
 
 @contextmanager
@@ -42,7 +48,9 @@ def front_of(address):
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             status, body = 401, b"no org id"
-            if self.headers["X-Scope-OrgID"] == "team-a":
+            if len(self.path) > 8192:
+                status, body = 414, b""
+            elif self.headers["X-Scope-OrgID"] == "team-a":
                 try:
                     status, body = 200, fetch(f"http://{address}{self.path}")
                 except urllib.error.HTTPError as error:
@@ -65,7 +73,7 @@ def front_of(address):
 
 class Stack:
     def __init__(self, folder, running):
-        (folder / "policy.yaml").write_text(POLICY)
+        (folder / "policy.yaml").write_text(POLICY % LONG_QUERY)
         inventory, self.values, self._lock = small_inventory(), {}, threading.Lock()
         pod = {"id": "shop/web-0", "host": "h9", "aliases": ["10.8.0.9:80"]}
         inventory["services"].append(
@@ -99,6 +107,21 @@ class Stack:
     def ran(self, target):
         return [action["kind"] for action in self.target.executed if action["target"] == target]
 
+    def wait_for_count(self, host, count):
+        """Waits for a new sum of a host's sectors that rests on this many series."""
+        head = self.cluster.json("GET", "/v1/head")["position"]
+
+        def counts():
+            events = [
+                line.get("event", {}) for line in self.cluster.lines(f"/v1/log?from={head}&limit=100000")
+            ]
+            sums = [
+                event for event in events if (event.get("signal"), event.get("host")) == ("sectors", host)
+            ]
+            return [event["labels"][SERIES_IN_RANGE] for event in sums]
+
+        eventually(lambda: str(count) in counts(), f"a sum of {count} series on {host}")
+
     def page(self, key):
         pages = self.cluster.json("GET", "/v1/overview")["pages"]
         return next((page["summary"] for page in pages if page["key"] == key and not page["resolved"]), "")
@@ -119,25 +142,41 @@ def test_only_this_clusters_faults_are_acted_on_and_only_true_recoveries_are_und
         stack.exports("sectors", 0, host=host, disk="b")
     stack.exports("raid_present", 1, host="h5")
     stack.exports("raid_failed", 1, host="h5")
+    stack.exports("level", 1, host="h6")
+    stack.exports("raid_present", 1, host="h7")
+    stack.exports("sectors", 50, host="h8", instance="old")
     stack.exports("errors", 1, namespace="shop", service="web-http", node="h9", instance="10.8.0.9:80")
     stack.exports("errors", 0, namespace="shop", pod="typo-0")
     stack.set("prometheus", f"{stack.front}?header.X-Scope-OrgID=team-a")
 
-    for kind, target in ("replace", "h3"), ("replace", "h4"), ("rebuild", "h5"), ("restart", "shop/web"):
+    for host in "h3", "h4", "h8":
+        stack.cluster.decided("replace", host)
+    for kind, target in ("rebuild", "h5"), ("restart", "shop/web"), ("lower", "h6"):
         stack.cluster.decided(kind, target)
     stack.exports("sectors", STALE, host="h3", disk="a")
-    stack.exports("sectors", 0, host="h4", disk="a")
     stack.exports("raid_failed", STALE, host="h5")
+    stack.exports("level", STALE, host="h6")  # Only its namesake in the other cluster is left.
+    stack.exports("level", 0, "staging", host="h6")
+    stack.exports("level", 1, "staging", host="h7")
+    stack.exports("sectors", 50, host="h8", instance="new")  # Its exporter is replaced, with an overlap.
+    stack.exports("sectors", 0, host="h4", disk="a")
+    stack.wait_for_count("h8", 2)
+    stack.exports("sectors", STALE, host="h8", instance="old")
+    stack.wait_for_count("h8", 1)
+    stack.exports("sectors", 0, host="h8", instance="new")
+    stack.cluster.decided("lower", "h7", "no_action")
     assert "settings set match" in eventually(lambda: stack.page("two_clusters"), "the page")
     assert stack.ran("h1") == stack.ran("h2") == []
 
     stack.set("match", "cluster=prod")
-    for kind, target in ("replace", "h2"), ("replaced", "h4"), ("rebuilt", "h5"):
+    stack.exports("level", 0, host="h7")
+    for kind, target in ("replace", "h2"), ("replaced", "h4"), ("rebuilt", "h5"), ("replaced", "h8"):
         stack.cluster.decided(kind, target)
     assert "h3" in eventually(lambda: stack.page("lost sectors"), "the page for the vanished disk")
+    assert "h6" in eventually(lambda: stack.page("lost long"), "the page for the silent host")
     assert "shop/typo-0" in eventually(
         lambda: stack.page("unmatched errors"), "the page for the unlisted pod"
     )
     eventually(lambda: not stack.page("two_clusters"), "the page to resolve")
-    assert (stack.ran("h1"), stack.ran("h3")) == ([], ["replace"])
+    assert [stack.ran(host) for host in ("h1", "h3", "h6", "h7")] == [[], ["replace"], ["lower"], []]
     assert "team-a" not in str(stack.cluster.lines("/v1/log?limit=100000"))

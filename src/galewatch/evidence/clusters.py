@@ -8,7 +8,6 @@ out other clusters' series, and add `OWN` to the marks of the rest.
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache
-from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +26,10 @@ OWN = 1 << 15
 """The `match` setting names the row's cluster. Alone, it marks a query's element with no such label."""
 MIXED = OWN - 1
 """The mark of a query's element that rests on the series of several clusters."""
+HIDDEN_CLUSTER = "galewatch_cluster"
+"""The label that names the cluster behind a query's element, if the query itself drops that name."""
+THE_MATCHED, SEVERAL = "(matched)", "(several)"
+"""That label's values for series that the `match` setting chose, and for those of several clusters."""
 BECAUSE = "its series come from two clusters, and one of them may be another's: see the page `two_clusters`"
 
 Marks = tuple[int, ...]
@@ -51,7 +54,14 @@ def cluster_of(labels: Mapping[str, str]) -> str:
     return next(filter(None, map(labels.get, CLUSTER_LABELS)), "")
 
 
+def cluster_behind(labels: Mapping[str, str]) -> str:
+    """Like `cluster_of`, but it also knows the cluster that a query has hidden."""
+    return cluster_of(labels) or labels.get(HIDDEN_CLUSTER, "")
+
+
 def mark_of(cluster: str) -> int:
+    if cluster in (THE_MATCHED, SEVERAL):
+        return OWN if cluster == THE_MATCHED else MIXED
     return xxhash.xxh32_intdigest(cluster.encode(errors="replace")) % (MIXED - 1) + 1
 
 
@@ -118,24 +128,34 @@ class Clusters:
         """
         if series not in self.contested:
             return False
-        own = {mark & ~OWN for mark in self._marks_of(self._series_of_subject(series)) if mark & OWN}
-        marks = self.marks.get(series, ())
-        is_vouched_for = not marks or marks[-1] >= OWN
+        own = {mark for mark in self._marks_of(self._series_of_subject(series)) if mark & OWN}
         return not own or any(
-            mark_of(cluster) not in own if cluster else not is_vouched_for
+            mark_of(cluster) | OWN not in own if cluster else not self._is_vouched_for(series)
             for cluster in self._firing_clusters(series)
         )
 
+    def _is_vouched_for(self, series: int) -> bool:
+        """Whether a series has named no cluster, or has been heard under a `match` that names one."""
+        return max(self.marks.get(series, (OWN,))) >= OWN
+
     def bear_on(self, need: Need) -> bool:
-        """Whether the need reads a series that is in doubt. An undo waits for every cluster's series that
-        has fired to recover, so it is right whichever cluster is the site's own."""
-        world = self._seen.world
-        if not self.contested or (action := world.policy.actions[need.kind]).undoes:
+        """Whether the need reads a series that is in doubt, or rests on another cluster's good health."""
+        if not self.contested:
             return False
-        read = (
-            world.series_about(signal, action.target, need.target) for signal in world.signals_of(need.kind)
+        world, policy = self._seen.world, self._seen.world.policy
+        action = policy.actions[need.kind]
+        must_be_clear = {
+            policy.conditions[name].signal
+            for premise in action.when
+            if premise.state == "clear"
+            for name in policy.members(premise.condition)
+        }
+        return any(
+            self.is_in_doubt(series) or (signal in must_be_clear and not self._is_vouched_for(series))
+            for signal in world.signals_of(need.kind)
+            for series in world.series_about(signal, action.target, need.target)
+            if series in self.contested
         )
-        return any(map(self.is_in_doubt, chain.from_iterable(read)))
 
     def targets_in_doubt(self, owns: Callable[[Need], bool]) -> list[Doubt]:
         """Returns the first few, among those whose needs the caller `owns`."""
@@ -154,7 +174,7 @@ class Clusters:
                 seen.labels.get(series, ()), table, seen.tables.slots.item(series), seen.time
             ):
                 if variant.reading.state is State.FIRING:
-                    yield cluster_of(variant.labels or {})
+                    yield cluster_behind(variant.labels or {})
 
     def _series_of_subject(self, series: int) -> list[int]:
         world = self._seen.world

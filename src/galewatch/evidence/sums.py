@@ -1,28 +1,38 @@
-"""Keeps a host's sum from reading healthy because its bad series has vanished.
+"""Keeps a query's sum from reading healthy because its bad series has vanished.
 
-A sum falls just the same whether a disk has recovered or is no longer exported. So an element of a host's
-query says in its labels how many series lie under it, and the fold keeps those labels with a variant that has
-fired. Until that has cleared, a value that rests on fewer series is passed over, as if the answer lacked it.
+A sum falls just the same whether a disk has recovered or is no longer exported, and whether it is this
+cluster's or a namesake's. So an element says in its labels what it rests on: how many of a host's series,
+and which cluster's. The fold keeps those labels with a variant that has fired. Until that has cleared, a good
+value that rests on fewer series, or on another cluster's, is passed over as if the answer lacked it.
 """
 
 from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
+from galewatch.evidence.clusters import HIDDEN_CLUSTER, THE_MATCHED
 from galewatch.evidence.conditions.heirs import condition_of
+from galewatch.evidence.event import NO_INSTANCE
 from galewatch.evidence.frames.provenance import COUNTED
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import identity_of
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import OWES
 
+Key = tuple[int, int]
+"""A variant's identity, and its pod."""
+
 LIVE_SERIES = "galewatch_series"
 """The label that counts the series under an element which are still being scraped."""
 SERIES_IN_RANGE = "galewatch_series_in_range"
-"""The label that also counts those which have ended, and are still in the query's range."""
-COUNT_LABELS = LIVE_SERIES, SERIES_IN_RANGE
+"""The label that also counts those which have ended, and which the query still reads."""
+BASIS_LABELS = frozenset([LIVE_SERIES, SERIES_IN_RANGE, HIDDEN_CLUSTER])
+"""They say what an element rests on, and are no part of its identity."""
+_SERIES_LATELY = "galewatch_series_lately"
+"""The fold adds this to the labels that it keeps. It is `SERIES_IN_RANGE` of the latest bad value."""
 
 
 def rows_to_pass_over(
@@ -31,43 +41,54 @@ def rows_to_pass_over(
     """Yields those of these rows that must not count, each once `fold_to` has taken the fold up to it."""
     if samples.kinships is None:
         return
-    counted, unfolded = rows.start + np.flatnonzero(samples.kinships[rows] & COUNTED), set[int]()
+    counted, unfolded = rows.start + np.flatnonzero(samples.kinships[rows] & COUNTED), set[tuple[int, Key]]()
     for row, series in zip(counted.tolist(), samples.series[counted].tolist(), strict=True):
-        if series in unfolded or series in seen.labels:  # An earlier row may have made it fire.
+        key = _key_at(samples, row)
+        if (series, key) in unfolded or series in seen.labels:  # An earlier row may have made it fire.
             fold_to(row)
             unfolded.clear()
-        unfolded.add(series)
-        if series not in seen.labels or not (verdicts := _fires_again(seen, samples, row)):
+        unfolded.add((series, key))
+        kept = seen.labels.get(series, ())
+        place = next((n for n, labelled in enumerate(kept) if (labelled.identity, labelled.pod) == key), None)
+        if place is None or not (verdicts := _fires_again(seen, series, key, samples.value.item(row))):
             continue
-        live, awaited = _count_in(samples.labels_at(row), LIVE_SERIES), _series_awaited(seen, samples, row)
-        if live < awaited and not all(verdicts):
+        labels, while_bad = samples.labels_at(row), msgspec.msgpack.decode(kept[place].packed)
+        if not all(verdicts) and _lacks_bad_series(labels, while_bad):
             yield row
-        elif live > awaited and any(verdicts):  # A series that has come since may be the bad one now.
-            changes.keep_labels(samples, row)
+        elif any(verdicts):
+            packed = msgspec.msgpack.encode(_after_bad_value(while_bad, labels))
+            changes.labels[series] = (*kept[:place], replace(kept[place], packed=packed), *kept[place + 1 :])
 
 
-def _series_awaited(seen: Readings, samples: Samples, row: int) -> int:
-    """Returns how many series lay under this row's variant while it was bad, or 0 if no labels are kept."""
-    identity = _identity_at(samples, row)
-    kept = (
-        labelled
-        for labelled in seen.labels.get(samples.series.item(row), ())
-        if labelled.identity == identity
-    )
-    labels = [msgspec.msgpack.decode(labelled.packed) for labelled in kept]
-    return max((_count_in(found, name) for found in labels for name in COUNT_LABELS), default=0)
+def _lacks_bad_series(labels: Mapping[str, str], while_bad: Mapping[str, str]) -> bool:
+    """Whether a value rests on another cluster, or on fewer series than the first or the latest bad one did.
+
+    A count that rose and fell again between those two shows a series that another has replaced.
+    """
+    clusters = {labels.get(HIDDEN_CLUSTER), while_bad.get(HIDDEN_CLUSTER)} - {None, THE_MATCHED}
+    awaited = max(_count_in(while_bad, name) for name in (LIVE_SERIES, SERIES_IN_RANGE, _SERIES_LATELY))
+    return len(clusters) > 1 or _count_in(labels, LIVE_SERIES) < awaited
 
 
-def _fires_again(seen: Readings, samples: Samples, row: int) -> list[bool]:
-    """Says whether the row meets `fires`, for each condition to which its variant owes a healthy run."""
-    series, identity = samples.series.item(row), _identity_at(samples, row)
+def _after_bad_value(kept: dict[str, str], labels: Mapping[str, str]) -> dict[str, str]:
+    """Once the site's own series are bad, it no longer matters whose made the variant fire."""
+    if SERIES_IN_RANGE in labels:
+        kept[_SERIES_LATELY] = labels[SERIES_IN_RANGE]
+    if HIDDEN_CLUSTER in labels and (HIDDEN_CLUSTER not in kept or labels[HIDDEN_CLUSTER] == THE_MATCHED):
+        kept[HIDDEN_CLUSTER] = labels[HIDDEN_CLUSTER]
+    return kept
+
+
+def _fires_again(seen: Readings, series: int, key: Key, value: float) -> list[bool]:
+    """Says whether a value meets `fires`, for each condition to which its variant owes a healthy run."""
     slot, verdicts = seen.tables.slots.item(series), []
     for name, table in seen.tables.of_series(series).items():
         rows = table.copy_rows(np.array([slot]))
-        if ((identity_of(rows["variant"]) == identity) & (rows["flags"] & OWES != 0)).any():
+        is_variant = (identity_of(rows["variant"]) == key[0]) & (rows["pod"] == key[1])
+        if (is_variant & (rows["flags"] & OWES != 0)).any():
             rules = seen.world.policy.conditions[condition_of(name)].alternatives()
             rule = rules[table.choices.item(slot) if len(rules) > 1 else 0]
-            verdicts.append(rule.fires.met_by(samples.value.item(row)))
+            verdicts.append(rule.fires.met_by(value))
     return verdicts
 
 
@@ -76,5 +97,6 @@ def _count_in(labels: Mapping[str, str], name: str) -> int:
     return int(count) if count.isdecimal() and len(count) < 10 else 0
 
 
-def _identity_at(samples: Samples, row: int) -> int:
-    return 0 if samples.variants is None else identity_of(samples.variants.item(row))
+def _key_at(samples: Samples, row: int) -> Key:
+    variant, pod = (0 if column is None else column.item(row) for column in (samples.variants, samples.pods))
+    return identity_of(variant), 0 if pod == NO_INSTANCE else pod

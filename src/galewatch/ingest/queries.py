@@ -96,8 +96,6 @@ def decode_answer(
     keys = np.array([hash((QUERIES, signal, *one.labels.items())) for one in measured], np.int64)
     series, traits = reader.look_up(keys, times[:-1], values[:-1], read)
     traits["kinship"] |= provenance.of_spans(np.array([one.span_s for one in measured]))
-    marks = np.array([measurement.mark for measurement in measured], np.int64)
-    traits["cluster"] = np.where(traits["cluster"] == 0, marks, traits["cluster"])
     outcome = f"The query failed: {failure}" if failure else f"The answer has {len(measured):,} series"
     asked = labels_of(query) if query else {}
     series.append(collector.read(signal, asked, Origin.PLAIN, outcome, signals=[signal]))

@@ -29,8 +29,8 @@ import msgspec
 import promql_parser as ast
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.clusters import CLUSTER_LABELS, MIXED, OWN, mark_of
-from galewatch.evidence.sums import COUNT_LABELS, LIVE_SERIES, SERIES_IN_RANGE
+from galewatch.evidence.clusters import CLUSTER_LABELS, HIDDEN_CLUSTER, SEVERAL, THE_MATCHED, cluster_of
+from galewatch.evidence.sums import BASIS_LABELS, LIVE_SERIES, SERIES_IN_RANGE
 from galewatch.ingest.site_match import Match, names_cluster
 from galewatch.matchers import compiled
 from galewatch.policy.label_names import spelt
@@ -44,7 +44,7 @@ WHAT_TIME = f'label_replace(vector(time()),"{TAG}","{NOW}","","")'
 CLUSTERS, FROM, STAMP = "clusters", "from", "stamp"
 CLUSTERS_MAX = 16
 """If a query's series come from more, it is not asked which of them lie under each element."""
-_DOTTED = "galewatch_cluster"
+_DOTTED = "galewatch_dotted"
 """Stands for the cluster label whose name has dots, which servers disagree on how to write in `by`."""
 _OF_THE_LAST_SCRAPE = "", "irate", "idelta", "last_over_time"
 """Other functions spread a scrape over their range, whether or not its series goes on."""
@@ -82,13 +82,11 @@ class Measurement(msgspec.Struct, gc=False):
     """The query asks for this value to stand between rare samples."""
     is_stale: bool = False
     """Overdue series put it on another side of a threshold, so it is dated by those."""
-    mark: int = 0
-    """Its cluster's mark, if its labels no longer name that cluster."""
 
     @property
     def identity(self) -> frozenset[tuple[str, str]]:
         """What stays the same from one answer to the next."""
-        return frozenset([label for label in self.labels.items() if label[0] not in COUNT_LABELS])
+        return frozenset([label for label in self.labels.items() if label[0] not in BASIS_LABELS])
 
 
 class Query(NamedTuple):
@@ -198,8 +196,8 @@ class Query(NamedTuple):
             return
         if source in outline_of(self.own_text).needs.required():
             yield LIVE_SERIES, source.carried("sum", f"{_timestamps(source)}>bool time()-{self.awaited_s}")
-            if source.range_s:
-                yield SERIES_IN_RANGE, source.carried("sum", _series_of(source))
+            read = _series_of(source) if source.range_s else f"{_timestamps(source)}>bool 0"
+            yield SERIES_IN_RANGE, source.carried("sum", read)
 
     def _dropping(self, labels: Iterable[str]) -> list[tuple[int, Input]]:
         """Returns the numbered selectors whose series may differ in these labels, and share an element."""
@@ -232,7 +230,7 @@ class Query(NamedTuple):
         An element is left out if a series that it needs has ended, although a range still finds old samples.
         """
         outline, own = outline_of(self.own_text), list[Measurement]()
-        dates, mark = _Dates(dict), OWN * names_cluster(self.match)
+        dates = _Dates(dict)
         ignored = (NAME, *METADATA) if outline.ignores_names else METADATA
         # With no dates, only a whole scrape interval shows that a value is new. A constant is always new.
         span_s = self.assumed_scrape_s if outline.inputs is None else self.every_s / 2
@@ -242,9 +240,21 @@ class Query(NamedTuple):
                 dates[tag][_UNTAGGED.of(labels)] = value
             else:
                 labels = {name: text for name, text in labels.items() if name not in ignored}
-                own.append(Measurement(labels, value, asked_at, span_s, mark=mark))
-        if not (outline.inputs and dates):
-            return own
+                own.append(Measurement(labels, value, asked_at, span_s))
+        measured = self._dated(own, dates, asked_at) if outline.inputs and dates else own
+        origins = _Origins(outline.inputs or (), self._hidden_clusters(elements), dates)
+        counts, is_matched = _Counts(outline.inputs or (), self.host_labels, dates), names_cluster(self.match)
+        for measurement in measured:
+            labels = measurement.labels
+            cluster = THE_MATCHED if is_matched and not cluster_of(labels) else origins.of(labels)
+            labels |= counts.of(labels)
+            if cluster:
+                labels[HIDDEN_CLUSTER] = cluster
+            if cluster == SEVERAL:
+                measurement.value = math.nan
+        return measured
+
+    def _dated(self, own: list[Measurement], dates: _Dates, asked_at: float) -> list[Measurement]:
         answered_as_of = max(dates[NOW].values(), default=asked_at)
         if (lag_s := asked_at - answered_as_of) >= self.unknown_after_s:
             raise InvalidInput(f"its answer is {lag_s:.0f} s old. Check Prometheus's clock, and any cache")
@@ -252,49 +262,48 @@ class Query(NamedTuple):
         dated = [measurement for measurement in own if dating.date(measurement)]
         if own and not dated:
             raise AllEnded("all of its answer rests on series that Prometheus no longer scrapes")
-        if clusters := self._hidden_clusters(elements):
-            _mark_origins(dated, outline.inputs, clusters, dates)
-        _add_counts(dated, outline.inputs, self.host_labels, dates)
         return dated
 
 
-def _mark_origins(
-    measured: list[Measurement], inputs: Sequence[Input], clusters: list[tuple[str, str]], dates: _Dates
-) -> None:
-    """Marks each element with the cluster behind it. One that mixes several is nobody's, and has no value."""
-    marks = [mark_of(name) for _, name in clusters]
-    origins = [
-        (mark, source.grouping, found)
-        for place, mark in enumerate(marks)
-        for number, source in enumerate(inputs)
-        if (found := dates.get(f"{FROM} {place} {number}"))
-    ]
-    for measurement in measured:
-        own = {mark for mark, grouping, found in origins if grouping.of(measurement.labels) in found}
-        if len(own := own if origins else set(marks)) > 1:
-            measurement.mark, measurement.value = MIXED, math.nan
-        elif own:
-            measurement.mark = own.pop()
+class _Origins:
+    """Says which cluster lies behind each element of one answer, if the query has dropped its name."""
+
+    def __init__(self, inputs: Sequence[Input], clusters: list[tuple[str, str]], dates: _Dates) -> None:
+        self._names = {name for _, name in clusters}
+        self._found = [
+            (name, source.grouping, found)
+            for place, (_, name) in enumerate(clusters)
+            for number, source in enumerate(inputs)
+            if (found := dates.get(f"{FROM} {place} {number}"))
+        ]
+
+    def of(self, labels: dict[str, str]) -> str:
+        names = self._names
+        if self._found:
+            names = {name for name, grouping, found in self._found if grouping.of(labels) in found}
+        return SEVERAL if len(names) > 1 else min(names, default="")
 
 
-def _add_counts(
-    measured: list[Measurement], inputs: Sequence[Input], host_labels: frozenset[str], dates: _Dates
-) -> None:
-    """Labels each element with how many of its host's own series lie under it. A yardstick such as the
+class _Counts:
+    """Says how many of its host's own series lie under each element of one answer. A yardstick such as the
     fleet's average does not count, since other hosts may leave that."""
-    counted = [
-        (source.grouping, live, dates.get(f"{SERIES_IN_RANGE} {number}", live))
-        for number, source in enumerate(inputs)
-        if (live := dates.get(f"{LIVE_SERIES} {number}"))
-    ]
-    for measurement in measured if counted else ():
+
+    def __init__(self, inputs: Sequence[Input], host_labels: frozenset[str], dates: _Dates) -> None:
+        self._host_labels = host_labels
+        self._found = [
+            (source.grouping, live, dates[f"{SERIES_IN_RANGE} {number}"])
+            for number, source in enumerate(inputs)
+            if (live := dates.get(f"{LIVE_SERIES} {number}"))
+        ]
+
+    def of(self, labels: dict[str, str]) -> dict[str, str]:
         counts = [
             (live.get(key, 0.0), in_range.get(key, 0.0))
-            for grouping, live, in_range in counted
-            if not host_labels.isdisjoint(dict(key := grouping.of(measurement.labels)))
+            for grouping, live, in_range in self._found
+            if not self._host_labels.isdisjoint(dict(key := grouping.of(labels)))
         ]
-        for name, numbers in zip((LIVE_SERIES, SERIES_IN_RANGE), zip(*counts, strict=True), strict=False):
-            measurement.labels[name] = f"{sum(numbers):.0f}"
+        totals = [f"{sum(numbers):.0f}" for numbers in zip(*counts, strict=True)]
+        return dict(zip((LIVE_SERIES, SERIES_IN_RANGE), totals, strict=False))
 
 
 class _Dating:

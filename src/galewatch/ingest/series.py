@@ -20,14 +20,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.clusters import cluster_of
+from galewatch.evidence.clusters import cluster_behind
 from galewatch.evidence.event import Event
 from galewatch.evidence.facts.facts import rules_of
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.subject_tables import HASHER
 from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS, TargetNumbers, unscraped
 from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped, variant
-from galewatch.evidence.sums import COUNT_LABELS, LIVE_SERIES
+from galewatch.evidence.sums import BASIS_LABELS
 from galewatch.ingest import limits, site_match
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee
@@ -74,7 +74,7 @@ DISPUTED = 512
 ENDS_ONLY = 1024
 """It is a fact's copy for a subject that `up` has ruled out, and is stored only if it holds nothing back."""
 COUNTED = 1 << 14
-"""It is a query's element whose labels count the series under it."""
+"""It is a query's element whose labels say which series lie under it."""
 
 TRAITS = np.dtype(
     [
@@ -477,12 +477,8 @@ class SeriesReader:
     def _read_as(self, signal: str, record: _Record, sent: dict[str, str]) -> list[_Meaning]:
         """For one of the signals that read it. A fact that names two subjects has a meaning for each."""
         declared, of_point, version = self._signals[signal], record.of_point, record.version
-        is_counted = bool(declared.query) and LIVE_SERIES in sent
-        naming = (
-            {key: value for key, value in sent.items() if key not in COUNT_LABELS}
-            if is_counted
-            else dict(sent)
-        )
+        is_counted = bool(declared.query) and not BASIS_LABELS.isdisjoint(sent)
+        naming = {key: sent[key] for key in sent if key not in BASIS_LABELS} if is_counted else dict(sent)
         candidates = self._candidates(declared, naming, of_point) if declared.role == "fact" else {}
         named, reading = NOBODY, self._subjects.reading(naming, of_point)
         reading.ts = record.ts
@@ -533,7 +529,7 @@ class SeriesReader:
     ) -> tuple[Series, _Fields]:
         declared, (name, origin, text, of_point, scope, known, _, _) = self._signals[signal], record
         fields = _fields_of(record, sent, declared, self._targets)
-        fields.cluster = site_match.mark_under(self._match, cluster_of(sent))
+        fields.cluster = site_match.mark_under(self._match, cluster_behind(sent))
         if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
             fields.flags |= 0 if is_match else NO_MATCH

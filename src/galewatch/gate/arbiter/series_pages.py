@@ -2,7 +2,8 @@
 
 LOST = (
     "A series of {signal} on {subject} stopped reporting while it was firing. If its exporter has moved,"
-    " send `up`, or set `follow_exporters: always`"
+    " send `up`, or set `follow_exporters: always`. If it is gone for good, or lay under a query's sum and"
+    " will not return, retract it"
 )
 CROWDED = (
     "Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label differs on"
@@ -23,4 +24,9 @@ BEHIND = (
 UNHEARD = (
     "{subject} has sent no {signal} since an edit changed that signal, so its silence leads to no action."
     " It may be dead, or may not send the new series. If it is left out on purpose, this page ends in a day"
+)
+UNDO_IN_DOUBT = (
+    "The {kind} of {subject} waits, because its series come from two clusters. Name this one, as in"
+    " `galewatch settings set match cluster=prod`. If this one has nothing more to send, run"
+    " `galewatch act {kind} {subject}`"
 )

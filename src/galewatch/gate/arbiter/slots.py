@@ -14,7 +14,9 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.evidence import clusters
 from galewatch.evidence.premises import AGENT, Plan, Symptoms
+from galewatch.gate.arbiter import series_pages
 from galewatch.gate.arbiter.cases import (
     NO_CASE,
     Blocked,
@@ -130,6 +132,9 @@ class Slots:
             if not isinstance(case.state, LookAlike):
                 self._close(need, case, "no_action", because, grounds, rule="unless")
             case = Case(case.level, LookAlike())
+            if because == clusters.BECAUSE and self._actions[need.kind].undoes:
+                summary = series_pages.UNDO_IN_DOUBT.format(kind=need.kind, subject=need.target)
+                causes = [Cause("two_clusters", summary, {"target": need.target})]
         elif block := self._rules.at_commit(
             need, grounds.plan.params, self._ticket(case, grounds), grounds.plan.item
         ):
