@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from yarl import URL
 
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gateway.api import promql
@@ -68,11 +69,11 @@ def test_2202_a_querys_answers_count_against_the_version_that_was_running(slow_s
     query = Query('{__name__=~"errors.*"}', SCRAPE_S, 120, SCRAPE_S / 2)
 
     async def answer(value):
-        async def send_query(*_):
+        async def send_query(*_, **__):
             return [Element({"service": "web", "host": f"h{one}"}, (web.time, str(value))) for one in HOSTS]
 
         monkeypatch.setattr(promql, "send_query", send_query)
-        monkeypatch.setattr(promql, "credentials", mock.Mock())
+        monkeypatch.setattr(promql.credentials, "resolve", lambda *_: URL("http://127.0.0.1"))
         async with gateway() as client:
             store_in(web, client.app)
             await set_clock(web, client.app, slow_s)
