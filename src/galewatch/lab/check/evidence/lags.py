@@ -21,7 +21,7 @@ class Lag:
         """The series is behind up to this log time, and for as long as it is gaining."""
         self.least_s = 0
         """Its least lag lately, or 0 if none is remembered."""
-        self._is_gaining, self._since = False, 0
+        self._is_gaining, self._fell_at = False, 0
 
     def hear(self, time: float, lag_s: float, gap_s: float) -> bool:
         """Takes a sample that is `gap_s` newer than the last. Returns whether the wait has a new end."""
@@ -34,9 +34,9 @@ class Lag:
         falls, gains = not least_s or lag_s > least_s + allowed_s, lag_s < least_s - 1
         if not (falls or gains or (was_gaining and time > self.until)):
             return False
-        was_behind = was_gaining or time <= self.until
-        self._since = self._since if was_behind else math.ceil(time)
-        self._is_gaining = gains and was_behind and time >= self._since + 1
+        if falls or not (was_gaining or time <= self.until):
+            self._fell_at = math.ceil(time)
+        self._is_gaining = gains and time >= self._fell_at + 1
         self.least_s = math.floor(lag_s) if falls or gains else least_s
         self.until = math.floor(time + (LATE_S if self._is_gaining else max(LATE_S, gap_s)))
         return True
