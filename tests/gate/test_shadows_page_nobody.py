@@ -5,7 +5,8 @@ import random
 import pytest
 
 from galewatch.gate import records
-from tests.gate.rig import Rig, small_inventory
+from tests.gate.deploys.test_causes import DB, Shop
+from tests.gate.rig import Rig, refolded, small_inventory
 
 
 def fleet():
@@ -47,3 +48,29 @@ def test_a_page_follows_its_kinds_mode():
         assert not rig.record(records.SetMode("drain_host", mode)).error
         rig.wait(1)
         assert list(rig.pages) == ["protected drain_host"] * (mode != "shadow")
+
+
+def test_an_outage_pages_only_while_it_holds_back_a_real_rollback():
+    shop = Shop()
+    shop.record(records.SetMode("rollback_deploy", "shadow"))
+    shop.excuse("a0")
+    shop.fail_for(40, "a0")
+    assert not shop.pages
+    for mode in "live", "shadow", "live":
+        shop.record(records.SetMode("rollback_deploy", mode))
+        shop.fail_for(20, "a0")
+        shop.answer("a0", "nnn", DB)
+        shop.fail_for(20, "a0")
+        assert list(shop.pages) == ["outage dependency db"] * (mode == "live")
+    assert refolded(shop.entries, lambda: 5) == shop.gate.checkpoint()
+
+
+def test_telemetry_that_falls_silent_pages_though_every_kind_is_in_shadow():
+    rig = Rig(inventory=fleet())
+    for kind in rig.gate.arbiter.outline.policy.actions:
+        rig.record(records.SetMode(kind, "shadow"))
+    for number in range(1, 40):
+        (rig.fail if number == 1 else rig.heal)(f"h{number}")
+    for _ in range(20):
+        rig.wait(15)
+    assert {"blind hw_errors", "lost hw_errors"} & set(rig.pages)

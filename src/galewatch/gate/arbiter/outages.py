@@ -1,6 +1,7 @@
 """Deploys that the replicas have found innocent, and the outages that they blame instead.
 
-An *excuse* holds one service's rollback back. An *outage* is all excuses with one culprit, and has a page.
+An *excuse* holds one service's rollback back. An *outage* is all excuses with one culprit, and has a page
+unless all of them hold back only shadows.
 
     excuse:  stands ──two workers see the culprit well; the service stays well; a deploy; an hour──▶ ended
     outage:  open ──its last excuse ends──▶ idle ──a minute passes──▶ forgotten, and its page resolved
@@ -64,6 +65,8 @@ class Outage(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """When the first outage under that key did."""
     in_cycle: tuple[str, ...] = ()
     """The excused services that the culprit depends on in turn. Each is a source of the page."""
+    is_shadow: bool = False
+    """When it was last open, it held back no real rollback."""
 
 
 class Outages:
@@ -156,7 +159,8 @@ class Outages:
 
     def touch(self, service: str) -> bool:
         """Whether some outage's page covers the service."""
-        return any(self._outline.fleet.touches(outage.culprit, service) for outage in self._rows.values())
+        real = (outage for outage in self._rows.values() if not outage.is_shadow)
+        return any(self._outline.fleet.touches(outage.culprit, service) for outage in real)
 
     def review(self) -> None:
         """Call it about once a second."""
@@ -181,12 +185,21 @@ class Outages:
 
     def _page(self, outage: Outage) -> None:
         culprit, time = outage.culprit, self._clock.time
+        if not self._holds_back_a_real_rollback(culprit):
+            self._rows[_name(culprit)] = replace(outage, page_key="", is_shadow=True)
+            return self._pages.give(_source(culprit), [])
+        if outage.is_shadow:
+            self._rows[_name(culprit)] = outage = replace(outage, is_shadow=False)
         if outage.page_key or self._is_being_remedied(culprit) or self._is_named_already(culprit):
-            return
+            return None
         first = self._page_to_share(culprit)
         key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {_name(culprit)}", time)
         self._rows[_name(culprit)] = replace(outage, page_key=key, paged_at=paged_at)
         self._pages.give(_source(culprit), [self._cause(key, culprit, self._in_cycle(culprit))])
+
+    def _holds_back_a_real_rollback(self, culprit: Culprit) -> bool:
+        excuses = (self._standing(key, culprit) for key in self._excused[culprit])
+        return any(excuse and not self._targets.is_pretended(excuse) for excuse in excuses)
 
     def _page_cycles(self) -> None:
         """Names each deploy that may have broken its culprit, even one that is excused after the page."""
