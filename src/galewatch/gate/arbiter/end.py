@@ -159,6 +159,8 @@ class ArbiterEnd:
             controls.date_own_stop(chores.stop_seen_at)
         if controls.inherited_vetoes:
             self._page_inherited_vetoes()
+        if controls.forgotten_members:
+            self._page_forgotten_members()
         if not (controls.is_halted and controls.fails_while_halted) and self.arbiter.holds.expire():
             self._unsent.ordered = True
         if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
@@ -330,6 +332,15 @@ class ArbiterEnd:
             " `galewatch status` lists them. Release those whose targets have been repaired"
         )
         self.arbiter.pages.notify(Cause("inherited_vetoes", summary, {}))
+
+    def _page_forgotten_members(self) -> None:
+        names, self.memory.controls.forgotten_members = self.memory.controls.forgotten_members, ()
+        summary = (
+            f"An earlier release recovered this cluster from {', '.join(names)}, and did not record whether as"
+            " a drill. They are no longer stopped from here. If this cluster replaces them, wipe them or change"
+            " the actuator's credentials. If it is a drill, unset its actuators, pager and receivers"
+        )
+        self.arbiter.pages.notify(Cause("former_members", summary, {}))
 
     # Mishaps
 

@@ -79,6 +79,8 @@ class Controls(msgspec.Struct):
     """The position at which it began. Whoever saw only an earlier one does not know of the recovery."""
     former_members: tuple[Machine, ...] = ()
     """`NewGeneration.former_members` of the latest take-over that had any. A drill has none."""
+    forgotten_members: tuple[str, ...] = ()
+    """The former members that an upgrade has left for people to shut out, until a page has said so."""
     resumed_at: int = 0
     """The position at which actions were last resumed."""
     untagged_generation: int = 0

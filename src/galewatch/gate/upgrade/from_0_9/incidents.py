@@ -30,9 +30,3 @@ def keep_open_incidents(memory: dict[str, Any]) -> None:
                     "labels": page.get("labels", {}),
                     "due": float(memory["clock"].get("steady", 0)),
                 }
-
-
-def forget_former_members(memory: dict[str, Any]) -> None:
-    """Up to 0.9.0 a recovery did not record whether it was a drill, so it must stop no former members."""
-    for name in "former_members", "former_actuators", "taken_over":
-        memory["controls"].pop(name, None)
