@@ -33,8 +33,11 @@ These folders do not show that any later entry was committed. Those that they ho
 their members were cut off, the others may have given the same positions to other entries.
 If these are the last disks of three members that were ready, and not backups, they lack nothing."""
 _DRILL = """\
-This is a drill: its actuators, pager and receivers are unset, so it acts on nothing and pages nobody.
-To replace the original, run the same command with --take-over."""
+This is a drill: its actuators, pager, receivers and archive are unset, so it acts on nothing, pages nobody,
+and only reads what the original has archived. To replace the original, run the same command with --take-over."""
+_FROM_A_DRILL = """\
+These folders hold a drill's log, in which the actuators, pager, receivers and archive were unset, and they
+stay so. To keep the original's, recover from its backup, or from the drill's DATA/before-* folders."""
 
 
 def backup(
@@ -82,7 +85,7 @@ def recover(
         Option(
             "--take-over/--drill",
             help="Whether it replaces the original, or is a drill, which has no actuator, pager or receiver. "
-            "By default it is a drill if three or more log machines get new addresses.",
+            "By default it is a drill if three or more log machines get new addresses, or the data is a drill's.",
         ),
     ] = None,
     yes: Annotated[bool, Option("--yes", help="Accept the loss without being asked.")] = False,
@@ -99,10 +102,10 @@ def recover(
         machines = _machines(folder, old, node, logged, found)
         tls = old.tls or not all(machine.on_loopback for machine in machines)
         typer.echo(_report(found, machines, logged))
-        is_drill = bool(left_behind(found, machines)) if take_over is None else not take_over
-        if is_drill:
-            typer.echo(_DRILL)
-            logged.settings = {name: value for name, value in logged.settings.items() if not is_outlet(name)}
+        was_drill = bool(old.drill) and found.generation >= old.generation
+        is_drill = (was_drill or bool(left_behind(found, machines))) if take_over is None else not take_over
+        if is_drill or was_drill:
+            typer.echo(_DRILL if is_drill else _FROM_A_DRILL)
         if not yes:
             typer.confirm("Accept that loss, and rewrite the folder?", abort=True)
         if revoke_tokens is None and not yes:
@@ -112,11 +115,12 @@ def recover(
         is_kept = not revoke_tokens and operators_grant(former, old, found) is not None
         token = former if is_kept else secrets.token_urlsafe(32)
         chart = (Chart.of(machines) or msgspec.UNSET) if node else old.chart
-        cluster = msgspec.structs.replace(old, machines=machines, tls=tls, chart=chart, drill=msgspec.UNSET)
-        if is_drill:
-            cluster = msgspec.structs.replace(cluster, drill=True, actuator=None, pager=None)
+        cluster = msgspec.structs.replace(old, machines=machines, tls=tls, chart=chart)
+        cluster = _as_drill(cluster, found, logged) if is_drill else _as_take_over(cluster)
         new_authority = prepare_certificates(folder, cluster)
         cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
+    if is_drill:
+        logged.settings = {name: value for name, value in logged.settings.items() if not is_outlet(name)}
     for complaint in _gather_credentials(folder, paths, logged):
         typer.echo(complaint)
     typer.echo(f"Rewrote {folder} as generation {cluster.generation}. Start all five log machines from it.")
@@ -138,6 +142,19 @@ def recover(
     else:
         reach = "cannot reach the new ones" if new_authority else "stand down only if they reach a new one"
         typer.echo(f"Old machines {reach}. Keep them off, or change the actuator's credentials.")
+
+
+def _as_drill(cluster: Cluster, found: Salvage, logged: Logged) -> Cluster:
+    archives = found.ledger_at_end().archives
+    addresses = {archives.current, *archives.former, cluster.archive, logged.settings.get("archive")}
+    addresses.update(cluster.originals_archives or ())
+    return msgspec.structs.replace(
+        cluster, drill=True, actuator=None, pager=None, originals_archives=sorted(filter(None, addresses))
+    )
+
+
+def _as_take_over(cluster: Cluster) -> Cluster:
+    return msgspec.structs.replace(cluster, drill=msgspec.UNSET, originals_archives=msgspec.UNSET)
 
 
 def _load(folder: Path, remains: list[Remains]) -> Cluster:

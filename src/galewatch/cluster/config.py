@@ -187,6 +187,11 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Every page begins with it."""
     drill: bool | msgspec.UnsetType = msgspec.UNSET
     """`recover` began this generation as a drill."""
+    originals_archives: list[str] | msgspec.UnsetType = msgspec.UNSET
+    """A drill only reads these. The log cannot say so, since a member archives before it has read the log."""
+    alertname: Literal["shared", "per_page"] | msgspec.UnsetType = msgspec.UNSET
+    """How alerts are named for an Alertmanager whose receiver does not say. A cluster from 0.9.0 or earlier
+    lacks it, and keeps the shared name that its routes match."""
 
     def __post_init__(self) -> None:
         if not (self.token or self.token_digest):

@@ -55,8 +55,8 @@ def role_of(setting: SettingName) -> str:
 
 
 def is_outlet(setting: SettingName) -> bool:
-    """Whether the cluster acts or tells people through it."""
-    return role_of(setting) in ("actuator", "pager", "receiver")
+    """Whether the cluster writes to the world through it."""
+    return role_of(setting) in ("actuator", "pager", "receiver", "archive")
 
 
 def setting_digest(value: str | None) -> int:

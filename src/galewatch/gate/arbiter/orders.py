@@ -239,7 +239,7 @@ class Orders:
         cause = order.cause
         if order.purpose == "drill":
             self._begin_drill()
-            cause += ". It is a drill, so its actuators, pager and receivers were unset"
+            cause += ". It is a drill, so its actuators, pager, receivers and archive were unset"
         self.stop_unasked(f"generation {order.generation}", cause)
 
     def _begin_drill(self) -> None:

@@ -36,7 +36,7 @@ def snapshots_to_archive(seals: list[Seal]) -> list[str]:
 class Archiver:
     def __init__(self, site: Site, files: Files, log_client: LogClient) -> None:
         self._site, self._files, self._log = site, files, log_client
-        self._archive = Archive(Archives(), site.cluster.id, site.machine.name)
+        self._archive = Archive.of(site, Archives())
         self._archived: set[str] = set()
         """What this process has read back from the present archive. So a restart scrubs that too."""
         self._thread = ThreadPoolExecutor(1, "archive")
@@ -73,7 +73,7 @@ class Archiver:
     async def _current(self) -> Archive:
         archives = (await self._log.status()).archives
         if archives != self._archive.archives:
-            self._archive = Archive(archives, self._site.cluster.id, self._site.machine.name)
+            self._archive = Archive.of(self._site, archives)
             self._archived = set()
         return self._archive
 

@@ -5,6 +5,7 @@ Invariants:
   own disk, or a mount point without its mount, never passes for an archive.
 - A member removes its copy of something only after it has itself read the very same bytes back.
 - What an earlier archive holds stays readable, and is copied to the present one.
+- A drill writes nothing to its original's archives.
 - A note of a deletion proves no segment absent: a backup may have brought it back. Only a look does.
 
 Everything here blocks, for a limited time, so callers run it in threads. Every failure is `Unavailable`.
@@ -16,11 +17,12 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
+from galewatch.cluster.config import Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.log import segment
 from galewatch.log.archive import object_store
 from galewatch.log.archive.impatient_store import ImpatientStore
-from galewatch.log.archive.object_store import ObjectStore, check_address
+from galewatch.log.archive.object_store import ObjectStore, OriginalsStore, check_address
 from galewatch.log.archive_setting import Archives
 from galewatch.log.entries import Entry
 from galewatch.log.segment import Segment, Span
@@ -34,11 +36,17 @@ _SIGHTING_BYTES_MAX = 4096
 
 
 class Archive:
-    def __init__(self, archives: Archives, cluster: str, machine: str) -> None:
+    def __init__(self, archives: Archives, cluster: str, machine: str, originals: Sequence[str] = ()) -> None:
+        """`originals` are the addresses that a drill has from its original."""
         self.archives = archives
+        self._originals = originals
         self._cluster = cluster
         self._machine = machine
         self._stores: dict[str, ObjectStore] = {}
+
+    @classmethod
+    def of(cls, site: Site, archives: Archives) -> "Archive":
+        return cls(archives, site.cluster.id, site.machine.name, site.cluster.originals_archives or ())
 
     def create(self) -> None:
         self._current().create()
@@ -143,7 +151,7 @@ class Archive:
 
     def delete(self, marker: Segment) -> None:
         plain = marker._replace(digest="")
-        for store in map(self._store, self._relied_on):
+        for store in self._own_stores():
             # A move may have stored it under its plain name too, but so may another copy of the cluster.
             if (
                 marker.digest
@@ -155,7 +163,7 @@ class Archive:
 
     def announce_deletion(self, generation: int, index: int) -> None:
         """A backup's markers outlive their segments. This tells whoever restores it that none was lost."""
-        for store in map(self._store, self._relied_on):
+        for store in self._own_stores():
             _note_deletion(store, generation, index)
 
     def note_left_behind(self, generation: int, index: int) -> None:
@@ -218,6 +226,9 @@ class Archive:
         former = [] if archives.gathered else [one for one in self._former if one not in archives.drained]
         return [archives.current, *former] if archives.current and archives.created else former
 
+    def _own_stores(self) -> list[ObjectStore]:
+        return [self._store(address) for address in self._relied_on if address not in self._originals]
+
     @property
     def _addresses(self) -> list[str | None]:
         return [self.archives.current, *self._former]
@@ -273,8 +284,8 @@ class Archive:
 
     def _store(self, address: str) -> ObjectStore:
         if address not in self._stores:
-            store = object_store.connect(address, self._cluster, self._machine)
-            self._stores[address] = ImpatientStore(store, address)
+            store = ImpatientStore(object_store.connect(address, self._cluster, self._machine), address)
+            self._stores[address] = OriginalsStore(store, address) if address in self._originals else store
         return self._stores[address]
 
 

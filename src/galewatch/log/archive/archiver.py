@@ -108,7 +108,7 @@ class Archiver:
         self._loop = asyncio.get_running_loop()
         self._moving, self._gathering, self._looking_out = _Duty(), _Duty(), _Duty()
         self._deleting = _Duty()
-        self._archive = Archive(Archives(), site.cluster.id, site.machine.name)
+        self._archive = Archive.of(site, Archives())
         # Each zone keeps one segment more than the last, so one member uploads and the others only check.
         self._kept = settings.segments_kept + site.machine.zone
         self._checked_at = -math.inf
@@ -126,7 +126,7 @@ class Archiver:
             former, drained = [*archives.former, first], [*archives.drained, first]
             archives = msgspec.structs.replace(archives, former=former, drained=drained)
         if archives != self._archive.archives:
-            self._archive = Archive(archives, self._site.cluster.id, self._site.machine.name)
+            self._archive = Archive.of(self._site, archives)
             self._checked_at, self._ungathered = -math.inf, None
         return self._archive
 

@@ -45,6 +45,23 @@ class ObjectStore(Protocol):
         """The number of the file system that holds them, if one of this machine's does."""
 
 
+class OriginalsStore:
+    """The archive of a drill's original, which refuses every write."""
+
+    def __init__(self, store: ObjectStore, address: str) -> None:
+        self.size, self.read, self.device = store.size, store.read, store.device
+        self._refusal = f"{address} is the original's archive, which a drill only reads: set another"
+
+    def create(self) -> None:
+        raise Unavailable(self._refusal)
+
+    def put(self, name: str, data: bytes) -> None:
+        raise Unavailable(self._refusal)
+
+    def delete(self, name: str) -> None:
+        raise Unavailable(self._refusal)
+
+
 def connect(address: str, cluster: str, machine: str) -> ObjectStore:
     """`address` is a folder, `s3://BUCKET/PREFIX`, or `http(s)://HOST:PORT/BUCKET/PREFIX`."""
     return _Bucket(address, cluster) if "://" in address else _SharedFolder(Path(address) / cluster, machine)
