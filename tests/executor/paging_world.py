@@ -34,7 +34,9 @@ class Executor:
             machine=Machine(self.name, "localhost", 1, zone, True),
             folder=world.folder,
             data=data,
-            cluster=SimpleNamespace(id="c", name="", machines=[], generation=GENERATION),
+            cluster=SimpleNamespace(
+                id="c", name="", alertname="per_page", machines=[], generation=GENERATION
+            ),
         )
         self._settings = SimpleNamespace(pager="", receivers={}, console="https://console")
         self.is_cut_off, self.holds_groups, self.troubles, self._task = False, True, [], None

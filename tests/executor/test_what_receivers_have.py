@@ -101,6 +101,24 @@ def test_an_edited_receiver_gets_its_resolve_though_it_is_down_and_all_restart(w
     assert not world.open
 
 
+def test_alerts_under_both_names_are_resolved_after_a_receiver_has_changed_over(world):
+    def names():
+        return sorted(json.loads(labels)["alertname"].partition(" (")[0] for _, labels in world.open)
+
+    async def story():
+        world.set_receiver("peer", "peer", type="alertmanager", alertname="shared")
+        await stay_faulty(world, ["h0"], 10)
+        assert names() == ["GalewatchPage"]
+        world.set("receiver.peer", world.logged["receiver.peer"].replace("shared", "per_page"))
+        await stay_faulty(world, ["h0"], 10)
+        assert names() == ["GalewatchPage", f"GalewatchPage {KEY}"]
+        world.rig.heal("h0")
+        await world.wait(10)
+
+    world.run(story())
+    assert not world.open
+
+
 def test_an_incident_that_two_receivers_share_stays_open_for_the_last(world):
     async def story():
         for name in "a", "b":

@@ -1,6 +1,7 @@
 """What 0.9.0 had open at PagerDuty keeps its key after the upgrade, and is resolved under it."""
 
 import json
+import time
 
 import msgspec
 
@@ -8,7 +9,7 @@ from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.state.leftovers import UNRECORDED
 from galewatch.gate.state.memory import Memory
-from galewatch.gate.upgrade.from_0_9.incidents import forget_former_members, keep_open_incidents
+from galewatch.gate.upgrade.from_0_9.incidents import keep_open_incidents
 from tests.executor.receiver import page_key, running_receiver
 from tests.formats.fixtures import at_its_ports, expected, started, target_port
 from tests.gate.test_receivers import KEY, put, rig_with
@@ -46,21 +47,27 @@ def test_incidents_that_stood_are_not_opened_again_and_end_under_their_old_keys(
             cluster.json("POST", "/v1/settings", {"name": "receiver.duty", "value": narrowed})
             eventually(lambda: not incidents(), "every incident to be resolved")
 
+            # Routes and silences that were written for 0.9.0 match this exact name.
+            with running_receiver() as peer:
+                cluster.json("POST", "/v1/settings", {"name": "pager", "value": f"{peer.url}/api/v2/alerts"})
+                cluster.send([{"ts": time.time(), "signal": "deploy", "service": "s0"}])
 
-def test_a_resolve_that_was_owed_is_sent_once_and_no_former_member_is_stopped():
+                def alerts():
+                    return [alert["labels"] for batch in list(peer.taken) for alert in batch]
+
+                eventually(lambda: any("galewatch_cluster" in labels for labels in alerts()), "a new page")
+                assert {labels["alertname"] for labels in alerts()} == {"GalewatchPage"}
+
+
+def test_a_resolve_that_was_owed_is_sent_once():
     put(rig := rig_with(protected=True), "duty", type="pagerduty")
     memory = msgspec.to_builtins(rig.gate.memory, builtin_types=(bytes,))
     page = {"key": KEY, "summary": "", "details": {}, "steady": 0.0, "number": 1, "resolved": True}
     memory["pages"]["listed"] = {
         KEY: page | {"receivers": ["receiver.duty"], "unresolved": ["receiver.duty"]}
     }
-    memory["controls"]["former_members"] = [
-        {"name": "n1", "host": "a", "port": 1, "zone": 0, "holds_log": True}
-    ]
     keep_open_incidents(memory)
-    forget_former_members(memory)
     upgraded = msgspec.msgpack.decode(msgspec.msgpack.encode(memory), type=Memory)
-    assert not upgraded.controls.former_members
 
     rig.gate.memory.pages = upgraded.pages
     rig.gate = Gate(rig.gate.checkpoint())

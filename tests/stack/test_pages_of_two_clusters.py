@@ -20,6 +20,7 @@ actions:
 rules: {attempts: {type: rate, actions: [clean_disk], times: 1, per_s: 3600}}
 """
 ROUTING_KEYS = "direct", "forwarded"
+# The hosts are found by name in texts that hold a cluster's id, so no name may pass for hexadecimal digits.
 
 
 def incidents(events, routing_key):
@@ -38,7 +39,7 @@ def test_each_page_of_each_cluster_has_its_own_incident_and_a_shadow_has_none(tm
         def named(routing_key):
             texts = incidents(duty.taken, routing_key)
             return sorted(
-                max((h for h in ("db1", "db2", "db3") if h in text), default=text) for text in texts
+                max((h for h in ("pg1", "pg2", "pg3") if h in text), default=text) for text in texts
             )
 
         eventually(lambda: all(named(key) == list(hosts) for key in ROUTING_KEYS), f"incidents for {hosts}")
@@ -61,7 +62,7 @@ def test_each_page_of_each_cluster_has_its_own_incident_and_a_shadow_has_none(tm
             "peer": {"type": "alertmanager", "url": f"http://{peer}/api/v2/alerts"},
         }
         for cluster in east, west:
-            hosts = [{"id": f"db{number}", "rack": "r0", "protected": True} for number in (1, 2, 3)]
+            hosts = [{"id": f"pg{number}", "rack": "r0", "protected": True} for number in (1, 2, 3)]
             cluster.json("PATCH", "/v1/inventory", {"hosts": hosts})
             for name, receiver in receivers.items():
                 value = json.dumps(receiver | {"where": ["page=~protected|attempts"]})
@@ -74,12 +75,12 @@ def test_each_page_of_each_cluster_has_its_own_incident_and_a_shadow_has_none(tm
         east.json("POST", "/v1/mode", {"kind": "clean_disk", "mode": "shadow"})
         eventually(is_shadow_blocked, "the rate rule to block a shadow")
 
-        east.send(samples("hw_errors", 50, host="db1"))
-        west.send(samples("hw_errors", 50, host="db3"))
-        are_open("db1", "db3")
-        west.send(samples("hw_errors", 0, host="db3"))
-        are_open("db1")
-        east.send(samples("hw_errors", 50, host="db1") + samples("hw_errors", 50, host="db2"))
-        are_open("db2")
-        assert all("[the east] drain_host of db2" in incidents(duty.taken, key)[0] for key in ROUTING_KEYS)
+        east.send(samples("hw_errors", 50, host="pg1"))
+        west.send(samples("hw_errors", 50, host="pg3"))
+        are_open("pg1", "pg3")
+        west.send(samples("hw_errors", 0, host="pg3"))
+        are_open("pg1")
+        east.send(samples("hw_errors", 50, host="pg1") + samples("hw_errors", 50, host="pg2"))
+        are_open("pg2")
+        assert all("[the east] drain_host of pg2" in incidents(duty.taken, key)[0] for key in ROUTING_KEYS)
         assert "clean_disk" not in json.dumps(duty.taken)

@@ -142,6 +142,7 @@ def init(
         shadow=shadow or msgspec.UNSET,
         chart=pods or msgspec.UNSET,
         name=msgspec.UNSET if name is None else name,
+        alertname="per_page",
     )
     folder.mkdir(parents=True, exist_ok=True)
     write_file(folder / "policy.yaml", policy_text, mode=0o644)

@@ -93,7 +93,9 @@ class Channel:
     @cached_property
     def _sender(self) -> Sender:
         try:
-            return open_sender(self._site.folder, self.name, self.place)
+            return open_sender(
+                self._site.folder, self.name, self.place, self._site.cluster.alertname or "shared"
+            )
         except InvalidInput as error:
             raise NotTaken(str(error)) from None
 
@@ -109,7 +111,7 @@ class Channel:
         """The same for receivers that share their alerts or incidents, as two with one routing key do."""
         sender = self.sender
         return (
-            (self._is_pager, urls)
+            (self._is_pager, urls, sender.names_each_page)
             if sender and sender.keeps_pages and (urls := sender.known_urls())
             else self
         )

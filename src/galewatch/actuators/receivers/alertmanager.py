@@ -32,8 +32,9 @@ Call = Coroutine[None, None, str | None]
 class Alertmanager(Sender):
     keeps_pages = True
 
-    def __init__(self, urls: Callable[[], list[URL]]) -> None:
+    def __init__(self, urls: Callable[[], list[URL]], names_each_page: bool = False) -> None:
         super().__init__(urls)
+        self.names_each_page = names_each_page
         self._peer_callers = defaultdict[tuple[URL, str | None], Caller](new_caller)
         """Each peer has connections of its own, so that one which hangs cannot use up the others'."""
         self._callers_in_use = Counter[tuple[URL, str | None]]()
@@ -89,7 +90,7 @@ class Alertmanager(Sender):
         names = list(owed)
         for first in range(0, len(names), RESOLVES_AT_ONCE):
             batch = {name: owed[name] for name in names[first : first + RESOLVES_AT_ONCE] if name in owed}
-            alerts = [_as_alert(page, resolved=True) for page, _ in batch.values()]
+            alerts = [_as_alert(page, True, self.names_each_page) for page, _ in batch.values()]
             if any(await asyncio.gather(*await self._calls_to(url, alerts))):
                 return
             for name, sent in batch.items():
@@ -107,7 +108,7 @@ class Alertmanager(Sender):
             owed.pop(page.identity, None)
             if may_be_missed:
                 owed[page.identity] = page, time.monotonic()
-        alerts = [_as_alert(page, resolved)]
+        alerts = [_as_alert(page, resolved, self.names_each_page)]
         if why_not := await self._any_of(self._to_any_address(url, alerts) for url in urls):
             raise NotTaken(why_not, is_lost=True)
 
@@ -166,13 +167,13 @@ def _with_plain_names(texts: dict[str, str]) -> dict[str, str]:
     return {re.sub(r"^\d|\W", "_", name, flags=re.ASCII): text for name, text in texts.items()}
 
 
-def _as_alert(page: Page, resolved: bool) -> dict[str, object]:
+def _as_alert(page: Page, resolved: bool, has_own_name: bool) -> dict[str, object]:
     # Alertmanager identifies an alert by its labels, so they hold only what is the same on every machine.
-    # Its stock route groups by `alertname`, and a group is one incident at PagerDuty. So each episode of a
-    # page has a name of its own.
     own = {"alertname": ALERT_NAME, "severity": "page", "key": page.short_key(), "number": str(page.number)}
     if page.episode:
-        own |= {"alertname": f"{ALERT_NAME} {page.unique_key()}", "galewatch_cluster": page.cluster}
+        own |= {"galewatch_cluster": page.cluster, "galewatch_episode": page.episode}
+        if has_own_name:  # The stock route groups by `alertname`, and a group is one incident at PagerDuty.
+            own["alertname"] = f"{ALERT_NAME} {page.unique_key()}"
     # Its clock may be behind ours, and an alert that ends in its future is still firing.
     lifetime = ALERT_LIFETIME if page.number else TROUBLE_LIFETIME
     ends = wall_time.now() + (-timedelta(minutes=1) if resolved else lifetime)

@@ -12,17 +12,22 @@ from galewatch.actuators.receivers.slack import Slack
 from galewatch.actuators.receivers.webhook import Webhook
 
 _SENDERS: dict[str, type[Sender]] = {
-    "alertmanager": Alertmanager,
     "pagerduty": PagerDuty,
     "slack": Slack,
     "webhook": Webhook,
 }
 
 
-def open_sender(folder: Path, name: str, logged: str) -> Sender:
-    """Raises `InvalidInput` for a pager whose credentials have yet to come, since its path gives its type."""
-    if name != "pager":
+def open_sender(folder: Path, name: str, logged: str, alertname: str = "shared") -> Sender:
+    """`alertname` is the cluster's choice, for an Alertmanager whose setting makes none.
+
+    Raises `InvalidInput` for a pager whose credentials have yet to come, since its path gives its type.
+    """
+    if name == "pager":
+        urls = partial(credentials.resolve_all, folder, logged)
+        kind = "alertmanager" if credentials.is_alertmanager(urls()[0]) else "webhook"
+    else:
         receiver = parse(logged)
-        return _SENDERS[receiver.type](partial(credentials.resolve_all, folder, receiver.url))
-    urls = partial(credentials.resolve_all, folder, logged)
-    return Alertmanager(urls) if credentials.is_alertmanager(urls()[0]) else Webhook(urls)
+        urls = partial(credentials.resolve_all, folder, receiver.url)
+        kind, alertname = receiver.type, receiver.alertname or alertname
+    return Alertmanager(urls, alertname == "per_page") if kind == "alertmanager" else _SENDERS[kind](urls)

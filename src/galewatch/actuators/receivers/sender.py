@@ -30,6 +30,8 @@ class Sender:
     notices_at_once = 1
     keeps_pages = False
     """Whether the receiver holds a page open until it is resolved."""
+    names_each_page = False
+    """Whether each of an Alertmanager's alerts has an `alertname` of its own."""
 
     def __init__(self, urls: Callable[[], list[URL]]) -> None:
         """`urls` is asked at each call, since it reads the credentials' file."""

@@ -24,6 +24,8 @@ class Receiver(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     where: tuple[str, ...] = ()
     routing_key: str | None = None
     """Only as a person gives it. It is never logged."""
+    alertname: Literal["shared", "per_page"] | None = None
+    """For an Alertmanager. Without it, the cluster's own choice holds."""
 
     def matches(self, labels: dict[str, str]) -> bool:
         return compiled(self.where).match(labels)
@@ -41,10 +43,11 @@ def parse(logged: str) -> Receiver:
 
 @lru_cache(4 * RECEIVERS_MAX)
 def place_of(name: str, logged: str) -> str:
-    """A receiver's or the pager's setting, less all that does not say where its messages go."""
+    """A receiver's or the pager's setting, less all that does not say where its alerts or incidents are."""
     if name == "pager":
         return logged
-    return msgspec.json.encode(Receiver(parse(logged).type, parse(logged).url)).decode()
+    receiver = parse(logged)
+    return msgspec.json.encode(Receiver(receiver.type, receiver.url, alertname=receiver.alertname)).decode()
 
 
 def _decode(text: str) -> Receiver:
@@ -63,6 +66,8 @@ def check(text: str, file: str) -> tuple[str, Credentials | None]:
     url, taken = credentials.split(given.url, "receiver", file)
     if given.type != "alertmanager" and len(url.split()) > 1:
         raise InvalidInput("only a receiver of type alertmanager may have several addresses in its url")
+    if given.type != "alertmanager" and given.alertname:
+        raise InvalidInput("only a receiver of type alertmanager takes an alertname")
     is_kept_already = taken is None and credentials.name_in(url) is not None
     if given.routing_key is not None:
         if given.type != "pagerduty":
