@@ -34,7 +34,8 @@ their members were cut off, the others may have given the same positions to othe
 If these are the last disks of three members that were ready, and not backups, they lack nothing."""
 _DRILL = """\
 This is a drill: its actuators, pager, receivers and archive are unset, so it acts on nothing, pages nobody,
-and only reads what the original has archived. To replace the original, run the same command with --take-over."""
+and only reads what the original has archived.
+To replace the original, run the same command with --take-over."""
 _FROM_A_DRILL = """\
 These folders hold a drill's log, in which the actuators, pager, receivers and archive were unset, and they
 stay so. To keep the original's, recover from its backup, or from the drill's DATA/before-* folders."""
@@ -85,7 +86,8 @@ def recover(
         Option(
             "--take-over/--drill",
             help="Whether it replaces the original, or is a drill, which has no actuator, pager or receiver. "
-            "By default it is a drill if three or more log machines get new addresses, or the data is a drill's.",
+            "By default it is a drill if three or more log machines get new addresses, "
+            "or the data is a drill's.",
         ),
     ] = None,
     yes: Annotated[bool, Option("--yes", help="Accept the loss without being asked.")] = False,

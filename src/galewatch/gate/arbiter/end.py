@@ -336,9 +336,9 @@ class ArbiterEnd:
     def _page_forgotten_members(self) -> None:
         names, self.memory.controls.forgotten_members = self.memory.controls.forgotten_members, ()
         summary = (
-            f"An earlier release recovered this cluster from {', '.join(names)}, and did not record whether as"
-            " a drill. They are no longer stopped from here. If this cluster replaces them, wipe them or change"
-            " the actuator's credentials. If it is a drill, unset its actuators, pager and receivers"
+            f"An earlier release recovered this cluster from {', '.join(names)}, and did not record whether"
+            " as a drill. They are no longer stopped from here. If this cluster replaces them, wipe them or"
+            " change the actuator's credentials. If it is a drill, unset its actuators, pager and receivers"
         )
         self.arbiter.pages.notify(Cause("former_members", summary, {}))
 

@@ -187,11 +187,12 @@ class Outages:
         culprit, time = outage.culprit, self._clock.time
         if not self._holds_back_a_real_rollback(culprit):
             self._rows[_name(culprit)] = replace(outage, page_key="", is_shadow=True)
-            return self._pages.give(_source(culprit), [])
+            self._pages.give(_source(culprit), [])
+            return
         if outage.is_shadow:
             self._rows[_name(culprit)] = outage = replace(outage, is_shadow=False)
         if outage.page_key or self._is_being_remedied(culprit) or self._is_named_already(culprit):
-            return None
+            return
         first = self._page_to_share(culprit)
         key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {_name(culprit)}", time)
         self._rows[_name(culprit)] = replace(outage, page_key=key, paged_at=paged_at)

@@ -1,8 +1,8 @@
 """Up to 0.9.0, a recovery did not record whether it was a drill or a take-over.
 
 A cluster that is acting through an actuator of its former members has taken their fleet over, since a drill
-that did so stopped itself. It goes on shutting them out. One that has such an actuator, but is stopped or does
-not use it, may be either. It must not stop an original, so it forgets them, and pages.
+that did so stopped itself. It goes on shutting them out. One that has such an actuator, but is stopped or
+does not use it, may be either. It must not stop an original, so it forgets them, and pages.
 """
 
 from typing import Any
