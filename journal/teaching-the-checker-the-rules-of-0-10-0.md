@@ -52,7 +52,7 @@ Both were fixed in the gate.
 | Brakes with `per: rack` | New, both ways | Limits |
 | A host that leaves in the round in which its symptom went may keep its place | Looser | The gate frees places at a round's end. Seed 4 `caps rivals` |
 | A kind that has only been in shadow pages nobody (`QUIET_SHADOW`) | Stricter | Pages |
-| A kind in shadow owes no page for a label, an escalation, a miss or a failing deploy | Looser | Pages |
+| A kind in shadow owes no page for a label, an escalation, an outage, a miss or a failing deploy | Looser | Pages |
 | A need in shadow is not required once a budget, `keep` or `exclusive` blocks it, if another target has a shadow action | Looser | The checker does not count shadows. Seeds 1 and 6 `shadows` |
 | An undated notice is a hole that nothing fills | New, both ways | Rollbacks |
 | A series that is behind supports no action or undo, and must once its lag is steady | Stricter on actions, and requires them later | Backlogs |

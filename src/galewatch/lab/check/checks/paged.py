@@ -60,10 +60,11 @@ def _check_shadows(record: Record, log: Log, outages: Outages, findings: Finding
 def _for_decisions(log: Log, history: History) -> Iterator[OwedPage]:
     decided = {decision.about for decision in history.decisions}
     for decision in history.decisions:
+        if log.orders.at(decision.position).mode(decision.kind or "") == "shadow":
+            continue
         if decision.cause and decision.cause.name not in decided:  # Otherwise an action may fit the cause.
             yield OwedPage(Check.OUTAGE_PAGES, history.first_seen[decision.number], [{"outage"}])
-        is_shadow = log.orders.at(decision.position).mode(decision.kind or "") == "shadow"
-        if decision.outcome == "escalated" and decision.number not in history.requests and not is_shadow:
+        if decision.outcome == "escalated" and decision.number not in history.requests:
             about = [{"escalated", decision.kind or ""}]
             yield OwedPage(Check.ESCALATION_PAGES, history.first_seen[decision.number], about)
 
