@@ -19,6 +19,7 @@ import numpy as np
 import zstandard
 
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event
+from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.label_table import LONG_LIST, LabelTable, Sent
 from galewatch.evidence.frames.variants import PLAIN, UNLABELLED, Origin
 from galewatch.log.entries import Entry
@@ -119,6 +120,8 @@ _detail = msgspec.msgpack.Decoder(Detail)
 _COLUMNS = attrgetter("series", "ts", "value", "variants", "pods", "kinships", "targets")
 _FLAGS_SHIFT = 40
 _BELOW_FLAGS = (1 << _FLAGS_SHIFT) - 1
+_OF_A_PLACED_ROW = 0xFFFF | provenance.METERED
+"""A placed row has a kinship or is for a pattern, and no other row has any of these bits."""
 _PLACE = struct.Struct("<II")
 
 
@@ -202,11 +205,14 @@ class Frame:
 
     @staticmethod
     def optional_columns_of(frames: Sequence["Frame"]) -> list[Integers | None]:
-        """Their variants, pods, kinships and targets."""
+        """Their variants, pods, kinships and targets, as the fold reads them."""
         stored, counts = [frame._stored for frame in frames], [frame.entry.count for frame in frames]
         columns: list[Integers | None] = []
         if any(one.format == 1 or one.flags for one in stored) or any(one.entry.skipped for one in frames):
-            each = ((one.variants(), one.pods(), one.kinships(), one.targets()) for one in frames)
+            each = (
+                (frame.variants(), frame.pods(), frame._kinships_to_fold(), frame.targets())
+                for frame in frames
+            )
             for pieces in zip(*each, strict=True):
                 pairs = zip(counts, pieces, strict=True)
                 filled = (np.zeros(count, np.int64) if its is None else its for count, its in pairs)
@@ -252,6 +258,18 @@ class Frame:
         kinships, flags = self._unpack_optional(self._stored.kinships), self._stored.flags
         if kinships is not None and flags:
             kinships |= self._kept(_decompressed(flags)) << _FLAGS_SHIFT
+        return kinships
+
+    def _kinships_to_fold(self) -> Integers | None:
+        """Leaves a cluster's mark and `COUNTED` only in the rows that can have them.
+
+        A row that its gateway could not place keeps facts about its OTLP point in those bits, and an edit may
+        place it yet. So does every row that 0.8.0 stored.
+        """
+        kinships = self.kinships()
+        if kinships is not None and self._stored.flags:
+            is_unmarked = (kinships & _OF_A_PLACED_ROW == 0) | bool(self._stored.labelled_at)
+            kinships[is_unmarked] &= ~(provenance.CLUSTER_MARK | provenance.COUNTED)
         return kinships
 
     @cached_property
