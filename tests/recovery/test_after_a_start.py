@@ -126,8 +126,16 @@ def test_the_copies_go_once_the_member_has_caught_up():
 
 @pytest.mark.parametrize("first", [1, 11, 31])
 def test_a_backup_with_a_gap_is_refused_unless_the_loss_is_accepted(tmp_path, first):
-    (folder(tmp_path / "data", LOG) / "log" / segment_at(first).name).unlink()
+    (folder(tmp_path / "data", LOG, sealed_at=40) / "log" / segment_at(first).name).unlink()
     with pytest.raises(InvalidInput, match=f"lacks positions {first} to {first + 9}, so back up another"):
         back_up(tmp_path / "data", tmp_path / "backup")
     back_up(tmp_path / "data", tmp_path / "backup", accepts_gaps=True)
-    assert Remains.read(tmp_path / "backup").latest().last == LOG[-1]
+    assert salvage([Remains.read(tmp_path / "backup")]).last == LOG[-1]
+
+
+@pytest.mark.parametrize(("first", "sealed_at"), [(1, 0), (11, 0), (11, 5), (31, 39)])
+def test_no_gap_is_accepted_at_which_a_recovered_log_would_end(tmp_path, first, sealed_at):
+    (folder(tmp_path / "data", LOG, sealed_at=sealed_at) / "log" / segment_at(first).name).unlink()
+    with pytest.raises(InvalidInput, match=f"no seal from after position {first + 9}"):
+        back_up(tmp_path / "data", tmp_path / "backup", accepts_gaps=True)
+    assert not (tmp_path / "backup").exists()

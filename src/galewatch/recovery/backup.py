@@ -66,11 +66,11 @@ def back_up(data: Path, backup: Path, folders: Sequence[Path] = (), accepts_gaps
             _write(file, log_copy / EXPIRED)
         _require_no_damage(draft, is_witnessed=reached is not None)
         _require_the_end(remains := Remains.read(draft), reached or 0)
-        _require_a_seal(remains)
         if not accepts_gaps and (gap := next(_gaps(remains), None)):
             raise InvalidInput(
                 f"this member lacks {gap}, so back up another. If every member does, add --accept-gaps"
             )
+        _require_a_seal(remains)
         for path in log_copy, seals_copy, draft:
             sync(path)
         draft.rename(backup)
@@ -102,16 +102,20 @@ def _require_the_end(copy: Remains, witnessed: int) -> None:
 
 
 def _gaps(copy: Remains) -> Iterator[str]:
+    for first, last in _missing_positions(copy):
+        yield f"positions {first} to {last}"
+    for _, chunk in lost_chunks(copy.latest().attested.seals, [copy]):
+        yield f"{files.FOLDER}/{chunk.name}"
+
+
+def _missing_positions(copy: Remains) -> Iterator[tuple[int, int]]:
     """Each position up to the snapshot should be in a segment, be archived, or have expired."""
-    latest = copy.latest()
-    reached = max(copy.expired(), latest.retention.horizon).position
+    reached = max(copy.expired(), copy.latest().retention.horizon).position
     spans = sorted((sealed.first_position, sealed.last_position) for sealed in copy.sealed)
     for first, last in *spans, (copy.ledger().last.last + 1, 0):
         if first > reached + 1:
-            yield f"positions {reached + 1} to {first - 1}"
+            yield reached + 1, first - 1
         reached = max(reached, last)
-    for _, chunk in lost_chunks(latest.attested.seals, [copy]):
-        yield f"{files.FOLDER}/{chunk.name}"
 
 
 def _require_no_damage(copy: Path, is_witnessed: bool) -> None:
@@ -148,15 +152,17 @@ def _check_open_segment(contents: bytes, is_witnessed: bool) -> None:
 
 
 def _require_a_seal(copy: Remains) -> None:
-    """No gate can fold a log from its first entry once that has expired, or the rules have changed."""
+    """No gate can fold a log across entries that are missing or have expired, or a change of the rules."""
     expired, attested = copy.expired().index, copy.latest().attested
-    if (expired or attested.needs_a_seal) and not any(
-        seal.index >= expired and has_survived(seal, [copy]) for seal in reversed(attested.seals)
+    missing = max((last for _, last in _missing_positions(copy)), default=0)
+    if (missing or expired or attested.needs_a_seal) and not any(
+        seal.index >= expired and seal.position >= missing and has_survived(seal, [copy])
+        for seal in reversed(attested.seals)
     ):
         since = "the entries that retention_s has deleted" if expired else "the upgrade's hand-over"
         raise InvalidInput(
-            f"the copy has no seal from after {since}, so it could not be "
-            "recovered: back up a member that is ready"
+            f"the copy has no seal from after {f'position {missing}, which it lacks' if missing else since}, "
+            "so it could not be recovered: back up a member that is ready"
         )
 
 
