@@ -1,12 +1,13 @@
 """A sender that replays its backlog supports no action until it has caught up. One that is just late does."""
 
+import math
 import random
 
 import pytest
 
-from galewatch.evidence.conditions.silence import behind
+from galewatch.evidence.conditions.silence import behind, lost_firing
 from galewatch.evidence.event import Event
-from tests.evidence.stage import START, Stage
+from tests.evidence.stage import START, Stage, edited
 from tests.runbooks.site import DRAINS, Site
 
 
@@ -62,6 +63,67 @@ def test_a_sender_that_is_always_late_is_acted_on_as_its_samples_come(seed):
     third_s = [arrival_s for arrival_s, _, value in arrivals if value][2]
     firing = [second for second, stage in play(arrivals, 600) if stage.state() == "firing"]
     assert firing == list(range(third_s, 600))
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_replay_that_stalls_never_shows_a_state_that_has_passed(seed):
+    """The fault lasted from 190 s to 240 s. The replay stalls within it, after some seconds of progress."""
+    draw = random.Random(seed)
+    gap_s, speed, stall_s = draw.choice([1, 5, 15]), draw.choice([3, 7]), draw.randint(10, 50)
+    arrivals = [
+        (arrival_s + stall_s * (dated_s > 230), dated_s, value)
+        for arrival_s, dated_s, value in replayed(
+            lambda at_s: 50 * (190 <= at_s < 240), gap_s, 170, 270, speed
+        )
+    ]
+    states = [stage.state() for _, stage in play(arrivals, 500)]
+    assert "firing" not in states and states[-1] == "clear"
+
+
+def test_a_person_is_told_of_a_fault_whose_replay_never_goes_on():
+    arrivals = [(second, -40 + 5 * second, 50) for second in range(5)]
+    seen = [(stage.state(), bool(behind(stage.seen.tables, stage.time))) for _, stage in play(arrivals, 200)]
+    assert {state for state, _ in seen[3:]} == {"unknown"} and seen[70][1]
+    stage = next(stage for second, stage in play(arrivals, 200) if second == 150)
+    assert lost_firing(stage.seen.tables, stage.time) and not behind(stage.seen.tables, stage.time)
+
+
+def test_a_sender_that_stops_gaining_and_stays_late_is_acted_on():
+    arrivals = [(max(dated_s + 30, 100 + dated_s / 5), dated_s, 50) for dated_s in range(200)]
+    firing = [second for second, stage in play(arrivals, 220) if stage.state() == "firing"]
+    assert firing == list(range(firing[0], 220)) and 117 + 15 < firing[0] < 117 + 35
+
+
+@pytest.mark.parametrize("batch_s", [10, 30, 60])
+def test_a_late_sender_of_batches_is_acted_on_again_after_a_replay(batch_s):
+    arrivals = [
+        (max(-(-dated_s // batch_s) * batch_s + 20, 100 + dated_s / 5), dated_s, 50) for dated_s in range(400)
+    ]
+    states = [stage.state() for _, stage in play(arrivals, 400)]
+    assert states[300:360].count("firing") >= 44
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_sender_whose_lag_wavers_around_the_limit_does_not_wait_again_and_again(seed):
+    draw = random.Random(seed)
+    gap_s, waver_s = draw.choice([5, 15]), draw.choice([0.3, 2])
+    arrivals = [
+        (dated_s + 15 + draw.uniform(-waver_s, waver_s), dated_s, 50 * (dated_s >= 400))
+        for dated_s in range(0, 600, gap_s)
+    ]
+    third_s = [arrival_s for arrival_s, _, value in arrivals if value][2]
+    firing = [second for second, stage in play(arrivals, 600) if stage.state() == "firing"]
+    assert firing == list(range(math.ceil(third_s), 600))
+
+
+def test_an_edit_in_mid_replay_does_not_make_old_samples_fire():
+    stage = Stage(edited(("hw_errors, fires: {above: 10}", "hw_errors, fires: {above: 100}")))
+    for ago_s in 100, 90, 80, 70:
+        stage.hardware(50, ago_s=ago_s)
+    stage.edit(edited())
+    assert stage.state() == "unknown"
+    stage.hardware(50)
+    assert stage.state() == "firing"
 
 
 def test_late_samples_that_nothing_follows_count_once_the_next_is_overdue():

@@ -58,11 +58,12 @@ def status_and_doctor_ask_for_the_interval_until_it_is_set(cluster, tmp_path):
 
 
 def a_backlog_drains_only_the_host_that_still_fails(cluster):
-    """h1 failed from 100 s to 40 s before the sender came back, and h21 has failed ever since."""
+    """h1 failed from 80 s to 30 s before the sender came back, and h21 has failed ever since. The replay
+    stalls for 20 s before it reaches h1's recovery."""
     back = time.time()
-    for ago_s in range(100, -1, -5):
-        write(cluster, "heat", back - ago_s, h1=50 * (ago_s > 40), h21=50)
-        time.sleep(0.4)
+    for ago_s in range(80, -31, -5):
+        write(cluster, "heat", back - ago_s, h1=50 * (ago_s > 30), h21=50)
+        time.sleep(20 if ago_s == 40 else 0.4)
     cluster.decided("drain_host", "h21")
     assert "h1" not in [decision["subject"] for decision in cluster.decisions()]
 

@@ -340,25 +340,34 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
 // Senders that are catching up
 
 // Takes the lag of a row's newest sample. A sender that replays a backlog gains on the log's clock, and one that is
-// merely late does not. So each gain, and each fall behind, marks it until its next sample is overdue.
+// merely late does not. So each gain, and each fall behind, makes it wait until its next sample is overdue.
+// A gain in mid-wait proves a replay. Time alone then ends no wait, since the replay may only have stalled.
 static void follow_lag(const struct table *t, struct row *row, const struct sample *s) {
     struct lag *lag = &row->base.lag;
-    const double lag_s = smaller(s->time - s->ts, UINT16_MAX), gap_s = s->ts - BUFFER_TS(t, row)[DEPTH - 1];
-    if (lag_s <= t->rule.late_s) {
-        *lag = (struct lag){0};
+    const double late_s = t->rule.late_s, lag_s = smaller(s->time - s->ts, UINT16_MAX);
+    if (lag_s <= late_s) {
+        // A lag that wavers around the limit must not begin a wait each time that it passes it.
+        *lag = (struct lag){.least_s = lag->least_s && !lag->is_gaining ? lag_s : 0};
         return;
     }
     // A sender that is late and sends in batches wavers, so only a large loss is a new fall.
-    if (lag->least_s && lag->least_s - 1 <= lag_s && lag_s <= lag->least_s + 2 * t->rule.late_s) return;
+    const double waver_s = lag->least_s >= late_s && !lag->is_gaining ? 2 * late_s : late_s;
+    const bool falls = !lag->least_s || lag_s > lag->least_s + waver_s, gains = lag_s < lag->least_s - 1;
+    if (!falls && !gains && !(lag->is_gaining && s->time > lag->behind_until)) return;
+    const bool was_waiting = s->time <= end_of_wait(lag);
+    const double since = was_waiting ? start_of_wait(lag) : s->time;
+    const double fell = was_waiting && !falls ? lag->behind_until - lag->fallen_for_s : s->time;
+    const bool is_gaining = gains && s->time >= fell + 1;  // The samples of one batch prove nothing.
+    const double gap_s = s->ts - BUFFER_TS(t, row)[DEPTH - 1];
     const double next_s = gap_s < INFINITY ? gap_s : interval_of(&t->rule, s->variant, discovered_of(s));
-    const double since = s->time <= lag->behind_until ? lag->behind_until - lag->behind_for_s : s->time;
-    const uint32_t until = s->time + larger(t->rule.late_s, next_s);
-    *lag = (struct lag){until, smaller(until - since, UINT16_MAX), lag_s};
+    const uint32_t until = s->time + (is_gaining ? late_s : larger(late_s, next_s));
+    const uint16_t least_s = falls || gains ? lag_s : lag->least_s;
+    *lag = (struct lag){until, smaller(until - since, UINT8_MAX), smaller(until - fell, INT8_MAX), is_gaining, least_s};
 }
 
 // Brings BEHIND up to date, after a sample that found the row in the state `was`. True if it now reads otherwise.
 static bool mark_behind(struct table *t, struct row *row, int was, bool was_behind, double time) {
-    const bool is_marked = time <= row->base.lag.behind_until && (was_behind || was != CLEAR || row->state != CLEAR);
+    const bool is_marked = time <= end_of_wait(&row->base.lag) && (was_behind || was != CLEAR || row->state != CLEAR);
     row->flags = (row->flags & ~BEHIND) | (is_marked ? BEHIND : 0);
     if (is_marked != was_behind) hint(t, row->slot);
     return is_marked != was_behind;

@@ -31,10 +31,10 @@ def _record(**fields: Any) -> np.dtype[Any]:
 MACHINE = _record(
     dated="<f8", fired_ts="<f8", cleared_ts="<f8", proof_first="<i8", proof_last="<i8",
     first_ts="<f8", first_position="<i8", last_position="<i8", longest_gap_s="<f4", discovered_s="<f4",
-    behind_until="<u4", behind_for_s="<u2", least_lag_s="<u2",
+    behind_until="<u4", behind_for_s="u1", fall="u1", least_lag_s="<u2",
     count="<u2", stands_in="<u2", state="u1", leads="u1", resets_owed="u1", window="u1",
 )  # fmt: skip
-OF_THE_SENDER = {"discovered_s", "behind_until", "behind_for_s", "least_lag_s"}
+OF_THE_SENDER = {"discovered_s", "behind_until", "behind_for_s", "fall", "least_lag_s"}
 """The fields of a machine that hold under any condition."""
 
 SERIES = _record(

@@ -58,12 +58,20 @@ struct rule {
     int64_t is_usual;  // Whether `samples` in a row change the state both ways, and a row can date so many.
 };
 
-// How late a variant's samples come, in whole seconds. All are 0 while they come in time.
+// How late a variant's samples come, in whole seconds. All are 0 until one is late.
 struct lag {
     uint32_t behind_until;  // The log time until which its sender counts as catching up.
-    uint16_t behind_for_s;  // How long before that it began to.
-    uint16_t least_s;  // The least lag since it fell behind.
+    uint8_t behind_for_s;  // How long before that it began to.
+    uint8_t fallen_for_s : 7;  // How long before that it last fell behind.
+    uint8_t is_gaining : 1;  // It has gained since then, so it counts as catching up until a sample shows otherwise.
+    uint16_t least_s;  // The least lag since it fell behind, or that of its last sample if that came in time.
 };
+
+static inline double start_of_wait(const struct lag *lag) { return lag->behind_until - lag->behind_for_s; }
+
+static inline double end_of_wait(const struct lag *lag) {
+    return lag->is_gaining ? INFINITY : lag->behind_until ? (double)lag->behind_until : -INFINITY;
+}
 
 struct machine {
     double dated;  // When the newest whole run that agrees with the state began. If unknown: since when.

@@ -247,7 +247,8 @@ int64_t read_behind(const struct table *t, const int64_t *slots, int64_t count, 
     for (int64_t at = 0; at < count; at++) {
         out[at] = false;
         FOR_ROWS(row, t, slots[at])
-            out[at] |= row->flags & FIRES && is_behind(row, time) && time > behind_until(row) - row->base.lag.behind_for_s + for_s;
+            if (row->flags & FIRES && time <= silent_after(t, row))
+                out[at] |= is_behind(row, time) && time > start_of_wait(&row->base.lag) + for_s;
         const struct question q = ask(t, slots[at], time);
         out[at] = out[at] && combine(t, &q, ALL_THAT_COUNT).state != FIRING;
     }

@@ -230,8 +230,10 @@ static inline double counts_until(const struct table *t, const struct row *row) 
     return ORIGIN(row->variant) == ALERT ? silent_after(t, row) : smaller(row->until, silent_after(t, row));
 }
 
-// A row reads as unknown up to this time, since newer samples are on their way.
-static inline double behind_until(const struct row *row) { return row->flags & BEHIND ? (double)row->base.lag.behind_until : -INFINITY; }
+// A row reads as unknown up to this time, since newer samples are on their way. An edit changes its state with no sample.
+static inline double behind_until(const struct row *row) {
+    return row->flags & BEHIND || row->state != CLEAR ? end_of_wait(&row->base.lag) : -INFINITY;
+}
 
 static inline bool is_behind(const struct row *row, double time) { return time <= behind_until(row); }
 
