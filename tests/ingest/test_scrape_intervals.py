@@ -32,21 +32,28 @@ def intervals(memory, *jobs, now=0):
     return memory.intervals_s
 
 
-def test_a_job_has_the_interval_of_its_fastest_target_and_keeps_it_while_the_list_lacks_it():
+def test_a_job_has_the_interval_of_most_of_its_targets_and_keeps_it_while_the_list_lacks_it():
     memory, jobs = (
         prometheus.Memory(),
         [("a", "1m30s"), ("b", "1m"), ("b", "500ms"), ("c", ""), ("d", "soon")],
     )
-    assert intervals(memory, *jobs) == intervals(memory, jobs[0]) == {"a": 90, "b": 0.5}
+    assert intervals(memory, *jobs) == intervals(memory, jobs[0]) == {"a": 90, "b": 60, "b\nh2:9100": 0.5}
     assert intervals(memory, jobs[0], now=UNLISTED_S) == {"a": 90}
 
 
-def states(interval, readings, job="node", policy=None):
-    """The state after each reading, which is a value and the seconds since the one before."""
-    rig = Rig(policy)
+def test_a_target_that_is_given_its_jobs_interval_loses_its_own_at_once():
+    memory = prometheus.Memory()
+    intervals(memory, ("a", "1m"), ("a", "5s"))
+    assert intervals(memory, ("a", "1m"), ("a", "1m")) == {"a": 60}
+
+
+def states(interval, readings, job="node", policy=None, others=()):
+    """The state of h5 after each reading, which is a value and the seconds since the one before. `others` has
+    the intervals of its job's other targets."""
+    rig, jobs = Rig(policy), [("node", each) for each in [*(others or [interval] * 5), interval]]
     rig.record(records.Setting("inventory", SOURCE))
     rig.record(records.Follow("n1", "s", SOURCE, None))
-    rig.record(records.SourceRead("s", b"", intervals(prometheus.Memory(), ("node", interval))))
+    rig.record(records.SourceRead("s", b"", intervals(prometheus.Memory(), *jobs)))
     world, found = rig.gate.world, []
     reader = SeriesReader(world.policy, Directory(), rig.gate.memory.controls.scrape_intervals_s)
     for value, gap_s in readings:
@@ -82,6 +89,11 @@ def test_a_healthy_copy_still_breaks_a_run():
 def test_a_jobs_own_interval_comes_before_the_policys_and_that_before_a_minute(job, declared, interval_s):
     policy = policy_with() + f"\nscrape_interval_s: {declared}\n".encode()
     assert states("30s", [(50, 5)] * 30, job, policy).index("firing") == 2 * interval_s / 5
+
+
+@pytest.mark.parametrize("others", [["5s"] * 5, ["1m"] * 5, ["5s", "30s", "30s", "1m", "1m"]])
+def test_a_target_goes_by_its_own_interval_where_those_of_its_job_differ(others):
+    assert states("30s", [(50, 5)] * 30, others=others).index("firing") == 2 * 30 / 5
 
 
 def test_a_late_scrape_costs_a_busy_server_no_sample():

@@ -23,6 +23,7 @@ from galewatch.discovery.instances import Listing, Placed, Roll, RollCall, Seen,
 from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S, Subject
 from galewatch.discovery.table import Table
 from galewatch.discovery.targets import Target, intervals_of, parse_targets
+from galewatch.evidence.frames.provenance import BEFORE_ADDRESS
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
 from galewatch.policy.schema import Labels
@@ -128,7 +129,10 @@ class _Reading:
     def note_intervals(self, listed: dict[str, float]) -> None:
         """A job that this server lacks for now may still be scraped by its twin."""
         was = self._before.intervals_s
-        lacking = {job: was[job] for job in was if job not in listed and self._is_awaited(("job", job))}
+        jobs = {key: key.partition(BEFORE_ADDRESS)[0] for key in was}
+        lacking = {
+            key: was[key] for key, job in jobs.items() if job not in listed and self._is_awaited(("job", job))
+        }
         self.after.intervals_s = lacking | listed
 
     def _aliases_of_hosts(self, targets: list[Target]) -> dict[str, list[str]]:

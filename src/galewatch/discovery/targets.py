@@ -4,15 +4,17 @@ Budgets are shares of the hosts, so a target makes a host only of what is one. A
 object of a probe each have an address too, and there are many more of them than of machines.
 """
 
-import math
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 from datetime import datetime
+from statistics import multimode
 
 import msgspec
 from msgspec import field
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.frames.provenance import BEFORE_ADDRESS
 from galewatch.ingest.disputes import NODE_EXPORTER_PORT
 from galewatch.ingest.subjects import NOTHING_KNOWN, first
 from galewatch.policy.schema import Labels
@@ -118,11 +120,21 @@ class Target(msgspec.Struct, rename="camel", gc=False):
 
 
 def intervals_of(targets: Iterable[Target]) -> dict[str, float]:
-    """How often each job is scraped. Where its targets differ it is the fastest, which delays none."""
-    intervals_s: dict[str, float] = {}
-    for one in {(one.job, one.scrape_interval): one for one in targets if one.job}.values():
-        intervals_s[one.job] = min(one.interval_s, intervals_s.get(one.job, math.inf))
-    return {job: interval_s for job, interval_s in sorted(intervals_s.items()) if interval_s}
+    """How often each job scrapes most of its targets, and each of the others. See `provenance.Intervals`."""
+    by_job = defaultdict[str, dict[str, float]](dict)
+    parsed: dict[str, float] = {}
+    for target in targets:
+        if (interval_s := parsed.get(target.scrape_interval)) is None:
+            interval_s = parsed[target.scrape_interval] = target.interval_s
+        if target.job and interval_s:
+            by_address, address = by_job[target.job], target.labels.get("instance", "")
+            by_address[address] = max(interval_s, by_address.get(address, 0))
+    intervals_s = {}
+    for job, by_address in sorted(by_job.items()):
+        usual_s = intervals_s[job] = max(multimode(by_address.values()))
+        others = sorted(item for item in by_address.items() if item[1] != usual_s)
+        intervals_s |= {job + BEFORE_ADDRESS + address: interval_s for address, interval_s in others}
+    return intervals_s
 
 
 class _Data(msgspec.Struct, rename="camel"):

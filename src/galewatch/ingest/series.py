@@ -341,7 +341,7 @@ class SeriesReader:
 
     def kinships(self, traits: Traits) -> Integers:
         """With their `provenance`. Intervals change as jobs come and go, so they are not kept."""
-        kinships: Integers = traits["kinship"] | self._intervals.of(traits["job"])
+        kinships: Integers = traits["kinship"] | self._intervals.of(traits["job"], traits["target"])
         return kinships
 
     def declared(self, name: str) -> dict[str, Signal]:

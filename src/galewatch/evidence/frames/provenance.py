@@ -2,7 +2,7 @@
 
 `native/fold.c` reads these:
 
-    bits 16-39  how often Prometheus scrapes its job, in milliseconds, or 0. For a pattern: see `of_text`.
+    bits 16-39  how often Prometheus scrapes its target, in milliseconds, or 0. For a pattern: see `of_text`.
                 For a query: see `of_spans`
     bit 61      `METERED`
     bit 62      `LABELLED`
@@ -60,20 +60,34 @@ LABELLED = 1 << 62
 OF_LABELS = (COPY - TOTAL) & ~MAY_BE_RULE
 """A placed row has these in its batch's label table."""
 _NO_MATCH = 1
+BEFORE_ADDRESS = "\n"
 
 
 class Intervals:
-    """How often each job is scraped, for a whole request at a time."""
+    """How often each target is scraped, for a whole request at a time.
+
+    `by_job` has each job. It also has each target whose interval is not its job's, under the job,
+    `BEFORE_ADDRESS` and the target's `instance`.
+    """
 
     def __init__(self, by_job: Mapping[str, float]) -> None:
         self.by_job = by_job
-        ms = {hash(job): min(round(seconds * 1000), _SCRAPE_MS_MAX) for job, seconds in by_job.items()}
-        self._jobs, self._ms = np.array(sorted({**ms, 0: 0}.items()), np.int64).T.copy()
+        ms = {0: 0}
+        for key, seconds in by_job.items():
+            job, is_target, address = key.partition(BEFORE_ADDRESS)
+            ms[hash((job, address) if is_target else job)] = min(round(seconds * 1000), _SCRAPE_MS_MAX)
+        self._hashes, self._ms = np.array(sorted(ms.items()), np.int64).T.copy()
+        self._has_targets = any(BEFORE_ADDRESS in key for key in by_job)
 
-    def of(self, jobs: Integers) -> Integers:
-        """The bits for these hashes of jobs."""
-        places = self._jobs.searchsorted(jobs).clip(max=len(self._jobs) - 1)
-        return np.where(self._jobs[places] == jobs, self._ms[places] << _SCRAPE_SHIFT, 0)
+    def of(self, jobs: Integers, targets: Integers) -> Integers:
+        """The bits for rows with these hashes of their jobs, and of their jobs and addresses."""
+        bits = self._find(jobs, 0)
+        return self._find(np.where(jobs, targets, 0), bits) if self._has_targets else bits
+
+    def _find(self, hashes: Integers, otherwise: Integers | int) -> Integers:
+        places = self._hashes.searchsorted(hashes).clip(max=len(self._hashes) - 1)
+        is_listed = (self._hashes[places] == hashes) & (hashes != 0)
+        return np.where(is_listed, self._ms[places] << _SCRAPE_SHIFT, otherwise)
 
 
 def of_otlp(labels: dict[str, str], of_point: tuple[str, ...], scope: bytes) -> int:
