@@ -126,6 +126,15 @@ def test_an_edit_in_mid_replay_does_not_make_old_samples_fire():
     assert stage.state() == "firing"
 
 
+def test_a_sender_so_late_that_it_is_forgotten_between_healthy_samples_fires_after_one_wait():
+    stage, states = Stage(), []
+    for value in [0] * 30 + [50] * 20:
+        stage.expire(after_s=1.2)
+        stage.hardware(value, gap_s=0, ago_s=119)
+        states.append(stage.state())
+    assert "firing" not in states[:32] and set(states[43:]) == {"firing"}
+
+
 def test_late_samples_that_nothing_follows_count_once_the_next_is_overdue():
     states = [stage.state() for _, stage in play([(0, -42 + turn, 50) for turn in range(3)], 30)]
     assert states == ["unknown"] * 16 + ["firing"] * 14

@@ -6,7 +6,6 @@ from collections import Counter
 
 import pytest
 
-from galewatch.evidence.conditions import conditions
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
@@ -23,6 +22,8 @@ class Model:
     def __init__(self, length):
         self.length, self.samples, self.deploys, self.start, self.heard = length, [], [], "clear", None
         self.woke_ts, self.woke_owing, self.ahead_from = -math.inf, False, math.inf
+        self.is_late = False
+        """Whether its newest sample came late. `test_catching_up.py` says how long that hides its state."""
 
     def sample(self, sent, value, time, position, met):
         ts, (_, run, _, owes) = min(sent, time), self.replay()
@@ -44,6 +45,8 @@ class Model:
                 self.samples, self.start, self.woke_ts = [], "unknown", ts
                 self.woke_owing, self.ahead_from = owes, math.inf
             self.ahead_from = min(self.ahead_from, sent if sent > time else math.inf)
+            if not last_few or wakes or ts > last_few[-1][0]:
+                self.is_late = ts < time - 15
             met["late"] += bool(last_few) and ts < last_few[-1][0]
             self.samples = sorted([*self.samples, (ts, position, sent, value)], key=lambda one: one[:2])
             self.woke_ts = min(self.woke_ts, ts)
@@ -88,8 +91,7 @@ def random_event(draw, time, sent, mood):
 
 @pytest.mark.parametrize("length", [1, 3, 6])
 @pytest.mark.parametrize("seed", range(8))
-def test_readings_are_those_of_the_model(seed, length, monkeypatch):
-    monkeypatch.setattr(conditions, "LATE_S", math.inf)  # `test_catching_up.py` has a model of lags.
+def test_readings_are_those_of_the_model(seed, length):
     draw, met, sent, mood = random.Random(seed), Counter(), [], dict.fromkeys(HOSTS, 0)
     stage = Stage(edited(("reset_by_deploy: true", f"reset_by_deploy: true, samples: {length}")))
     models, before = {host: Model(length) for host in HOSTS}, {}
@@ -110,10 +112,13 @@ def test_readings_are_those_of_the_model(seed, length, monkeypatch):
         for host, model in models.items():
             series, reading = stage.series("error_rate", host), stage.reading(host, "service_errors")
             state, run, dated = model.read(stage.time)
+            if model.is_late and reading.state == "unknown" != state:
+                assert reading.may_resume, (stage.head, host)
+                continue
             assert (reading.state, reading.run) == (state, run), (stage.head, host)
             assert state == "unknown" or reading.dated == dated, (stage.head, host)
             assert reading.state == held[host].state or (series, stage.head) in stage.notes.moves
-            if reading.state != "unknown":
+            if reading.state != "unknown" and not held[host].may_resume:
                 changed = reading.state != held[host].state
                 assert reading.since == (stage.head if changed else held[host].since)
                 assert not changed or stage.seen.changed_at(series) == stage.head

@@ -65,3 +65,16 @@ def test_a_person_is_told_within_seconds_of_a_checker_that_restarts_every_second
     for _ in range(10):
         send(gateway, "otlp_json", gateway.time + 1, 20, gateway.time + 0.01)
     assert crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")]
+
+
+def test_a_drained_hosts_checker_that_begins_to_restart_is_no_recovery_and_pages():
+    """It counts 20 errors a second throughout."""
+    gateway, states = Gateway(POLICY.replace("rate_s: 60", "rate_s: 3")), []
+    start = gateway.time
+    for second in range(1, 11):
+        send(gateway, "otlp_json", start + second, 20 * second, start)
+    assert gateway.states() == {"bad": "firing"}
+    for _ in range(15):
+        send(gateway, "otlp_json", gateway.time + 1, 20, gateway.time + 0.01)
+        states.append(gateway.states()["bad"])
+    assert "clear" not in states and crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")]
