@@ -9,9 +9,11 @@ from galewatch.gate.state.controls import Controls
 from galewatch.gateway.api.telemetry import reader_of
 from galewatch.gateway.backend.ups import Ups
 from galewatch.ingest.series import SeriesReader
+from galewatch.policy.inventory import Tenant
+from tests.evidence.stage import edited, fleet
 from tests.evidence.test_exporters import Site
 from tests.ingest.decoding import POLICY, Decoded
-from tests.ingest.test_disputes import new_reader, pairs, write
+from tests.ingest.test_disputes import PROXY, new_reader, pairs, write
 
 TARGET = "job=burnin instance=h7:8080"
 
@@ -75,4 +77,21 @@ def test_a_look_alike_that_names_two_hosts_holds_both_until_it_ends(
         return [host for host in ("h0", "h3") if site.seen.fact_says(site.series("burn_in", host), 1)]
 
     assert held_after(1, knows_at_the_start) == (["h3"] if knows_at_the_start else ["h0", "h3"])
+    assert held_after(0, knows_at_the_end) == []
+
+
+@pytest.mark.parametrize("knows_at_the_end", [False, True])
+@pytest.mark.parametrize("knows_at_the_start", [False, True])
+def test_a_look_alike_that_names_two_tenants_holds_both_until_it_ends(knows_at_the_start, knows_at_the_end):
+    site = Site()
+    site.edit(edited(), inventory=replace(fleet(), tenants=[Tenant("t"), Tenant("edge")]))
+
+    def held_after(value, knows_up):
+        site.reader = SeriesReader(site.world.policy, new_reader()._directory)
+        site.scrape(*[("up", pairs(PROXY), 1)] * knows_up)
+        site.scrape(("launch", pairs(f"{PROXY} tenant=t exported_namespace=edge"), value))
+        series = {name: site.world.series_named("launch", None, None, name) for name in ("t", "edge")}
+        return [name for name in series if site.seen.fact_says(series[name], 1)]
+
+    assert held_after(1, knows_at_the_start) == (["t"] if knows_at_the_start else ["t", "edge"])
     assert held_after(0, knows_at_the_end) == []
