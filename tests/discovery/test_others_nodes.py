@@ -89,6 +89,28 @@ def test_3016_and_3008_neither_a_cordoned_node_nor_an_old_condition_brings_an_ac
     assert {call["target"] for call in scripts.executed} == {"dead", "deadlocked"}
 
 
+def test_3012_an_action_waits_while_the_actuator_serves_another_cluster(plane, cluster, tmp_path):
+    def state():
+        return cluster.json("GET", f"/v1/actions/{drain['action']['id']}")
+
+    def summaries():
+        return {page["key"]: page["summary"] for page in cluster.json("GET", "/v1/overview")["pages"]}
+
+    with control_plane(tmp_path, with_controllers=False) as west:
+        west.create_node("namesake")
+        order(cluster, "settings", "set", "actuator", west.actuator_url)
+        cluster.send(samples("hw_errors", 50, host="namesake"))
+        drain = cluster.decided("drain_host", "namesake")
+        eventually(lambda: "kubeconfig of one cluster" in state()["note"], "the action to be turned away")
+        assert "kubeconfig of one cluster" in json.dumps(cluster.json("GET", "/v1/doctor"))
+        assert "kubeconfig of one cluster" in eventually(lambda: summaries().get("unstarted"), "the page")
+        assert not west.agent_writes("namesake")
+
+        order(cluster, "settings", "set", "actuator", plane.actuator_url)
+        assert cluster.ended(drain) == "done"
+    assert plane.is_closed("namesake")
+
+
 def test_3018_a_drain_is_done_and_pages_while_a_statefulsets_pod_stays_terminating(plane, cluster):
     cluster.send(samples("hw_errors", 50, host="stranding"))
     assert cluster.ended(cluster.decided("drain_host", "stranding")) == "done"
@@ -98,21 +120,3 @@ def test_3018_a_drain_is_done_and_pages_while_a_statefulsets_pod_stays_terminati
 
     plane.kubectl("delete", "pod", "db-0", "-n", "stranding", "--force")
     eventually(lambda: "stranded_pods" not in troubles(cluster), "the trouble to end")
-
-
-def test_3012_an_action_waits_while_the_actuator_serves_another_cluster(plane, cluster, tmp_path):
-    def state():
-        return cluster.json("GET", f"/v1/actions/{drain['action']['id']}")
-
-    with control_plane(tmp_path, with_controllers=False) as west:
-        west.create_node("namesake")
-        order(cluster, "settings", "set", "actuator", west.actuator_url)
-        cluster.send(samples("hw_errors", 50, host="namesake"))
-        drain = cluster.decided("drain_host", "namesake")
-        eventually(lambda: "kubeconfig of one cluster" in state()["note"], "the action to be turned away")
-        assert "kubeconfig of one cluster" in json.dumps(cluster.json("GET", "/v1/doctor"))
-        assert not west.agent_writes("namesake")
-
-        order(cluster, "settings", "set", "actuator", plane.actuator_url)
-        assert cluster.ended(drain) == "done"
-    assert plane.is_closed("namesake")
