@@ -15,7 +15,17 @@ Flux had pruned the old ConfigMap. The rollback stopped the only pod, and 40% er
 | Set `maxUnavailable: 0` for the rollback | It edits a field that is the deployer's, and does nothing for a StatefulSet. |
 | **Look each object up** | `actuators/kubernetes/needs.py`. A `restart` had the same fault, and shares the check. |
 
-This needs `get` on Secrets, since RBAC has no right to a name alone. An agent that may update every Deployment could mount any Secret already. Without the right, a rollback goes ahead only if it stops no pod first.
+RBAC has no right to a Secret's name alone. The first version granted `get` on all Secrets, arguing that an agent which may update every Deployment could mount any of them already.
+But mounting one leaves a rollout behind, and reading one leaves nothing. So the right is now optional, and given for one namespace at a time (3160). A model-run tester then tried what happens without it:
+
+| The object that may not be read | The rollback |
+|---|---|
+| Is named by the present template too, if only for one key | Goes ahead. No deployer prunes it. |
+| Is used by old pods that still run | That proves nothing. Flux prunes in mid-rollout, and a pod outlives its Secret. |
+| Is needed where no serving pod would be stopped first | Goes ahead. The first version read only the strategy, and so refused even when the bad version served nothing (3161). |
+| Is any other | Is refused, and the page names the right and the strategy that would settle it. |
+
+An image pull secret was not looked up at all (3162). Its loss proves nothing, since the image may be public, so it counts like an object that may not be read.
 An image that has left its registry cannot be seen from the API server, and the manual says so.
 
 ## Nodes that others took out (3016)
@@ -36,6 +46,9 @@ Dating each sample by its heartbeat was rejected: a run of three would take ten 
 Each discovered subject carries the UID of `kube-system`, and so does its action. The actuator compares that with its own before each call, because a kubeconfig can change at any time.
 A refusal would fail the action and let a ladder climb, so the attempt is unsent: it waits, and pages. A block in the gate would be tidier, but needs each actuator's identity in the log, and would still need this check.
 
+The watch over finished actions did not compare clusters (3164). Once a kubeconfig named another cluster, a namesake with no taint passed for a node that someone had reopened, which freed its budget and left the real one drained.
+An action in force now remembers its cluster. Its undo still follows the inventory, and pages if that has moved: a cluster that was rebuilt under the same names would otherwise never be rid of its old actions.
+
 ## The rest
 
 | Bug | Fix | Rejected |
@@ -49,6 +62,12 @@ A refusal would fail the action and let a ladder climb, so the attempt is unsent
 
 `tests/actuators/kubernetes/test_leaving_alone.py` draws marks, strategies, and objects that are present, gone or forbidden, and requires exactly the safe actions.
 `tests/discovery/test_node_states.py` draws conditions and their ages. `test_templates_that_cannot_start.py` uses a real API server, and `tests/discovery/test_others_nodes.py` adds five machines and a second control plane.
+
+A model-run tester also ran these on real programs, and they held:
+
+- 0.9.0 was killed with two drains and a rollback behind it, and this release started with divided gates. No version changed, every subject got its cluster's label, and an undrain, a rollback and a drain followed. Reopened nodes were noticed, whichever release had drained them.
+- The walk-through, and the runbooks that fence and power-cycle nodes, with short waits and no `scrape_interval_s`.
+- Remote write with no replica label and no `scrape_interval_s`, beside Kubernetes's discovery. It acts after two minutes, since Kubernetes knows no scrape interval.
 
 ## Cost
 

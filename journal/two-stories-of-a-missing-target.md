@@ -49,6 +49,17 @@ So a young server's labels are in doubt, and the rest is believed. A protection 
 - The first version let a follower with no notes doubt every loss of a value. A protection that it had itself seen taken off then stayed for ten minutes, which an old test caught.
 - The property test first told the "gone" story by a list that never had the targets. That is a third story, in which the scene's first drain is refused. It now waits the ten minutes.
 
+## What a model-run tester found
+
+| Bug | What happened | Now |
+|---|---|---|
+| 3163 | A kind whose `select` matched only the other reading had no need, so it waited ten minutes and nobody was paged. | A target that may match has a need, and the gate blocks it like any other doubt. |
+| 3165 | VictoriaMetrics has no `runtimeinfo`, so its first list was taken as whole. | Its start is read from `process_start_time_seconds`. A server that gives neither is still believed: doubting it would stall every new cluster behind a proxy, however old its Prometheus. |
+| 3166 | A brake's `select` was read one way only. Three failed workers whose label was in doubt were not counted, and a drain went ahead at 4 healthy of 8. | The gate asks whether the subjects in doubt could tip the brake. A first version blocked on any such subject, which would have held a thousand hosts back for one. Keeping two counts in each shard was rejected, since a sum of each shard's worse count is neither story. |
+| 3167 | A fault that only the other reading's override would show is not seen until the doubt is settled. | Still open, in `tests/known_bugs/test_labels_in_doubt.py`. Seeing it takes a second run of samples for each series, under the other thresholds. |
+
+For 3166, each need of a kind whose brake has a `select` reads the labels of every subject that has one in doubt. That was not timed.
+
 ## Tests
 
 `tests/discovery/test_two_stories.py` gives each story a gate of its own, and requires that a third gate, which gets partial lists and failovers, allows only what both allow. The old code failed 9 of its 40 seeds, and all four scenes of 3026.

@@ -11,7 +11,7 @@ from galewatch.discovery.table import Table
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.source_labels import other_values
-from tests.cluster import running_cluster, samples
+from tests.cluster import running_cluster, samples, webhook
 from tests.discovery.scene import listed
 from tests.monitoring import node_exporter, prometheus, victoria_metrics
 from tests.programs import eventually
@@ -28,6 +28,45 @@ def config(exporter, h1_every):
         job("others", "2s", *({"host": f"h{number}"} for number in range(3, 21))),
     ]
     return {"scrape_configs": jobs}
+
+
+def policy_with_selectors():
+    """`cool` is for the hosts that do not run `shop`. `trim` is for any, and its brake counts only those."""
+    policy = yaml.safe_load(default_policy_text())
+    for kind, signal, select in ("cool", "heat", ["service!=shop"]), ("trim", "bloat", []):
+        policy["signals"][signal] = {"of": "host"}
+        policy["conditions"][signal] = {"signal": signal, "fires": {"above": 10}, "clears": {"below": 1}}
+        when = [{"condition": signal, "is": "firing"}]
+        policy["actions"][kind] = {"target": "host", "when": when, "select": select, "stays_in_service": True}
+    brake = {"type": "brake", "actions": ["trim"], "condition": "bloat", "select": ["service!=shop"]}
+    policy["rules"]["few_bloated"] = brake | {"min_healthy": 0.9}
+    return yaml.safe_dump(policy)
+
+
+def test_3163_and_3166_what_a_label_in_doubt_holds_back_pages(tmp_path):
+    """The server is young, so it is in doubt whether h1 and h2 have the label `service`."""
+
+    def pages():
+        return {page["key"] for page in cluster.json("GET", "/v1/overview")["pages"]}
+
+    (policy := tmp_path / "policy.yaml").write_text(policy_with_selectors())
+    with (
+        node_exporter(tmp_path / "exporter") as exporter,
+        prometheus(tmp_path / "prometheus", config(exporter, "2s")) as address,
+        webhook() as target,
+        running_cluster(
+            tmp_path,
+            actuator=target.url,
+            extra=["--from", f"http://{address}/api/v1/targets", "--policy", policy],
+        ) as cluster,
+    ):
+        eventually(lambda: len(listed(cluster, "hosts")) == 20, "the hosts")
+        for number in range(4, 21):
+            cluster.send(samples("bloat", 0, host=f"h{number}"))
+        cluster.send(samples("bloat", 50, host="h3"))
+        cluster.send(samples("heat", 50, host="h1"))
+        eventually(lambda: pages() >= {"in_doubt cool", "in_doubt trim"}, "the pages")
+        assert {decision["outcome"] for decision in cluster.decisions()} == {"blocked"}
 
 
 def test_3026_a_services_last_host_is_kept_until_it_has_been_scraped_again(tmp_path):

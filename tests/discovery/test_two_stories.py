@@ -208,3 +208,35 @@ def test_3163_a_need_that_only_the_other_reading_selects_pages_until_that_is_set
     rig.wait(20)
     assert ("act" in rig.vote("drain_host", "spare")) != returns
     assert "in_doubt drain_host" not in rig.pages
+
+
+@pytest.mark.parametrize("per", ["fleet", "rack"])
+@pytest.mark.parametrize(
+    ("role", "well", "outcome"),
+    [("worker", 4, "in_doubt"), ("worker", 3, "in_doubt"), ("worker", 5, "act"), ("db", 4, "act")],
+)
+def test_3166_an_action_waits_while_a_label_in_doubt_could_put_its_brake_on(
+    monkeypatch, per, role, well, outcome
+):
+    """One worker fails beside some that are well. So do three hosts whose role a missing target hides."""
+    policy = yaml.safe_load(default_policy_text())
+    brake = {"condition": "host_faulty", "min_healthy": 0.51, "select": ["role=worker"], "per": per}
+    policy["rules"]["storm"] = {"type": "brake", "actions": ["drain_host"], **brake}
+    staying = [
+        *MACHINES,
+        *(target("node", f"sure{number}:9100", role="worker") for number in range(1 + well)),
+    ]
+    staying += [target("node", f"odd{number}:9100", role=role) for number in range(3)]
+    leaving = [target("logs", f"odd{number}:81", role="logs") for number in range(3)]
+    rig = Followed(monkeypatch, staying + leaving, yaml.safe_dump(policy).encode())
+    for number in range(well):
+        rig.heal(f"sure{number + 1}")
+    rig.read(staying)
+    rig.fail("sure0", "odd0", "odd1", "odd2")
+    assert rig.vote("drain_host", "sure0") == [outcome]
+    rig.wait(1)
+    assert ("in_doubt drain_host" in rig.pages) == (outcome == "in_doubt")
+
+    rig.following.now += UNLISTED_S
+    rig.read(staying)
+    assert outcome == "act" or block(rig, "sure0").rule == "storm"

@@ -275,8 +275,10 @@ class Answered(Cue, frozen=True):
     answer: Answer
 
 
-Trait = Literal["protected", "unlisted", "unready", "unconfirmed", "unsure", "redundant", "by_label"]
-"""What few targets have. `inventory.py` says what each means, and `source_labels.py` what `unsure` does."""
+Trait = Literal[
+    "protected", "unlisted", "unready", "unconfirmed", "unsure", "labels_in_doubt", "redundant", "by_label"
+]
+"""What few targets have. `inventory.py` and `source_labels.py` say what each means."""
 
 
 class Outlined(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -74,6 +74,7 @@ class Fleet:
         self.unlisted = {of: sort.having["unlisted"] for of, sort in sorts.items()}
         """These widen no budget. The hosts that are unsure are among them."""
         self.unsure = {of: sort.having["unsure"] for of, sort in sorts.items()}
+        self.labels_in_doubt = {of: sort.having["labels_in_doubt"] for of, sort in sorts.items()}
         self.unready_hosts = sorts["host"].having["unready"]
         self.tenants_by_label = sorts["tenant"].having["by_label"]
         services = sorts["service"]

@@ -118,7 +118,7 @@ class Rules:
         return (
             self._effects.other_cause(need, item, is_shadow)
             or self._brakes.check(need)
-            or doubt_about(need, item, self._outline, self._controls)
+            or doubt_about(need, item, self._outline, self._controls, self._brakes)
         )
 
     def _on_target(

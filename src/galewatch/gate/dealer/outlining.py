@@ -12,7 +12,7 @@ from galewatch.gate.messages import OutlineChange, Outlined, Trait
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Target
-from galewatch.policy.source_labels import is_unsure
+from galewatch.policy.source_labels import is_unsure, other_values
 from galewatch.policy.topology import TARGETS, Topology, Touched
 from galewatch.policy.world import World
 
@@ -84,6 +84,8 @@ def _outlined(topology: Topology, of: Target, name: str) -> Outlined:
     traits: tuple[Trait, ...] = ("protected",) if name in topology.protected[of] else ()
     if (labels := topology.labels[of].get(name)) and is_unsure(labels):
         traits += ("unsure",)
+    if labels and other_values(labels):
+        traits += ("labels_in_doubt",)
     if name in topology.unlisted[of] or (of == "host" and "unsure" in traits):
         traits += ("unlisted",)
     if of == "service":

@@ -106,6 +106,13 @@ class Brakes:
         )
         return next(filter(None, blocks), None)
 
+    def could_come_on(self, name: str, pool: str, leaving: int, joining: int) -> bool:
+        """Says whether it would be on if so many healthy subjects left its count, and unwell ones joined."""
+        if (state := self._states.get(_key_of(name, pool))) is None:  # The pool is too small, as it stands.
+            return bool(pool) and self._count_subjects(self._rules[name], pool) + joining >= POOL_SUBJECTS_MIN
+        leaving = min(leaving, state.healthy)
+        return state.healthy - leaving < self._shares[name] * (state.total - leaving + joining)
+
     def _block(self, name: str, rule: Brake, need: Need) -> Block | None:
         pool = rule.pool_of(self._fleet.labels_of("host", need.target)) if name in self._unwell else ""
         key = _key_of(name, pool)
