@@ -1,6 +1,6 @@
 # Queries, and whose series it is
 
-Bugs 3005, 3011, 3013, 3014, 3023, 3024, 3029, 3036 and 2422. Model-run testers found them with a real Prometheus 3.5 and a
+Bugs 3005, 3011, 3013, 3014, 3023, 3024, 3029, 3036, 2422, and 3101 to 3105. Model-run testers found them with a real Prometheus 3.5 and a
 real VictoriaMetrics 1.112, or by reading those programs' specifications. They share a cause: an answer was taken to say more
 than it does. A sum does not say what lies under it, and a name does not say which cluster it is from.
 
@@ -29,8 +29,8 @@ variant goes on firing until it falls silent. So the hold ends only when the sit
 match, and no variant of another cluster fires. I also expected a foreign alert to fire for ever, and wrote the test so. It
 falls silent like any series.
 
-Undos are not held. Each cluster's series is a variant of its own, and owes its own healthy run, so an undo is right in both
-stories.
+At first undos were not held, since each cluster's series is a variant that owes its own healthy run. That was wrong:
+see [3102](#what-a-model-run-tester-found).
 
 **Queries that drop the label.** Editing the shipped queries would have left everyone's own queries unsafe.
 
@@ -108,11 +108,10 @@ selector for ended pods is not in these figures.
 ## Long queries (2422), and other servers' words
 
 0.9.0 tried a GET, then a POST, then short GETs, and then short GETs without one question. It told a proxy's refusal from the
-server's by the body, and took VictoriaMetrics's limit of 16 KiB for final. Now length alone decides: a GET up to 8,000 bytes,
-a POST above that, and pieces above 16,000.
+server's by the body, and took VictoriaMetrics's limit of 16 KiB for final. The first rule by length alone was a GET up to 8,000
+bytes, a POST above that, and pieces above 16,000.
 
-The loss is that a proxy which passes only GET no longer carries a long query, such as those of three example runbooks. That
-pages, and `doctor` names the cure. Always using short GETs would have kept it, but asks for all dates twice, for everyone.
+That lost proxies which pass only GET, so the rule [changed again](#what-a-model-run-tester-found).
 
 - Prometheus 3 wants a dotted name in `by` quoted, and VictoriaMetrics refuses the quotes. Such a label is now never named there.
 - VictoriaMetrics quotes the query before an error's cause, and sometimes after it. Keeping the text's end did not suffice, so
@@ -156,3 +155,82 @@ out a key or another setting's password.
 
 `tests/stack/test_shared_store.py` plays two clusters, a vanished disk, a stale marker, a Service, an unlisted pod and a header
 on one real cluster, with a real VictoriaMetrics that lags.
+
+## What a model-run tester found
+
+The tester wrote none of the above. 3101 to 3104 each have a scene in `tests/stack/test_shared_store.py`.
+
+### A proxy that passes only GET (3101)
+
+The crash-loop, canary and autoscaler runbooks are 8,600 to 15,700 bytes long with their dates, so they were posted. 0.9.0 had
+carried them through such a proxy.
+
+| Option | Verdict |
+|---|---|
+| POST, and GETs if that is refused | Not built. It is the detection that had just been removed. |
+| Always GETs, with the dates fetched before and after the values | Not built. It doubles the cost, and behind a balancer the dates may come twice from one server of a pair and the values from the other. |
+| **Always GETs, each of which also asks for a stamp** | Chosen. The stamp is the sum of the selectors' dates, in whole milliseconds. Answers count together only if their stamps are equal. |
+
+The three runbooks take 2, 2 and 3 requests, and one more for the server's time. Their stamps are 250 to 430 bytes long. With the
+stamps ignored, 7 tests in `tests/runbooks/test_query_proxies.py` fail. The server's CPU was not measured.
+
+Pieces ask about a moment 5 s ago, because a store that is fed by remote write keeps changing until then. Asking again for only
+the missing piece would never end on a pair that takes turns, so each round repeats each piece once more than the last did.
+
+The stamp first had `and x` like the other dates. A query of 3,800 characters then outgrew VictoriaMetrics's 16 KiB, so it has
+none. There, a stale marker that is stored between two pieces with no other sample does not change the stamp.
+
+**Still lost against 0.9.0.** One part that outgrows a GET is posted. Generated sums passed by GET at 1,200 to 2,000 characters,
+by the length of their selectors, where 0.9.0 passed 7,000 by leaving a question out. A proxy must also take URLs of 8,000 bytes.
+
+### The other cluster's health undid our drain (3102)
+
+There were two ways in. A query that drops the label has one variant for both clusters. So once our drained host fell silent,
+its healthy namesake cleared it. And an undo's second premise, which had never fired, was clear on the other cluster's series alone.
+
+**Rule.** Doubt holds undos too, and a held undo pages. A `clear` premise on a contested subject needs its own series to have
+been heard under the match.
+
+Holding the undo was not enough, because the fold would already have cleared the condition when the hold ended. So an element now
+names its hidden cluster in a label, which the fold keeps like a sum's count. A good value from another cluster is passed over.
+The label also replaced the mark that travelled beside each element.
+
+**Cost.** Every such element is stored with its labels, and takes one turn of a loop in Python. That was not timed.
+
+### The other cluster's fault drained our host once the match was set (3103)
+
+The other cluster's sum had fired, and was rightly held. Our first healthy sample under the match vouched for the series, whose
+one variant was still firing. The same label mends this: the variant stays in doubt until it clears, or until our own value is bad.
+
+### The starter never undrained a node whose exporter was replaced (3104)
+
+A drain may evict kube-state-metrics, and its old and new pods are then both scraped for a while. The count under `max by (node)`
+rose to two, stayed awaited for ever, and `lost` paged. That page advised `up`, which cannot help a query.
+
+| Option | Verdict |
+|---|---|
+| Count the series of each exporter apart | Not built. The bad one of two exporters could then vanish unseen. |
+| Count exporters that agree as one | Not built. It is a guess, and takes three more questions. |
+| **Await the counts of the first and of the latest bad value** | Chosen. A count that rose and fell between those is a replacement, which equal counts already allowed. |
+
+So a series that comes after the first bad value, and ends while another is still bad, is no longer awaited. An overlap at the
+first or the last bad value still waits, and pages. The page now names a retraction, which undrained the host on a real cluster.
+
+### Sums over pods (3105, open)
+
+A tenant's or a service's sum still clears while the exporter of its bad pod is down. A pod that was deleted gives the same
+answer, and a throttle or a rollback deletes pods, so a count would hold every such undo. The inventory lists no Jobs, so it cannot
+excuse the fall either. What would settle it is the `up` of the target that the ended series came from. That needs a range back
+to the firing, and was not tried. The expected failure is in `tests/known_bugs/test_sums_over_pods.py`.
+
+An instance's sum is not counted on purpose. Its series come from one exporter, so all of them end if that is down. And a
+process that restarts drops the counters of its errors, so a count would hold the most ordinary recovery.
+
+### What held
+
+- On a real cluster, a header and a token's file reached queries, discovery and `policy test`. A front echoed both in four kinds
+  of bad answer. Neither was in any output, page or log entry, nor in any file outside `secrets/`.
+- The stack's test passes with two shards and two workers.
+- The tests of type labels, headers, ended pods, `doctor`, and `match` in `policy test` each fail with their fix taken out.
+- Of the shipped policies, only the starter aggregates a host's series.
+- An upgrade or a killed leader in the middle of a hold was not run.

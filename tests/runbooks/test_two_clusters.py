@@ -11,7 +11,7 @@ import pytest
 from galewatch.errors import InvalidInput
 from galewatch.evidence.clusters import HIDDEN_CLUSTER, SEVERAL, THE_MATCHED
 from galewatch.evidence.frames.frame import pack_frame
-from galewatch.evidence.sums import LIVE_SERIES
+from galewatch.evidence.sums import LIVE_SERIES, SERIES_IN_RANGE
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.ingest import otlp, site_match
@@ -162,14 +162,18 @@ def test_an_undo_rests_on_no_premise_that_only_the_other_cluster_has_shown(route
     assert list(site.acted()) == ["drain h0", "undrain h0"] and not site.is_paging
 
 
-def test_an_undo_that_waits_pages_although_a_match_is_set():
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_an_undo_that_waits_pages_although_a_match_is_set_and_both_remedies_work(by_hand):
     site = TwoClusters("remote write")
     site.scrape(8, (of("prod"), 1))
     site.name_own("env=live")
     site.scrape(1, (of("staging"), 0))
     site.scrape(30, (of("prod"), 0))
     assert list(site.acted()) == ["drain h0"] and site.is_paging
-    site.name_own("cluster=prod")
+    if by_hand:
+        site.order(records.Request(kind="undrain", target="h0", prefix=site.position, key="k", author="ann"))
+    else:
+        site.name_own("cluster=prod")
     site.scrape(8, (of("prod"), 0))
     assert list(site.acted()) == ["drain h0", "undrain h0"] and not site.is_paging
 
@@ -212,13 +216,14 @@ def test_clusters_and_sums_are_judged_alike_in_any_layout_and_across_restarts(se
         rig.wait(5)
         reader = SeriesReader(rig.gate.world.policy, Directory(), match=("cluster=prod",) * (step > 25))
         clusters = ["prod"] * 12 + ["staging"] * (step <= 25)
-        measured = [
-            Measurement(
-                of(rng.choice(clusters), host, **{LIVE_SERIES: rng.choice("2223")}), value, rig.time, 0
+        measured = []
+        for number, host in enumerate(hosts):
+            count, cluster = rng.choice("2223"), rng.choice(clusters)
+            named = (
+                {HIDDEN_CLUSTER: THE_MATCHED if step > 25 else cluster} if number % 2 else of(cluster, host)
             )
-            for host in hosts
-            for value in [int((step + 3 * hosts.index(host)) % 14 < 8)]
-        ]
+            labels = {"host": host, LIVE_SERIES: count, SERIES_IN_RANGE: count} | named
+            measured.append(Measurement(labels, int((step + 3 * number) % 14 < 8), rig.time, 0))
         pushed = rng.choice(["load", "burn_in"]), of(rng.choice(["prod", "staging"]), rng.choice(hosts)), [0]
         for collected in (
             decode_answer("errors", measured, reader, rig.time),
