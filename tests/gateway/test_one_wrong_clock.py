@@ -44,6 +44,8 @@ def store_in(web, app):
 
 @pytest.mark.parametrize("slow_s", [0, SLOW_S])
 def test_2201_an_undated_notice_follows_one_that_was_answered_before_it(slow_s):
+    """If its hole were dated by the slow clock, it would lie before v2, and v3 would be rolled back."""
+
     async def deploy(version, behind_s):
         notice = {"eventName": "deploy", "body": {"stringValue": version}}
         records = [notice | {"attributes": attributes(service="web")}]
@@ -56,11 +58,13 @@ def test_2201_an_undated_notice_follows_one_that_was_answered_before_it(slow_s):
 
     web = Web()
     web.scrape(good=HOSTS)
-    asyncio.run(deploy("v2", 0))
-    web.scrape(good=HOSTS)
-    asyncio.run(deploy("v3", slow_s))
-    web.scrape(bad=HOSTS)
-    assert web.proposed == ("v3", "v2")
+    for version in "v2", "v3":
+        web.deploy(version)
+        web.scrape(good=HOSTS)
+    asyncio.run(deploy("v4", slow_s))
+    web.scrape(bad=HOSTS, times=11)
+    assert (web.proposed, web.decisions) == (None, [])
+    assert "its notice had no time" in web.pages["deploy cannot tell"].summary
 
 
 @pytest.mark.parametrize("slow_s", [0, SLOW_S])

@@ -340,9 +340,8 @@ class _Walk:
             self._behind_hole = {old.version, old.last_good, *notice.named, *earlier}
         if notice.version != old.version:
             new = self._replaced(notice)
-            if is_hidden and notice.version in self._behind_hole - {
-                UNKNOWN
-            }:  # It may be a person's rollback.
+            may_be_a_return = is_hidden and notice.version != UNKNOWN and notice.version in self._behind_hole
+            if may_be_a_return:  # A person's rollback is never rolled back.
                 new = replace(new, last_good=UNKNOWN, in_doubt=UNKNOWN)
                 self._behind_hole.add(old.version)
             if rollback and notice.version == undone:
