@@ -7,7 +7,11 @@ import pytest
 
 from galewatch.evidence.conditions.silence import behind, lost_firing
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.gate import records
+from galewatch.policy.inventory import Patch, Service
 from tests.evidence.stage import START, Stage, edited
+from tests.replica.causes.test_causes import Shop
 from tests.runbooks.site import DRAINS, Site
 
 
@@ -167,3 +171,37 @@ def test_a_slow_replay_pages_and_drains_only_the_host_that_still_fails():
         values = {"h0": 50, "h1": 50 * (dated_s < 200)}
         site.send([Event(START + dated_s, "heat", host=host, value=value) for host, value in values.items()])
     assert (list(site.acted()), {page.key for page in site.pages}) == (["drain h0"], {"behind heat"})
+
+
+@pytest.mark.parametrize("errors_end_s", [70, math.inf])
+def test_instances_that_are_replaced_in_mid_replay_pass_on_no_old_errors(errors_end_s):
+    """The service is deployed at 25 s, and has errors from 30 s. Its sender is cut off from 20 s to 120 s."""
+    shop, dated_s, hosts = Shop(), 20, {False: ("user0-a", "user0-b"), True: ("other1-a", "other2-a")}
+    for second in range(21, 200):
+        shop.run_until(START + second)
+        shop.send(
+            [
+                Event(shop.time, "error_rate", name, f"{name}-{side}", value=0.002)
+                for name in shop.names
+                if name != "user0"
+                for side in "ab"
+            ]
+        )
+        if second == 25:
+            shop.deploy("user0")
+        if second == 132:
+            moved = Service("user0", "shop", "t", hosts[True], "v2", ("db",))
+            shop.order(records.Change(records.pack_patch(Patch(services=[moved]))))
+            world = shop._gate.world
+            shop.series = SeriesIndex(world.catalog, world.policy.signals, world.policy.labels)
+        while dated_s < min(second, 20 + 3 * (second - 120)):
+            dated_s += 1
+            value = 0.5 if 30 <= dated_s < errors_end_s else 0.002
+            shop.send(
+                [
+                    Event(START + dated_s, "error_rate", "user0", host, value=value)
+                    for host in hosts[dated_s >= 132]
+                ]
+            )
+    rollbacks_s = [decision.time - START for decision in shop.decisions if decision.outcome == "act"]
+    assert [160 < at_s < 175 for at_s in rollbacks_s] == [True] * (errors_end_s == math.inf)

@@ -546,10 +546,11 @@ int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
 }
 
 // Gives a series a row that fires as another series does, until it has had enough samples for a run.
-// Returns whether that one fires. The caller has checked `has_room`.
+// Returns whether that one fires, which it does not while it is behind. The caller has checked `has_room`.
 int64_t stand_in(struct table *t, int64_t left, int64_t joined, int64_t variant, double time, int64_t position) {
     FOR_ROWS(old, t, left) {
-        if (!(old->flags & FIRES) || silent_after(t, old) < time || t->first[joined] || t->rule.silent_for_s) continue;
+        const bool fires = old->flags & FIRES && time <= silent_after(t, old) && !is_behind(old, time);
+        if (!fires || t->first[joined] || t->rule.silent_for_s) continue;
         const struct machine was = replay(t, old, THE_END);
         struct row *row = add_row(t, joined);
         restart(t, row, FIRING, -INFINITY);
