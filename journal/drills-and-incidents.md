@@ -34,8 +34,10 @@ Earlier fixes put messages right afterwards, and [guessed who might still have o
 | | **After 1, 5, 15 and 60 minutes, and 30 a minute at most in the whole cluster** | Chosen. The gate paces them, since executors' shares would add up with their number |
 | A 429 with no `Retry-After` | Try again after 1 to 15 s, as before | PagerDuty's page on rate limits asks for 30 s, and its overview for minutes. Each machine now waits 30 s. The other zones still take their turns |
 | `alertname` | A choice in each receiver | The default would stay wrong, and `pager` has no fields |
-| | Old receivers keep the shared name | Not built. Upgraded clusters would keep the bug, or lose their routes at some later edit |
-| | **A name for each episode** | Chosen. [As measured before](bug-538-pages-share-one-incident.md), a route or silence on the exact old name then misses, so the upgrade has a step for that |
+| | A name for each episode, everywhere | Built first, and withdrawn (3181). [As measured before](bug-538-pages-share-one-incident.md), a route on the exact old name then misses, and a missed page is worse than a merged one |
+| | Receivers that were set before the upgrade keep the shared name | Not built. They would lose their routes when a password is next changed |
+| | A setting for the cluster | Not built. A change of it would strand the alerts that stand, and a machine in mid-upgrade or without a quorum could not read it |
+| | **New clusters name each page, upgraded ones do not, and a receiver can choose** | Chosen. The default is in `cluster.json`. A receiver's choice is part of its place, so a change of it resolves the old alerts as a move does |
 | A drill's default | `--drill` only | A careless drill is the one that omits it. The flag exists for a drill at the same addresses on another network |
 | A shadow's page | Reword it | Budgets, brakes, protection and escalations page too, and each would need its own words |
 | A dead member | A page from the gate | Not built. The gate hears workers, not log processes, and cannot page once the quorum has gone |
@@ -50,7 +52,25 @@ Earlier fixes put messages right afterwards, and [guessed who might still have o
 
 ## Upgrades
 
-What was open keeps its bare key, and its alert its labels. 0.9.0 did not record whether a recovery was a drill, so the upgrade forgets former members, and such a cluster stops nobody.
+What was open keeps its bare key, and its alert its labels. 0.9.0 did not record whether a recovery was a drill. A cluster that is acting through its former members' actuator goes on stopping them, since a drill that did so had stopped itself. Any other forgets them, and pages if it has that actuator.
+
+## What a model-run tester found
+
+The tester wrote none of the above.
+
+| bug | what happened | now |
+|---|---|---|
+| 3180 | A drill wrote to its original's archive: 5 new objects beside 10, in its first seconds. By reading, with a retention it would also have noted deletions there | Its archive is unset, and `OriginalsStore` refuses every write to the original's addresses |
+| 3181 | After an upgrade, a route on `alertname="GalewatchPage"` missed every new page | The table above |
+| 3182 | The upgrade forgot every former member, so those of a real recovery could come back and act | The section above |
+| 3183 | A shadow rollback raised `outage`. By reading, its outage could also hold back a real deploy's page | An outage counts only while it holds back a real rollback |
+| 3184 | `recover` on a drill's own data made a take-over with no actuator or pager, and did not say so | It stays a drill by default, and `--take-over` says what is unset |
+
+Unsetting the drill's `archive` in the log is not enough. A member archives from its snapshot's ledger before the recovery's record commits, and deletes from a former archive too. So the addresses are in `cluster.json`.
+
+The test of two clusters failed once, with nothing wrong: it looked for the host `db3` in texts that held the cluster id `8efc2a96883db370`. Its hosts now have other names.
+The property test of receivers had come to allow a number of incidents with one key. It now requires each to be the very episode that a receiver or former place holds.
+Silent telemetry still pages when every kind is in shadow.
 
 ## Tests
 
@@ -72,8 +92,10 @@ Each incident costs four more events at PagerDuty, and five more records in the 
 
 ## What is left
 
-- A trigger that is over an hour late stays open. No wait is long enough for every delay.
-- Only its own machine knows of a trouble, so that incident stays open if the machine never returns. So does one that was opened in history which a recovery lost.
-- A folder that is copied to new addresses without `recover` has no operator's word. It resolves what it inherited once it is resumed.
-- A drill still adds its own segments to the original's archive.
-- The `outage` page comes from the replicas' cause and not from a need, so a rollback in shadow mode can raise it. It says that nothing was rolled back.
+`tests/known_bugs/test_incidents_left_wrong.py` has an expected failure and a control for each of 3185 to 3188.
+
+- A trigger that is over an hour late stays open (3188). No wait is long enough for every delay.
+- Only its own machine knows of a trouble, so that incident stays open if the machine never returns (3185). So does one that was opened in history which a recovery lost (3186).
+- A folder that is copied to new addresses without `recover` has no operator's word. A move and a drill give the same input, and a move must resolve what it inherited, so it does once it is resumed (3187).
+- An upgraded cluster keeps 538 until its Alertmanager receiver chooses `per_page`, or its route groups by `key` and `number`.
+- A drill tells its original's archive by the address as written. If it is given another path to the same folder, it writes there.

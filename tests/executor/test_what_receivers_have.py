@@ -267,11 +267,17 @@ class Story:
             assert page and left.due is None
             assert left.opened.is_incident or left.opened.number == page.number
             allowed |= {one for one in found if f"//{one[0]}." in left.opened.place}
-        # Receivers that share a routing key may have been told of the page at different times.
-        for host, routing_key, key in {one for one in found if found.count(one) > 1}:
-            sharing = [one for one in self.receivers.values() if one[:3] == ("pagerduty", host, routing_key)]
-            held = [left for left in left_over if f"//{host}." in left.opened.place]
-            assert key == KEY and found.count((host, routing_key, key)) <= len(sharing) + len(held)
+        # Receivers that share a routing key may have been told of the page at different times. So only an
+        # incident may have a namesake, and each must be the very one that a receiver or former place holds.
+        incidents = {name for name in self.world.open if len(name) == 3 and page_key(name[2]) == KEY}
+        assert {one for one in found if found.count(one) > 1} <= {(*name[:2], KEY) for name in incidents}
+        for host, routing_key, dedup_key in incidents:
+            held = [left.opened for left in left_over if f"//{host}." in left.opened.place]
+            numbers = {opened.number for opened in held if opened.is_incident}
+            for name, receiver in self.receivers.items():
+                if receiver[:3] == ("pagerduty", host, routing_key) and f"receiver.{name}" in page.incidents:
+                    numbers.add(page.incidents[f"receiver.{name}"].number)
+            assert dedup_key.endswith(tuple(f"/{number})" for number in numbers))
         assert wanted <= set(found)
         assert {one for one in found if one[2] not in troubles} <= wanted | allowed
 
