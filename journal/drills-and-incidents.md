@@ -68,6 +68,8 @@ The tester wrote none of the above.
 
 Unsetting the drill's `archive` in the log is not enough. A member archives from its snapshot's ledger before the recovery's record commits, and deletes from a former archive too. So the addresses are in `cluster.json`.
 
+The first fix of 3182 passed its tests, and failed with a real 0.9.0: both clusters drained the host. An upgrade's steps see the last seal's policy, and a young cluster's has no kinds. The verdict now waits until the entries since have been folded.
+
 The test of two clusters failed once, with nothing wrong: it looked for the host `db3` in texts that held the cluster id `8efc2a96883db370`. Its hosts now have other names.
 The property test of receivers had come to allow a number of incidents with one key. It now requires each to be the very episode that a receiver or former place holds.
 Silent telemetry still pages when every kind is in shadow.

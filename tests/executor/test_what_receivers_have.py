@@ -119,6 +119,20 @@ def test_alerts_under_both_names_are_resolved_after_a_receiver_has_changed_over(
     assert not world.open
 
 
+def test_receivers_at_one_alertmanager_share_no_alert_if_they_name_it_differently(world):
+    async def story():
+        for name in "shared", "per_page":
+            world.set_receiver(name, "peer", type="alertmanager", alertname=name)
+        await stay_faulty(world, ["h0"], 10)
+        narrowed = json.loads(world.logged["receiver.shared"]) | {"where": ["team=nobody"]}
+        world.set("receiver.shared", json.dumps(narrowed))
+        await stay_faulty(world, ["h0"], 10)
+
+    world.run(story())
+    ((_, labels),) = world.open
+    assert json.loads(labels)["alertname"].startswith(f"GalewatchPage {KEY}")
+
+
 def test_an_incident_that_two_receivers_share_stays_open_for_the_last(world):
     async def story():
         for name in "a", "b":

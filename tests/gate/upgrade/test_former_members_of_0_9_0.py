@@ -5,7 +5,7 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.upgrade import steps
-from galewatch.gate.upgrade.from_0_9.former_members import settle_former_members
+from galewatch.gate.upgrade.from_0_9.former_members import set_former_actuators_aside
 from tests.executor.test_drills import OLD
 from tests.gate.rig import ACTUATOR, Rig
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
@@ -32,12 +32,13 @@ def test_only_a_cluster_that_acts_on_their_fleet_goes_on_stopping_them(
             "taken_over": [theirs] * by_person,
         }
         steps.drop_working_state(state)
-        settle_former_members(state)
+        set_former_actuators_aside(state)
 
     monkeypatch.setattr(steps, "upgrade", upgrade)
     rig = Rig()
-    for kind in rig.gate.arbiter.outline.policy.actions:
-        rig.record(records.SetMode(kind, mode))
+    if mode != "live":  # The first policy's kinds are live with no order.
+        for kind in rig.gate.arbiter.outline.policy.actions:
+            rig.record(records.SetMode(kind, mode))
     if is_stopped:
         rig.record(records.Stop(True))
     reopened(rig)

@@ -40,6 +40,7 @@ from galewatch.gate.upgrade.from_0_5.recall import Recollection
 from galewatch.gate.upgrade.from_0_8.episodes import give_steps_their_episodes
 from galewatch.gate.upgrade.from_0_8.holds import keep_what_selectors_held
 from galewatch.gate.upgrade.from_0_8.undos import name_what_undos_undo
+from galewatch.gate.upgrade.from_0_9.former_members import settle_former_members
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, MarkWithRows
@@ -99,6 +100,7 @@ class Reopening:
         self._is_up_to_0_7_0 = state["format"] <= _FORMAT_OF_0_7_0
         self.is_of_0_8_0 = state["format"] == _FORMAT_OF_0_8_0
         upgrades.upgrade(state)
+        self._former_actuators = state.pop("former_actuators", None)
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
         self._saved = saved = checkpoint.decode(upgraded := msgspec.msgpack.encode(state))
         saved.memory.digest = digest
@@ -199,6 +201,8 @@ class Reopening:
         memory.follows_unlabelled = self.ignored_labels or self.clock.index < self._unlabelled_through
         give_steps_their_episodes(self._world.policy, self.targets, memory.controls)
         name_what_undos_undo(self._world.policy, self.targets)
+        if self._former_actuators:
+            settle_former_members(memory.controls, self._former_actuators, self._world.policy)
         if self.is_of_0_8_0:
             keep_what_selectors_held(memory.controls, self._world.topology)
         if self.ignored_labels:

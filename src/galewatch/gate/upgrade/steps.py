@@ -21,7 +21,7 @@ from galewatch.gate.upgrade.from_0_5.world import world_from_0_5_0
 from galewatch.gate.upgrade.from_0_6.debts import debts_from_0_6_0
 from galewatch.gate.upgrade.from_0_7 import move_traces
 from galewatch.gate.upgrade.from_0_8.holds import separate_holds
-from galewatch.gate.upgrade.from_0_9.former_members import settle_former_members
+from galewatch.gate.upgrade.from_0_9.former_members import set_former_actuators_aside
 from galewatch.gate.upgrade.from_0_9.heirs import add_tables_for_heirs
 from galewatch.gate.upgrade.from_0_9.incidents import keep_open_incidents
 from galewatch.gate.upgrade.from_0_9.restraints import upgrade_restraints
@@ -121,7 +121,7 @@ def _from_0_9_0(state: Plain) -> None:
     add_tables_for_heirs(state)
     upgrade_restraints(state)
     keep_open_incidents(state["memory"])
-    settle_former_members(state)
+    set_former_actuators_aside(state)
 
 
 def _state_of_case(case: Plain) -> Plain:

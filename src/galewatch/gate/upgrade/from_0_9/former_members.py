@@ -5,27 +5,30 @@ that did so stopped itself. It goes on shutting them out. One that has such an a
 does not use it, may be either. It must not stop an original, so it forgets them, and pages.
 """
 
-from typing import Any
-
-import msgspec
+from typing import Any, NamedTuple
 
 from galewatch.actuators.credentials import place_of
 from galewatch.gate.state.controls import Controls
-from galewatch.policy.world import World
+from galewatch.policy.schema import Policy
 
 
-def settle_former_members(state: dict[str, Any]) -> None:
-    stored = state["memory"]["controls"]
-    theirs = set(map(place_of, stored.pop("former_actuators", ())))
-    used = set(map(place_of, stored.pop("taken_over", ())))  # By a person's action.
-    if not stored.get("former_members"):
-        return
-    controls = msgspec.convert(stored, Controls)
-    # The policy is the last seal's. A kind that was added since then has a mode.
-    for kind in {*World.unpack(state["world"]).policy.actions, *controls.modes}:
-        if controls.mode(kind) == "live":
-            used.add(place_of(controls.actuator_for(kind) or ""))
-    shared = theirs.intersection(map(place_of, controls.actuators))
-    if controls.stops or not shared & used:
-        del stored["former_members"]
-        stored["forgotten_members"] = [member.name for member in controls.former_members if shared]
+class FormerActuators(NamedTuple):
+    """The places of the actuators that the former members had."""
+
+    all: set[str]
+    used_by_people: set[str]
+
+
+def set_former_actuators_aside(state: dict[str, Any]) -> None:
+    """They wait for `settle_former_members`, since the policy in `state` is only that of the last seal."""
+    controls = state["memory"]["controls"]
+    places = (set(map(place_of, controls.pop(name, ()))) for name in ("former_actuators", "taken_over"))
+    state["former_actuators"] = FormerActuators(*places)
+
+
+def settle_former_members(controls: Controls, former: FormerActuators, policy: Policy) -> None:
+    live = (controls.actuator_for(kind) or "" for kind in policy.actions if controls.mode(kind) == "live")
+    shared = former.all.intersection(map(place_of, controls.actuators))
+    if controls.stops or shared.isdisjoint({*former.used_by_people, *map(place_of, live)}):
+        controls.forgotten_members = tuple(member.name for member in controls.former_members if shared)
+        controls.former_members = ()
