@@ -241,6 +241,7 @@ The families of bugs that 0.10.0 ended, each by one rule:
 | [Two stories of a missing target](two-stories-of-a-missing-target.md) | Log a subject with and without its missing targets, and obey both | No last host, hold or budget rests on a guess | Such edits wait up to ten minutes. A partial list takes about a quarter more CPU |
 | [Leaving alone what is not ours in Kubernetes](leaving-alone-in-kubernetes.md) | Look up what a template needs, and heed cordons, marks, heartbeats and the cluster's UID | Eight wrong or silent actions | More rights, a request for each call, and pools need a label |
 | [Queries, and whose series it is](queries-and-whose-series.md) | The fold keeps each series' clusters, and a host's sum counts its series | No action on another cluster's fault, and no recovery by a vanished disk | 6 to 14 ns a scraped row; a GET-only proxy no longer carries long queries |
+| [Teaching the checker the rules of 0.10.0](teaching-the-checker-the-rules-of-0-10-0.md) | Teach it from written rules, and trace each disagreement before changing either side | Eight disputed histories settled, and three faults of the gate found | 1,094 actions required for 1,099 on 81 histories. A run with a long backlog takes longer to judge |
 
 Redesigns and checks that came of them:
 
