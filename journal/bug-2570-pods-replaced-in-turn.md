@@ -1,6 +1,6 @@
 # Bug 2570: pods that are replaced as they fail hide a bad deploy
 
-**Found by** a model-run review. The page is fixed. One missed rollback is open.
+**Found by** a model-run review. The page came first, and the rollback in 0.10.0.
 
 **How it showed.** After a deploy, one pod after another fired and was replaced, by the agent's own `delete_pod` or by anything else. Most never fired at once, so nothing was rolled back, and nobody was paged.
 
@@ -13,7 +13,6 @@ Such a failure has its own rollback or page, and to replace all its pods may be 
 
 **Cost.** A patch that removes a firing pod counts its service's firing series. Not timed.
 
-**What is left.** `Changes.inherit` passes no failure to a successor on a condition that a kind for instances or hosts reads, since that kind would act on a pod that it has not heard.
+**What was left.** `Changes.inherit` passes no failure to a successor on a condition that a kind for instances or hosts reads, since that kind would act on a pod that it has not heard.
 The rollback reads the same table, so it loses the heir too. It comes only once enough pods fire by their own samples, and otherwise the page does.
-A fix needs a second table, or heirs that only rollbacks can see, in the fold and in the checker. Neither was built. A copy of the condition under another name avoids it.
-`tests/known_bugs/test_unshared_failures.py` expects the failure.
+A fix needs a second table, or heirs that only rollbacks can see, in the fold and in the checker. [0.10.0 has the second table](the-true-rollback-or-none.md#heirs-on-a-shared-condition-2570-and-3120).

@@ -63,14 +63,45 @@ A new pod starts clear, so each replacement restarted the 60 s before `deploy RE
 Counting those too was rejected by reading: a failure that one replacement cures would page, as in [2731](bug-2731-one-lost-zone-pages-cut-short.md).
 Now a failure lasts until instances are *seen* well. The shard looks again every 1 to 10 s meanwhile, since the fold announces no healthy sample. If no instance is left, it lasts 30 s, so taking away a bad canary pages nobody.
 
-**2570 is still open, and pages.** If a kind for instances or hosts reads the rollback's condition, a successor inherits no failure. Four designs were read through, and none was built:
+### Heirs on a shared condition (2570 and 3120)
 
-| option | why not |
+If a kind for instances or hosts read the rollback's condition, a successor inherited no failure, since that kind must not act on a pod that it has not heard. Four designs were read through:
+
+| option | verdict |
 |---|---|
-| A second table for the condition | About 70 places go through a signal's tables by the condition's name |
 | Heirs in the shared table, hidden from other kinds | The fold in C would need new rules, to begin an heir's own episode at its third sample |
 | Heirs in the ledger | The healthy samples that end one are not announced, so a rollback could rest on an heir that had recovered |
-| A copy of the condition, made when the policy is parsed | It is the smallest. But the copy's name would show in decisions, and stored policies would need their tables copied |
+| A copy of the condition, made when the policy is parsed | The copy's name would show in decisions |
+| A second table for the condition | Built. It was first rejected, because about 70 places go through a signal's tables |
+
+That count misled. Nearly all of those places do the same to each table, which is just what a second one needs. Few look a table's name up in the policy, and a rollback reads through its census.
+The first table keeps the condition's name and has no heirs. The other way round, a reader that was overlooked would evict a healthy pod. This way it only behaves as in 0.9.0, as verdicts on earlier versions still do.
+The upgrade starts the second table as a copy of the first.
+
+Its test found 3120, a wrong action. An edit that *brought* the other kind left the heirs that the table already had, so that kind's premise held for a pod, or its host, with no sample of its own. Such an edit now leaves each heir with only its own samples.
+
+`test_shared_conditions.py` plays 30 random histories twice, with the condition shared and with a copy, and requires the same slots and pages at every step. With no second table, 34 of its 44 tests fail.
+A second table was also forced on every rollback, under 3,191 tests of deploys, evidence, replicas and formats. Three failed, all cases of one test that looks for an heir in the first table.
+
+**Cost.** Only a policy that shares the condition pays. Its signal's samples take 104 to 106 ns to apply, against 66 to 73 ns (15,000 healthy series in one process, three runs each, load average 89). Each series has one more row of 520 bytes.
+A kind for services that is no rollback still sees no heirs on a shared condition.
+
+### Narrow services (3121)
+
+A model-run tester asked whether six in a row can leave a bad deploy with no page. It could. Here every pod fails after some minutes, the pods are staggered, and each is replaced a scrape after it fires. Scrapes are 15 s apart.
+
+| pods | a pod lasts 4 min | 6 min | 8 min | 11 min | 14 min |
+|---|---|---|---|---|---|
+| 2 | paged at 781 s | never | never | never | never |
+| 3 | 540 s | 781 s | never | never | never |
+| 4 | 420 s | 600 s | 781 s | never | never |
+| 6, and now all of these | 300 s | 420 s | 540 s | 720 s | 901 s |
+
+The sixth left after the deploy's 15 minutes. Six guards against chance, since one bad sample is enough to count. A pod that fired is no chance, so two of those now do, as for a rollback. They must still be as many as run the version.
+Dating the failure from the first of the six was rejected by reading: pods that only leave when they fail could then page a deploy weeks later.
+
+**Cost.** If every pod of a narrow service fires as it stops, a restart within 15 minutes of a deploy pages. That was already so with six pods.
+Nobody is paged if only some pods fail and most never fire at once, or if a healthy pod leaves between the failing ones and so begins the count again.
 
 ## Old instances that stopped first (355 and 1140)
 
@@ -84,8 +115,14 @@ A tester's script stops v1's pods, starts v2's 10 s later, and wants the rollbac
 The manual promises one verdict for samples that are up to two minutes late, so the wait stays, and that script still fails. The successors' timely samples prove nothing, since each pod may have its own queue.
 1140 is alike: a later healthy sample may be of a new pod with the old one's id.
 
-What changed is the silence. `deploy cannot tell` now comes 13 s after the errors fire, where it took 60 s. It says how long the wait is, and what spares it: a stale marker, or a patch that removes the instances as they stop.
+What changed is the silence. `deploy cannot tell` now comes 13 s after the errors fire, where it took 60 s. It says how long the wait can be, and what spares it: a stale marker, or a patch that removes the instances as they stop.
 On real processes the page stood within 15 s, in one run at a load average of 112. Bugs 453 and 157 get the same page, and 368 already paged, so all three are now in [the manual](../docs/rollbacks.md#verdicts).
+
+**Checked by a second model-run tester.** The script's input holds nothing that settles it. The old pods stay listed and ready until the deploy's own patch, no stale marker or `up` comes, and its requests name no producer.
+Both histories were played on real processes, once each. The first was rolled back 108 s after v2 fired. In the second, v1's bad samples came at 50 s, and the decision was "the old version is no better". The page came after 13 and 12 s.
+
+That run found 3122. The page said that samples were "awaited for another 95 s", and stood with those words after they had ruled the rollback out. So a person would wait for nothing.
+The page is now worked out again while it stands, and gives way to one for the new reason. It no longer counts seconds.
 
 ## Tests
 
@@ -96,9 +133,13 @@ On real processes the page stood within 15 s, in one run at a load average of 11
 | `tests/replica/causes/test_long_outages.py` | 2 of its 4 lengths of outage |
 | `test_undated_notices.py`, `test_unready_versions.py`, `test_spikes_in_verdicts.py` and `test_failing_cycles.py` | Each |
 
-`tests/system/test_withheld_rollbacks.py` shows an undated notice's page, and `doctor`'s warning, on real processes.
+`tests/system/test_withheld_rollbacks.py` shows an undated notice's page, and `doctor`'s warning, on real processes. It also shows a rollback that rests on an heir, and 3122.
+The upgrade's test, the undated notice's on real processes and 355's were each run with their fixes taken out, and failed.
 
-`benchmarks/causes.py --size small` gives as many wrong rollbacks as before, and one more miss in 346:
+The second tester upgraded five machines from 0.9.0 with divided gates, and then killed one. Undated notices from before and after the upgrade paged, and `doctor` named both services.
+A dated deploy two past a hole was rolled back, as was one whose heir's bad run spanned the upgrade.
+
+`benchmarks/causes.py --size small` gives as many wrong rollbacks as before, and as many misses, 37 in 1,095:
 
 | seeds | innocent deploys rolled back, 0.9.0 and now | guilty ones missed, 0.9.0 and now |
 |---|---|---|
@@ -106,8 +147,11 @@ On real processes the page stood within 15 s, in one run at a load average of 11
 | 710001-710012 | 0 and 0 of 159 | 3 and 3 of 61 |
 | 720001-720012, `--rare` | 0 and 0 of 339 | 2 and 3 of 59 |
 | 720013-720048, `--rare` | 1 and 1 of 816 | 3 and 3 of 196 |
+| 830001-830060, `--rare` | 0 and 0 of 1,249 | 9 and 9 of 347 |
+| 830061-830130, `--rare` | 1 and 1 of 1,488 | 20 and 19 of 402 |
 
-The further miss is in seed 720008. A rack's excuse ended, and the deploy's new slot opened 2 s sooner than on 0.9.0. A spike had kept one of its dependency's two instances firing, and the other had only just recovered, so three replicas blamed that dependency for 3 s.
-The errors then stopped before another whole run. No cycle or notice had a part in it, and nothing was tuned to it. The last row was run to see whether it is a trend, and has the same failures on both releases. The others were not traced.
+The two releases miss the same deploys but for one each. 0.9.0's is in seed 830098, and the new one is in 720008. A rack's excuse ended, and the deploy's new slot opened 2 s sooner than on 0.9.0. A spike had kept one of its dependency's two instances firing, and the other had only just recovered, so three replicas blamed that dependency for 3 s.
+The errors then stopped before another whole run. No cycle or notice had a part in it, and nothing was tuned to it. It goes away without 2680's fix, which moves some decisions by a second or a few.
+The last three rows were run afterwards, to see whether that is a trend. It is none. The shared misses were not traced: nearly all end with the replicas blaming a dependency.
 
-Nothing was timed, since the host's load average was about 100. A patch that ends a version writes one more field, and a deploy that has ceased to fire reads its instances once more.
+Nothing else was timed, since the host's load average was about 100. A patch that ends a version writes one more field, and a deploy that has ceased to fire reads its instances once more.
