@@ -230,7 +230,8 @@ process that restarts drops the counters of its errors, so a count would hold th
 
 - On a real cluster, a header and a token's file reached queries, discovery and `policy test`. A front echoed both in four kinds
   of bad answer. Neither was in any output, page or log entry, nor in any file outside `secrets/`.
-- The stack's test passes with two shards and two workers.
+- The stack's test passes with two shards and two workers. It also passed once with every machine killed and restarted in the
+  middle of the hold, and the leader killed after that.
 - The tests of type labels, headers, ended pods, `doctor`, and `match` in `policy test` each fail with their fix taken out.
 - Of the shipped policies, only the starter aggregates a host's series.
-- An upgrade or a killed leader in the middle of a hold was not run.
+- An upgrade in the middle was not run. A sum that fired under 0.9.0 has no count until its next bad value.
