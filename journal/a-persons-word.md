@@ -27,7 +27,7 @@ Each of these inputs fits two stories, and the gate now takes the one in which t
 | Healthy samples after a departure | A repair, or series that never failed | Only a person ends the veto. `old_veto KIND` pages if it blocks an action for a minute |
 | A lift with no `prefix` | Meant for this order, or sent before it | 409, with the `prefix` to send |
 | Log time jumps between two leaders | An outage, or stepped clocks | A hold counts only time that a leader saw pass |
-| A `resume`, with two stops standing | Its sender saw both, or only one | It lifts those up to its `prefix`, and says which stay |
+| A `resume`, with two stops standing | Its sender saw both, or only one | It lifts its sender's own, and says which stay |
 
 `Controls.check_prefix` judges every lift, and `for_a_person` is the one change that a departure makes to a veto.
 
@@ -62,6 +62,28 @@ So it gets 200 with `"stopped": true`. A script that reads only the status belie
 
 The checker and the gate disagreed on a seed in which a healthy instance left just after a reboot. The gate took the last sample before that departure as the last word from the host, so the reboot stayed in force and the undrain never came.
 Later samples from the instances that stayed prove that the host is back, and now count.
+
+## What a second tester found
+
+A model-run tester, who wrote none of the above, tried the rule on five real machines.
+
+| bug | what happened | now |
+|---|---|---|
+| 3143 | Ada stopped for a migration. Bob stopped, deployed and resumed. That lifted Ada's stop, and told him of it only afterwards | A resume lifts its sender's own stop, as a release does. `--all` lifts the others |
+| 3142 | False samples ended a veto, the pod left, and the samples were retracted. The veto did not come back, and the action was taken again | An ended veto notes departures too, and comes back as a person's to end |
+| 3144 | `hold --expires 30m` replaced a hold that had no end, and the command said nothing | The answer has `cut_short`, and the command prints it |
+| 3145 | For a service that lists no pods, `act` passed a hold by naming another of its hosts, though the pod's samples named the held one | A hold on either host counts |
+
+**A prefix does not prove that a person saw anything.** The command line reads the head just before it sends, so its prefix covers every stop. That was bug 3002 again.
+The command could have refused when it found another's stop. But a script that uses the API would still have lifted it, and nobody could have lifted only their own. So the gate decides.
+It also remembers who has resumed while others' stops stayed, or a script that repeats a failed `resume` would lift them at its second try. Someone who gave no stop still lifts all, as at a change of shift.
+
+**Any instance counts for an ended veto,** since one that left in good health may have had only false samples. The retraction itself names the departed series, but not when they left, nor those that have returned.
+So each patch tells the arbiter which hosts and services lost an instance. The price is that, after a retraction, a veto may wait for a person though a later recovery was true.
+
+Two gaps stay. While a veto *stands*, a pod that leaves on false healthy samples is no departure, even once they are retracted. And nothing places an unlisted pod that has no symptom, so only the actuator can check its host, as Kubernetes's does.
+
+These held: 17 scripts of earlier releases on vetoes, holds, late lifts and budgets, and a repeated timed hold under one key. With the fixes taken out, the tests of the upgrade, the real cluster and the console failed.
 
 ## The tests
 

@@ -19,14 +19,23 @@ Model-run testers wrote ordinary runbooks, and the limits that they relied on di
 
 | first guess | what went wrong | now |
 |---|---|---|
-| Only a budget for the fleet replaces the cap | A policy that allows 20% of each rack got 15%, from a rule that its writer had never seen | Any declared budget that counts the kind replaces it |
+| Only a budget for the fleet replaces the cap | A policy that allows 20% of each rack got 15%, from a rule that its writer had never seen | A budget for each rack raises the cap to its own share |
 | At least one host | Under 14 hosts that is one. A host that stays broken holds its place, so it blocked every other repair | Five, but at most half of the hosts, and never fewer than one |
 
 With both changes the nine passed unchanged. A plain `at_least: 5` was no option, since it is no cap for five hosts.
 
 One cap shared by all kinds on hosts would be truer to "15% out of service". But a page would then name one kind for another's actions, and a stuck reboot would block drains. Each kind has its own, as a declared budget would.
 
-Restarts of services and actions on instances get no cap. Nothing in a policy says whether they take anything out of service, and to guess from a name is what this bug was.
+**The second guess was too loose, twice.** A model-run tester, who wrote none of it, found both on five real machines with 40 hosts and 40 services.
+
+| bug | second guess | what ran | now |
+|---|---|---|---|
+| 3140 | Any declared budget replaces the cap | "A tenth of each rack, and at least one" drained all 40 hosts, each in its own rack. With no rule it would have been 6 | The cap stays, at the rack's share if that is over 15%. It binds only where `at_least` adds up |
+| 3141 | A policy does not say whether a restart takes anything out of service, so it gets no cap | 40 restarts and 40 deleted pods, with no page | 10 of each, and a page. As for hosts, a kind is taken to disrupt unless it says `stays_in_service` |
+
+The new `disruption_budget` counts an action with no undo for its `settles_s`. Counting it until its symptom goes would be no cap for pods, since a deleted pod's symptom goes with it.
+A fixed 15 minutes would have held up the 600 replacements of a zone's outage for hours. So it is a pace and a page, and a false alarm that nobody answers still reaches every service in the end.
+Its price showed in one runbook: of eight volumes that filled at once, three waited 10 s to grow, and that paged.
 
 The default policy declares all its budgets and has no brake, so the benchmark meets none of this.
 
@@ -52,6 +61,9 @@ A rack's hosts lie in all shards, and a shard that restarts must say the same as
 
 The arbiter judges only the racks whose counts or hosts changed, or whose brake is about to lift. A rack of fewer than five hosts is never braked, since two ordinary faults would be most of it.
 A pool is named by `Brake.pool_of` from a subject's labels, so other pools than racks need only a way to list their hosts.
+
+With the starter policy, a power cycle added and a real Prometheus, 100 of 300 hosts died over ten seconds, and the leader was killed. None of them was restarted, and there was one page.
+A dead host in another rack was restarted and power-cycled. When the rest came back, the one that stayed dead was restarted after 67 s.
 
 ## The tests
 

@@ -7,16 +7,25 @@ from tests.operations.stage import galewatch, ok
 from tests.programs import eventually
 
 POLICY = """format: 1
-signals: {ready: {of: host}, heat: {of: host}, errors: {of: tenant}, latency: {of: instance}}
+signals:
+  ready: {of: host}
+  heat: {of: host}
+  errors: {of: tenant}
+  latency: {of: instance}
+  crashes: {of: instance}
 conditions:
   down: {signal: ready, fires: {below: 0.5}, clears: {above: 0.5}}
   hot: {signal: heat, fires: {above: 0.5}, clears: {below: 0.5}}
   slow: {signal: latency, fires: {above: 0.5}, clears: {below: 0.5}}
+  crashing: {signal: crashes, fires: {above: 0.5}, clears: {below: 0.5}}
   zone_bad: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}
 actions:
   power_cycle: {target: host, when: [{condition: down, is: firing}]}
   evacuate: {target: host, verb: drain_host, when: [{condition: hot, is: firing}]}
-  restart: {target: service, when: [{condition: slow, is: firing}], settles_s: 3600}
+  restart: {target: service, when: [{condition: slow, is: firing}], select: [id!=lone], settles_s: 3600}
+  replace: {target: instance, when: [{condition: crashing, is: firing}]}
+  shed: {target: service, when: [{condition: slow, is: firing}], select: [id=lone]}
+  unshed: {target: service, undoes: shed, when: [{condition: slow, is: clear}]}
   shift_away: {target: tenant, when: [{condition: zone_bad, is: firing}], params: {zone: {label: zone}}}
   shift_back: {target: tenant, undoes: shift_away, when: [{condition: zone_bad, is: clear}]}
 rules:
@@ -71,6 +80,44 @@ def test_no_order_without_a_prefix_ends_a_hold_sooner(cluster):
         assert cluster.ask("POST", path, {"target": "t2"} | more)[0] == 409
     assert "cuts short the hold by admin (forensics)" in ok(cluster, "hold", "t2", "--expires", 1)
     eventually(lambda: not cluster.json("GET", "/v1/controls")["holds"], "the hold to expire")
+
+
+def test_a_hold_covers_the_pod_that_an_order_puts_on_another_host(cluster):
+    """Bug 3145."""
+    ok(cluster, "hold", "h20")
+    cluster.send(samples("crashes", 1, service="s20", host="h20", instance="a", labels={"pod": "a"}))
+    eventually(lambda: "hold" in decided(cluster, "replace"), "the agent to be blocked")
+    ran = galewatch(cluster, "act", "replace", "s20", "--param", "instance=a", "--param", "host=h21")
+    assert ran.code == 1 and "admin put a hold on h20" in ran.out
+    ok(cluster, "release", "h20")
+
+
+def test_a_retraction_brings_back_the_veto_of_a_pod_that_has_left(cluster):
+    """Bug 3142."""
+
+    def run_on(host):
+        service = {"id": "lone", "group": "g0", "tenant": "t0", "version": "v1", "hosts": [host]}
+        cluster.json("PATCH", "/v1/inventory", {"services": [service]})
+
+    def vetoes():
+        return [hold["until"] for hold in cluster.json("GET", "/v1/controls")["holds"]]
+
+    run_on("h30")
+    cluster.send(samples("latency", 1, service="lone", host="h30"))
+    assert cluster.ended(cluster.decided("shed", "lone")) == "done"
+    ok(cluster, "act", "unshed", "lone")
+    assert vetoes() == ["recovery"]
+    first = cluster.json("GET", "/v1/head")["position"]
+
+    def has_recovered():
+        cluster.send(samples("latency", 0, service="lone", host="h30"))
+        return not vetoes()
+
+    eventually(has_recovered, "the veto to end")
+    run_on("h31")
+    ok(cluster, "retract", "latency", "--service", "lone", "--first", first, "--reason", "it lied")
+    eventually(lambda: vetoes() == ["person"], "the veto to stand again")
+    ok(cluster, "release", "lone", "--kind", "shed")
 
 
 def test_a_drain_by_another_name_is_capped(cluster):
