@@ -133,7 +133,7 @@ The page is now worked out again while it stands, and gives way to one for the n
 | `tests/replica/causes/test_long_outages.py` | 2 of its 4 lengths of outage |
 | `test_undated_notices.py`, `test_unready_versions.py`, `test_spikes_in_verdicts.py` and `test_failing_cycles.py` | Each |
 
-`tests/system/test_withheld_rollbacks.py` shows an undated notice's page, and `doctor`'s warning, on real processes. It also shows a rollback that rests on an heir, and 3122.
+`tests/system/test_withheld_rollbacks.py` shows an undated notice's page, and `doctor`'s warning, on real processes. It also shows 2570 and 3120 to 3122.
 The upgrade's test, the undated notice's on real processes and 355's were each run with their fixes taken out, and failed.
 
 The second tester upgraded five machines from 0.9.0 with divided gates, and then killed one. Undated notices from before and after the upgrade paged, and `doctor` named both services.

@@ -7,6 +7,7 @@ from tests.gate.deploys.test_replaced_in_turn import deleting_pods
 from tests.ingest.decoding import attributes
 from tests.operations.stage import running_target
 from tests.programs import eventually
+from tests.system.repairs import succeeds
 
 
 def test_only_the_deploy_with_a_dated_notice_is_rolled_back(tmp_path):
@@ -51,8 +52,8 @@ def test_only_the_deploy_with_a_dated_notice_is_rolled_back(tmp_path):
 
 
 def test_pods_that_are_replaced_get_a_rollback_or_a_true_page(tmp_path):
-    """s1 and s20 have two pods each. s1's first is replaced once it has fired, and its heir is never heard.
-    s20's fell silent before the deploy, and their errors come late."""
+    """Three services have two pods each. Those of s10 fire and are replaced in turn. The first of s1 leaves
+    an heir that is never heard. Those of s20 fell silent before the deploy, and their errors come late."""
 
     def pod(name):
         return {"id": name, "host": f"h{name[-1]}", "version": name[:2]}
@@ -72,29 +73,42 @@ def test_pods_that_are_replaced_get_a_rollback_or_a_true_page(tmp_path):
     def paged_while_failing():
         scrape("s20", 0.4, *new_pods)
         pages = cluster.json("GET", "/v1/overview")["pages"]
-        return [page["key"] for page in pages if page["key"].startswith("deploy") and not page["resolved"]]
+        return [page["key"] for page in pages if "to s20 " in page["summary"] and not page["resolved"]]
+
+    def is_cut_short():
+        return any(page["key"] == "deploy cut short" for page in cluster.json("GET", "/v1/overview")["pages"])
 
     def rolled_back():
         decisions = (decision for decision in cluster.decisions() if decision["kind"] == "rollback_deploy")
         return [decision["subject"] for decision in decisions if decision["outcome"] == "act"]
 
     old_pods, new_pods, inventory = ["v1-1", "v1-2"], ["v2-1", "v2-2"], small_inventory()
-    for service in inventory["services"][1], inventory["services"][20]:
+    for service in (inventory["services"][number] for number in (1, 10, 20)):
         del service["hosts"]
         service["instances"] = list(map(pod, old_pods))
-    # The other kind reads the rollback's condition, and selects no service, so that it takes no action.
-    kind = b"delete_pod: {target: instance, "
-    policy = deleting_pods().replace(kind, kind + b"select: [team=none], ")
-    (tmp_path / "policy.yaml").write_bytes(policy)
-    options = {"inventory": inventory, "extra": ["--policy", tmp_path / "policy.yaml"]}
-    with running_target() as target, running_cluster(tmp_path, actuator=target.url, **options) as cluster:
+    (tmp_path / "policy.yaml").write_bytes(deleting_pods())
+    with (
+        running_target() as target,
+        running_cluster(tmp_path, inventory=inventory, actuator=target.url) as cluster,
+    ):
         eventually(lambda: cluster.json("GET", "/v1/controls")["actuator"], "an executor to connect")
+        deploy("s10")
+        for failing, other, successor in ("v2-1", "v2-2", "v2-3"), ("v2-2", "v2-3", "v2-4"):
+            for _ in range(3):
+                scrape("s10", 0, other)
+            for _ in range(3):
+                scrape("s10", 0.4, failing)
+            replace_pods("s10", [failing], [successor])
+        for _ in range(3):
+            scrape("s10", 0, "v2-3", "v2-4")
+
         for _ in range(3):
             scrape("s1", 0, *old_pods)
         deploy("s1")
         for _ in range(3):
             scrape("s1", 0.4, "v2-1")
         replace_pods("s1", ["v2-1"], ["v2-3"])
+        succeeds("policy", "apply", tmp_path / "policy.yaml", "--yes", "-c", cluster.folder)
         eventually(lambda: scrape("s1", 0.4, "v2-2") or rolled_back(), "the rollback")
 
         silent_from = time.time() - 20
@@ -106,4 +120,7 @@ def test_pods_that_are_replaced_get_a_rollback_or_a_true_page(tmp_path):
             scrape("s20", 0.4, *old_pods, ts=silent_from + second)
         cluster.decided("rollback_deploy", "s20", "no_action")
         eventually(lambda: paged_while_failing() == ["deploy look-alike"], "the page to change")
+        eventually(is_cut_short, "the page of s10")
         assert rolled_back() == ["s1"]
+        evictions = [decision for decision in cluster.decisions() if decision["kind"] == "delete_pod"]
+        assert evictions and "v2-3" not in str(evictions)
