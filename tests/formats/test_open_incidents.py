@@ -1,10 +1,14 @@
 """What 0.9.0 had open at PagerDuty keeps its key after the upgrade, and is resolved under it."""
 
 import json
+import subprocess
+import sys
 import time
 
 import msgspec
 
+from galewatch.actuators.receivers.messages import Page
+from galewatch.executor.unresolved import Saved, Unresolved
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.state.leftovers import UNRECORDED
@@ -12,8 +16,9 @@ from galewatch.gate.state.memory import Memory
 from galewatch.gate.upgrade.from_0_9.incidents import keep_open_incidents
 from tests.executor.receiver import page_key, running_receiver
 from tests.formats.fixtures import at_its_ports, expected, started, target_port
+from tests.formats.test_beside_a_release import COMMITS
 from tests.gate.test_receivers import KEY, put, rig_with
-from tests.programs import eventually
+from tests.programs import eventually, released
 from tests.system.repairs import succeeds
 
 
@@ -76,6 +81,23 @@ def test_a_resolve_that_was_owed_is_sent_once():
     assert (left.key, left.opened.episode) == (KEY, (UNRECORDED, 0)) and left.due is not None
     rig.record(records.Paged(leftovers=list(leftovers.by_id)))
     assert not (leftovers.by_id or leftovers.to_repeat)
+
+
+def test_0_9_0_resolves_a_trouble_that_was_paged_before_its_machine_went_back(tmp_path):
+    page = Page("trouble gate_down n1", "It waits for a hand-over.", 0, episode="7c37da7c/0/42")
+    (unresolved := Unresolved(tmp_path / "troubles", list))._write(
+        [saved := Saved("duty", "", page, True, True)]
+    )
+    assert unresolved.read([]) == [saved]
+    print_its_dedup_key = (
+        "from pathlib import Path; from galewatch.executor.unresolved import Unresolved;"
+        "print(Unresolved(Path('troubles'), list).read([])[0].page.short_key())"
+    )
+    with released(COMMITS["0.9.0"]):
+        printed = subprocess.check_output(
+            [sys.executable, "-c", print_its_dedup_key], cwd=tmp_path, text=True
+        )
+    assert printed.strip() == page.unique_key()
 
 
 def test_a_drill_of_its_backup_calls_neither_its_target_nor_pagerduty(tmp_path):

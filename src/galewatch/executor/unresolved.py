@@ -9,6 +9,7 @@ import contextlib
 import os
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
@@ -29,6 +30,16 @@ class Saved(NamedTuple):
     is_trouble: bool
 
 
+def _as_written(saved: Saved) -> Saved:
+    """Puts the episode in the key too. If the machine goes back to 0.9.0, which knows no episodes, that then
+    resolves the right incident."""
+    return saved._replace(page=replace(saved.page, key=saved.page.key + saved.page.key_suffix))
+
+
+def _as_read(saved: Saved) -> Saved:
+    return saved._replace(page=replace(saved.page, key=saved.page.key.removesuffix(saved.page.key_suffix)))
+
+
 class Unresolved:
     def __init__(self, path: Path, gather: Callable[[], list[Saved]]) -> None:
         self._path, self._gather, self._bell = path, gather, Bell()
@@ -42,7 +53,7 @@ class Unresolved:
         with contextlib.suppress(OSError, msgspec.DecodeError):
             found = msgspec.json.decode(self._path.read_bytes(), type=list[Saved] | dict[str, Page])
         if isinstance(found, list):
-            return found
+            return list(map(_as_read, found))
         return [Saved(*place, page, True, True) for place in trouble_places for page in found.values()]
 
     async def keep_saving(self) -> NoReturn:
@@ -68,7 +79,8 @@ class Unresolved:
 
     def _write(self, traces: list[Saved]) -> None:
         with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-            data, size = msgspec.json.encode(traces).ljust(FILE_BYTES), file.seek(0, os.SEEK_END)
+            data = msgspec.json.encode(list(map(_as_written, traces))).ljust(FILE_BYTES)
+            size = file.seek(0, os.SEEK_END)
             file.write(b" " * (len(data) - size))  # If there is no room to grow, what it holds stays whole.
             file.seek(0)
             file.write(data.ljust(size))

@@ -37,10 +37,13 @@ class Page:
     def cluster(self) -> str:
         return self.episode.partition("/")[0]
 
+    @property
+    def key_suffix(self) -> str:
+        return f" ({self.episode})" if self.episode else ""
+
     def unique_key(self) -> str:
         """The key with the episode, which is never cut."""
-        suffix = f" ({self.episode})" if self.episode else ""
-        return self.short_key(KEY_MAX - len(suffix)) + suffix
+        return self.short_key(KEY_MAX - len(self.key_suffix)) + self.key_suffix
 
     def short_key(self, length: int = KEY_MAX) -> str:
         key = self.key
