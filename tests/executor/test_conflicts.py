@@ -95,3 +95,11 @@ def test_an_attempt_that_was_seen_to_start_may_fail():
     be_away((scene := Scene()).rig)
     scene.run(answers(Outcome.RUNNING, settlement(state="failed")), 20)
     assert (scene.act.state, stops_the_cluster(scene)) == ("failed", False)
+
+
+def test_so_may_one_whose_start_only_its_caller_saw():
+    """The call to execute hangs until it is being settled, and then both answers come at once."""
+    be_away((scene := Scene()).rig)
+    answer = answers(Outcome.RUNNING, settlement(state="failed"))
+    scene.run(lambda *asked: scene.calls("settle") and answer(*asked), 60)
+    assert (scene.act.state, scene.act.started, stops_the_cluster(scene)) == ("failed", False, False)

@@ -47,7 +47,15 @@ def test_a_log_that_lost_a_claim_finds_its_attempt_under_any_fence(plane, name):
     for fence in ran.fence - 1, ran.fence + 1:
         assert asyncio.run(actuator.abort(replace(ran, fence=fence), "recovered")).outcome == Outcome.DONE
     refusal = asyncio.run(actuator.execute(replace(ran, id="another", fence=ran.fence - 1)))
-    assert (refusal.outcome, refusal.is_fenced) == (Outcome.REFUSED, True)
+    assert (refusal.outcome, refusal.is_fenced, refusal.conflict) == (Outcome.REFUSED, True, "fence")
+
+
+def test_an_attempt_that_was_voided_is_not_refused_for_its_fence(plane, name):
+    """Otherwise a call that its own abort overtook would stop a cluster that had been down."""
+    attempt, actuator = action("drain_host", name), Kubernetes(plane.agent_config)
+    assert asyncio.run(actuator.abort(attempt, "stopped")).outcome == Outcome.VOID
+    refusal = asyncio.run(actuator.execute(attempt))
+    assert (refusal.outcome, refusal.conflict) == (Outcome.REFUSED, "other")
 
 
 def test_the_caller_is_told_only_of_an_action_that_the_label_bears_out(plane, name):
