@@ -43,7 +43,7 @@ The new table already kept when each host was last heard. `unheard SIGNAL` now p
 
 - `tests/evidence/test_exporters.py` draws true histories, and leaves out the `up` of any exporters. Nothing ends while its true owner is bad.
 - `tests/ingest/test_central_exporters.py` draws up to five scrapers and central exporters. A series blames the right host or pages, and one whose `up` proves it always blames.
-- `tests/gateway/test_ups_across_edits.py` starts and ends a fact at gateways that have and have not heard `up`.
+- `tests/gateway/test_ups_across_edits.py` starts and ends a fact at gateways that have and have not heard `up`. A model-run tester added two tenants to its two hosts, and found that the rule holds for them.
 
 ## The cost
 

@@ -22,7 +22,7 @@ Twenty hosts had failed and recovered meanwhile. All twenty were drained, a minu
 A run of `n` samples must last `n - 1` intervals. So must the fresh run that a repeat rests on. A counter's fall within one interval is a crossing if the interval is known, and undecidable if it is not.
 
 **A series whose lag shrinks is behind.** A sample that takes over 15 s to come is late. The first late sample, and each that has gained over a second on the least lag so far, makes the series read as unknown
-until its next sample is overdue, and for 15 s at least. A sender that is merely late gains nothing, so it is held once. `follow_lag` in `native/fold.c` keeps 8 bytes for this, where the inference kept its own.
+until its next sample is overdue, and for 15 s at least. A sender that is merely late gains nothing, so it is held once. One that gains in mid-wait is replaying, and time alone does not end its wait. `follow_lag` in `native/fold.c` keeps 8 bytes for this, where the inference kept its own.
 
 ## Options for the interval
 
@@ -53,10 +53,43 @@ These were weighed on paper, and only the last was built.
 
 My first build compared the time of release in single precision, by way of `-INFINITY`, which rounds a Unix time to 128 s. Seven of the property test's 30 seeds caught that.
 
+## What a model-run tester then found
+
+| Bug | What happened | Fix |
+|---|---|---|
+| 3200 | A replay stalled for 20 s within a fault that had ended. Its wait ran out, and the host was drained, on real processes too | A gain over a second after the fall proves a replay. Then only a sample ends the wait: one in time, or one that shows no gain for 15 s, after which the series waits once more |
+| 3201 | A lag that wavered between 14.7 and 15.3 s began a new wait each time that it passed the limit. At a scrape of 15 s, three of five drains came 17 s late | A sample in time keeps its lag as the least, so the next fall must lose 15 s |
+| 3202 | A stricter threshold, applied in mid-replay, fired on the old samples, since only a sample marked a row | A row that is not clear needs no mark |
+| 3203 | A job had its fastest target's interval. That outranks the policy's, so two scrapes of a slower target passed for three, whatever was declared | A job has the interval of most of its targets, and the others are listed |
+| 3204 | A sender whose lag plus one scrape is over `unknown_after_s` is forgotten between healthy samples, so it waits at each fault | None. It costs 15 s where the samples are nearly two minutes old, and the manual says so |
+| 3205 | Instances were replaced in mid-replay. Their successors inherited the old errors but not the wait, and the service was rolled back a minute after it had recovered | An instance that is behind passes nothing on |
+
+My first fix of 3200 dated a proof from the start of the wait. A late sender of 30 s batches then never came out of a replay, since each batch falls and gains at once. So a row also keeps when it last fell, in the same 8 bytes.
+For 3203, the slowest target's interval would let one annotated pod slow a whole job. The longer of the declared and the discovered one would take a fast job's resets for crossings.
+
+**A storm behind a backlog.** I paused the senders of `galewatch bench storm --scale 0.03 --seed 7` for 25 s as the storm began, and then throttled them for 20 s. Each release ran once, at a load average of about 100.
+
+| | 0.9.0 | Now |
+|---|---|---|
+| The storm's drains, in seconds from the pause | 28 to 33, as each run came | 33 to 36, as the sender came within 15 s |
+| Actions | 94, some long after their faults had ended | 75 |
+| Required actions missed | 0 of 69 | 0 of 54 |
+| The longest time to decision, as reported | 26.5 s | 16.3 s |
+
+The last figure is no gain. The checker dates a need from the sample that ends its wait, so it understates the time since the fault by the rest of the backlog.
+Three rollbacks came 15 s later than in 0.9.0. In the one that I traced, the pods had been replaced, and the paused inventory still listed the old ones, whose last samples were late.
+The checker agreed with each decision, and reported only the pause itself.
+
+**Two stories, checked.** With OpenTelemetry's Python SDK 1.46, a new process that adds 20 to a counter, and one that observes another's total of 20, export the same message but for its times. So bug 2054 stays a page.
+Eleven bad samples 2 s apart, with no replica label, may likewise be two scrapes by each of six servers. Nothing acts on them before two minutes unless an interval is declared.
+
+**What held.** The tutorial, with Prometheus 3.5 at its default interval and a real node_exporter, decided 84 s after the disk filled, and cleaned it within 2 s of going live.
+`policy test` has no ticks, so it shows a late fault only if some event follows the wait.
+
 ## Tests
 
 - `tests/runbooks/test_unlabelled_scrapers.py`: with one to five scrapers at any phase, two bad scrapes never fire, three do, and a rate is near the true one or has no value.
-- `tests/evidence/test_catching_up.py`: replays at 1.5 to 100 times real time never show a state that has passed, and a sender that is always late fires with its third sample.
+- `tests/evidence/test_catching_up.py`: replays at 1.5 to 100 times real time never show a state that has passed, nor do those that stall, and a sender that is always late fires with its third sample.
 - `tests/stack/test_readings.py` has the same on real processes, and `tests/gate/upgrade/test_rows_of_0_9_0.py` the upgrade.
 
 ## The cost
@@ -64,6 +97,7 @@ My first build compared the time of release in single precision, by way of `-INF
 - `benchmarks/fold.py`, twice each at a load average of 70: a calm sample took 84 and 116 ns, against 78 and 81 in 0.9.0, and with 20% spiking 97 and 103, against 116 and 118. That is too noisy to show a difference. Rows are no larger.
 - A scraper with no replica label waits two minutes for an action until `scrape_interval_s` is set. `init`, `status` and `doctor` say so.
 - A late sender's series is held for 15 s, or one scrape if that is longer, when it first is late.
-- A replay that gains under about a tenth on real time passes for a late sender. So does one that stalls for longer than the hold, until it goes on.
+- Each new pod of a late sender waits too. If it is bad from its first sample, it fires 14 s later than in 0.9.0 at a scrape of 1 s, 6 s later at 5 s, and no later from 10 s.
+- A replay at 1.05 times real time passes for a late sender, and one at 1.1 times does not. So does one that stalls within its first two seconds.
 - Bug 2054 has no fix. A checker that counts 20 errors in each run, and an agent that passes on a kernel's unchanging 20, send the same total under ever new start times. The second must not be drained, so both page.
   That page took 30 s, and now takes six samples and one `rate_s`.
