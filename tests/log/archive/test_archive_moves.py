@@ -53,7 +53,7 @@ class Scene:
             if name in self._tasks:
                 self._tasks[name].cancel()
             site = SimpleNamespace(
-                cluster=SimpleNamespace(id="test", archive=None),
+                cluster=SimpleNamespace(id="test", archive=None, originals_archives=[]),
                 machine=SimpleNamespace(name=name, zone=zone),
             )
             member, propose = self.stage.members[name], partial(self._propose, name)

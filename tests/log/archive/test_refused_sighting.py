@@ -79,7 +79,8 @@ def leaders_archiver(monkeypatch, bucket, log):
     for module in archiver, sightings:
         monkeypatch.setattr(module, "LOOK_EVERY_S", 0.01)
     site = SimpleNamespace(
-        cluster=SimpleNamespace(id="c", archive=None), machine=SimpleNamespace(name="n1", zone=0)
+        cluster=SimpleNamespace(id="c", archive=None, originals_archives=[]),
+        machine=SimpleNamespace(name="n1", zone=0),
     )
     ledger = SimpleNamespace(archives=Archives("s3://refusing", 1, created=True))
     member = SimpleNamespace(
