@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import ActionState, Approve, Hold, SetMode, Stop
+from galewatch.lab.check.api import ActionState, Approve, Hold, Host, Removed, SetMode, Stop
 from galewatch.lab.check.policy import REFERENCE
 from galewatch.lab.check.promises import Findings
 from galewatch.lab.check.reading.log import Log
-from tests.check.scene import Scene
+from tests.check.scene import INVENTORY, Scene
 
 
 def hold(author, held=True, **fields):
@@ -123,3 +123,32 @@ def test_a_persons_undo_lifts_the_veto_on_each_undo_whose_work_it_does(is_undone
         scene.act("undrain_host", "h19", operator=True)
     scene.act("unevict", "h19")
     assert ("ADMISSIBLE" in scene.judge().broken) != is_undone_by_a_person
+
+
+@pytest.mark.parametrize(("before", "after", "broken"), [("db", "web", set()), ("web", "db", {"HELD"})])
+def test_a_selector_follows_a_patch_at_which_another_hold_expires(before, after, broken):
+    scene = Scene()
+    scene.patch(hosts=[Host("h19", "r3", labels={"role": before})])
+    scene.order(Hold("host", "", True, select=("role=db",)))
+    scene.order(Hold("host", "h0", True, expires_s=5))
+    scene.time += 5
+    scene.configure(
+        inventory=replace(INVENTORY, hosts=[*INVENTORY.hosts[:19], Host("h19", "r3", labels={"role": after})])
+    )
+    assert broken_by_a_drain(scene) == broken
+
+
+@pytest.mark.parametrize(("is_retracted", "broken"), [(True, {"ADMISSIBLE"}), (False, set())])
+def test_a_veto_whose_recovery_is_retracted_stands_again_though_its_host_has_been_away(is_retracted, broken):
+    scene = Scene()
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
+    scene.wait(31)
+    scene.act("undrain_host", "h19", operator=True)
+    first = scene.head + 1
+    scene.hardware("h19", 0, 0, 0)
+    scene.patch(remove=Removed(hosts=["h19"]))
+    scene.patch(hosts=[INVENTORY.hosts[19]])
+    if is_retracted:
+        scene.retract("hw_errors", "h19", first)
+    assert broken_by_a_drain(scene) == broken

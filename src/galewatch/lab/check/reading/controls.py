@@ -137,10 +137,11 @@ class Orders:
         keys: set[str] = set()
         generation = 0
         for position, note in notes:
-            self._expire(position)
+            self._expire(position - 1)
             if isinstance(note, Change | Configure) and (moved := self._coverage.follow(position)):
                 self._put_in_force(replace(self._controls[-1], position=position))
                 self.unordered.append((position, moved))
+            self._expire(position)  # Only now, since an expiry reads the inventory as of its position.
             if isinstance(note, Order) and note.key:
                 if note.key in keys:
                     continue

@@ -158,6 +158,7 @@ class Ledger:
         """One that leaves takes its past with it, but for what is unfinished, a person's wish, and its place
         in the budgets."""
         if standing := self.of.get(subject):
+            wished = sorted(standing.recovered.keys() - standing.unapproved)
             self.of[subject] = Standing(
                 standing.unfinished,
                 vetoed=standing.vetoed - standing.unapproved,
@@ -165,6 +166,8 @@ class Ledger:
                 departures_from=standing.departures_from,
                 left_at=position,
                 vetoed_by=standing.vetoed_by,
+                recovered={remedy: standing.recovered[remedy] for remedy in wished},
+                retractions=standing.retractions,
             )
             for taken in standing.counted:
                 taken.orphaned, taken.left_rack = True, rack
