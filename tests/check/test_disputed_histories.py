@@ -115,3 +115,23 @@ def test_a_rollback_owes_its_page_only_if_no_other_version_has_come_since(is_sup
         scene.wait(10)
         scene.errors("h0", "h1", "h2")
     assert ("ROLLBACK_PAGES" in scene.judge().broken) != is_superseded
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_an_action_may_be_aborted_once_a_retraction_has_restored_its_veto(is_restored):
+    scene = Scene(policy=replace(REFERENCE, rules={}))
+    scene.fail("h7")
+    scene.act("drain_host", "h7")
+    scene.act("undrain_host", "h7", operator=True)
+    first = scene.head + 1
+    scene.hardware("h7", 0, 0, 0)
+    scene.fail("h7")
+    scene.claim(drain := scene.decide("drain_host", "h7"))
+    if is_restored:
+        scene.retract("hw_errors", "h7", first)
+    scene.finish(drain, claim=False)
+    scene.change(ActionRead, view=replace(scene.last(ActionRead).view, outcome="unknown"))
+    for _ in range(8):
+        scene.wait(10)
+        scene.fail("h7")
+    assert any(drain.action.id in each.evidence for each in scene.judge().violations) != is_restored

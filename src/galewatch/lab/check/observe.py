@@ -25,7 +25,8 @@ RETRY_AFTER_S = 0.05
 DECISIONS_PER_READ = 1000
 PAGE_ENTRIES = 100_000
 SAMPLE_PAGE_ENTRIES = 10_000
-"""Dozens of batches, so that few lie across the edge of a sampled page."""
+PAGES_DRAWN_TOGETHER = 6
+"""A batch is compared only if all of it is read back, and one that carries a backlog is two pages long."""
 PAGE_TIMEOUT_S = 60.0
 GIVE_UP_S = 120.0
 READERS_EACH = 2
@@ -104,8 +105,7 @@ class Observer:
         head = await self._find_head()
         await self._download(range(1, head + 1, PAGE_ENTRIES), PAGE_ENTRIES, head, "log", outline=share < 1)
         if share < 1:
-            starts = range(1, head + 1, SAMPLE_PAGE_ENTRIES)
-            drawn = random.SystemRandom().sample(range(len(starts)), math.ceil(share * len(starts)))
+            drawn = drawn_pages(math.ceil(head / SAMPLE_PAGE_ENTRIES), share)
             sampled = (1 + page * SAMPLE_PAGE_ENTRIES for page in sorted({*drawn, *self._probed}))
             await self._download(sampled, SAMPLE_PAGE_ENTRIES, head, "sample", outline=False)
         self._flush()
@@ -260,6 +260,13 @@ class Observer:
         await asyncio.to_thread(write_page, self._record, start, page, part)
         last = msgspec.json.decode(text[text.rfind(b"\n", 0, -1) + 1 :], type=_Line)
         return max(0, last.position + last.count - start)
+
+
+def drawn_pages(count: int, share: float) -> list[int]:
+    """Returns the numbers of about that share of so many pages, in random runs of neighbours."""
+    firsts = range(0, count, PAGES_DRAWN_TOGETHER)
+    drawn = random.SystemRandom().sample(firsts, math.ceil(share * len(firsts)))
+    return [page for first in drawn for page in range(first, min(count, first + PAGES_DRAWN_TOGETHER))]
 
 
 def _action_ids(decisions: list[Decision]) -> list[str]:

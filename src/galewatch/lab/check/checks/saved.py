@@ -1,6 +1,7 @@
 """P1: the log holds what was acknowledged, where it was acknowledged, and nothing else."""
 
 from collections import Counter
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -36,7 +37,11 @@ def check_saved(record: Record, log: Log, history: History, findings: Findings) 
         free_from = first + batch.count
 
     in_doubt = Counter((batch.count, batch.digest) for batch in record.all(Batch) if _in_doubt(batch))
-    stretches = [(_explain(log, start, end, in_doubt), end) for start, end in _unexplained(log, history)]
+    read, unread = [], []
+    for start, end in _unexplained(log, history):
+        (unread if log.contents.events_digest(start, end - start) is None else read).append((start, end))
+    stretches = [(_explain(log, start, end, in_doubt), end) for start, end in read]
+    stretches += _explain_by_number(unread, [count for count, _ in in_doubt.elements()])
     for start, end in stretches or [(0, 0)]:
         findings.expect(
             Check.NOTHING_EXTRA,
@@ -84,8 +89,6 @@ def _in_doubt(batch: Batch) -> bool:
 
 def _explain(log: Log, start: int, end: int, in_doubt: Counter[tuple[int, int]]) -> int:
     """Uses up batches in doubt to cover events from `start` on, and returns how far they reach."""
-    if log.contents.events_digest(start, end - start) is None:  # Only their number is known.
-        return min(end, start + sum(count for count, _ in in_doubt.elements()))
     counts = sorted({count for count, _ in in_doubt if count})
     while start < end:
         fitting = (count for count in counts if start + count <= end)
@@ -96,3 +99,17 @@ def _explain(log: Log, start: int, end: int, in_doubt: Counter[tuple[int, int]])
         in_doubt[found] -= 1
         start += found[0]
     return start
+
+
+def _explain_by_number(unread: list[tuple[int, int]], sizes: list[int]) -> Iterator[tuple[int, int]]:
+    """Gives what is left of each stretch of which only the length is known.
+
+    Each must be as long as some batches of these sizes together, and so must all of them, end to end.
+    """
+    sums, explained = 1, 0  # Bit N of `sums` is set if some of the batches have N events together.
+    for size in sizes if unread else ():
+        sums |= sums << size
+    for start, end in unread:
+        fits = sums >> (end - start) & sums >> (explained + end - start) & 1
+        explained += (end - start) * fits
+        yield end if fits else start, end

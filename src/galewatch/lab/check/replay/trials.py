@@ -209,6 +209,8 @@ class Trials:
         world, name = self._world, taken.action.kind
         if not taken.orphaned and world.epoch.fleet.ids[taken.subject.type][taken.subject.id].protected:
             return True
+        if taken.remedy in world.ledger.of[taken.subject].vetoed and not taken.by_operator:
+            return True  # A retraction has restored its veto.
         if not world.policy.undo_of(name) or taken.orphaned:
             return False
         kind = world.policy.kind_of(taken.remedy)

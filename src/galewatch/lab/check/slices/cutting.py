@@ -68,17 +68,29 @@ class Slice(msgspec.Struct, frozen=True):
 
 def cut(record: Record, log: Log, history: History, sets: list[SentSet]) -> Iterator[Slice]:
     """Gives one slice for each set. The first also owns each subject of a decision that no set has."""
-    if not is_divisible(log) or log.has_routed_signals or record.all(Restore):
+    has_marked_batches = history.telemetry or history.undated
+    if not is_divisible(log) or log.has_routed_signals or record.all(Restore) or has_marked_batches:
         raise InvalidInput(
-            "a run with orders, restores, edits of the policy, or rules that read other subjects' samples "
-            "must be read back whole"
+            "a run with orders, restores, edits of the policy, implied caps, scrapes, undated notices, "
+            "or rules that read other subjects' samples must be read back whole"
         )
+    _check_sets(history, sets)
     owned = [set(each.subjects) for each in sets]
     decided = {decision.about for decision in history.decisions if decision.about}
     owned[0] |= decided.difference(*owned)
     cutter = _Cutter(record, log, history)
     for sent, own in zip(sets, owned, strict=True):
         yield cutter.slice(own, sent.producers)
+
+
+def _check_sets(history: History, sets: list[SentSet]) -> None:
+    """Refuses sets that lack some evidence, since an action that it calls for would not be missed."""
+    listed = {producer for sent in sets for producer in sent.producers}
+    if unlisted := {batch.producer for _, batch in history.acknowledged} - listed:
+        raise InvalidInput(f"no sender's set has the events of {', '.join(sorted(unlisted))}")
+    owners = Counter(subject for sent in sets for subject in set(sent.subjects))
+    if shared := [subject for subject, count in owners.items() if count > 1]:
+        raise InvalidInput(f"several senders' sets have {min(shared)}, so none has all its events")
 
 
 class _Cutter:
