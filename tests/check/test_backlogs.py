@@ -1,8 +1,12 @@
 """The checker forbids an action while a sender is catching up, and requires it afterwards."""
 
 import pytest
+from msgspec.structs import replace
 
+from galewatch.lab.check.api import Event
+from galewatch.lab.check.judge import judge
 from tests.check.scene import Scene
+from tests.check.test_stories import Story
 
 
 def replay(scene, value, lag_s, gain_s, seconds):
@@ -67,3 +71,25 @@ def test_a_lag_that_wavers_around_the_limit_waits_only_once():
     scene.hardware("h7", 20, age=15.5)
     scene.act("drain_host", "h7")
     assert "ADMISSIBLE" not in scene.judge().broken
+
+
+@pytest.mark.parametrize(
+    ("seconds", "is_paged", "is_broken"), [(90, False, True), (90, True, False), (50, False, False)]
+)
+def test_a_fault_that_a_backlog_holds_back_for_a_minute_owes_a_page(seconds, is_paged, is_broken):
+    scene = Scene()
+    scene.run = replace(scene.run, pager=True)
+    replay(scene, 20, 110, 0.5, seconds)
+    if is_paged:
+        scene.paged("behind hw_errors")
+    scene.wait(50)
+    assert ("BEHIND_PAGES" in scene.judge().broken) == is_broken
+
+
+def test_the_gate_pages_a_fault_that_a_backlog_holds_back():
+    story = Story()
+    for second in range(130):
+        story.wait(1)
+        story.send([Event(story.time - 110 + second / 2, "hw_errors", host="h7", value=20.0)])
+    verdict = judge(story.record())
+    assert (verdict.violations, verdict.judged["BEHIND_PAGES"]) == ([], 1)

@@ -50,6 +50,7 @@ from galewatch.lab.check.record import (
     SetAside,
     Settle,
     StatusRead,
+    Telemetry,
 )
 from tests.check.scene import INVENTORY, MACHINES, Scene, edited, threshold
 
@@ -2078,6 +2079,24 @@ def series_lacked_a_parameters_label_and_nobody_was_paged(scene):
     under_a_runbook(scene, params={"unit": Param(label="name")})
     unit_fails(scene, disk="a")
     unpaged(scene)
+
+
+@breaks(Check.BEHIND_PAGES)
+def held_a_fault_back_for_a_backlog_and_paged_nobody(scene):
+    scene.run = replace(scene.run, pager=True)
+    for second in range(90):
+        scene.hardware("h7", 20, age=110 - second / 2)
+        scene.tick(1)
+    scene.wait(50)
+
+
+@breaks(Check.CLUSTER_PAGES)
+def heard_two_clusters_on_one_host_and_paged_nobody(scene):
+    scene.run = replace(scene.run, pager=True)
+    for cluster in "east", "west":
+        scene.send({"host": "h19", "signal": "hw_errors", "value": 0, "labels": {"cluster": cluster}})
+        scene.seen.append(Telemetry("remote_write", scene.head, 1))
+    scene.wait(50)
 
 
 @breaks(Check.COMPATIBLE, "claimed against")

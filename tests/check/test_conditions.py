@@ -9,6 +9,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from galewatch.lab.check.judge import judge
+from galewatch.lab.check.reading.log import Log
 from tests.check.scene import Scene
 
 HOSTS = ["h0", "h5"]
@@ -65,6 +66,17 @@ STEP = st.tuples(
 )
 
 
+def played(steps):
+    scene = Scene()
+    for host, value, count, age, pause in steps:
+        if age == "again":
+            scene.send(*[entry["event"] for entry in scene.entries if "event" in entry][-count:])
+        else:
+            scene.hardware(host, *[value] * count, age=age)
+        scene.tick(pause)
+    return scene
+
+
 @settings(max_examples=300)
 @example([("h0", 11, 1, 0, 0), ("h0", 0, 1, 130, 125), ("h0", 11, 2, 0, 0)], 1)
 @example(
@@ -79,19 +91,22 @@ STEP = st.tuples(
 )
 @given(st.lists(STEP, max_size=20), st.integers(1, 40))
 def test_needs_open_where_the_definition_fires_however_the_log_is_paged(steps, page_entries):
-    scene = Scene()
-    for host, value, count, age, pause in steps:
-        if age == "again":
-            scene.send(*[entry["event"] for entry in scene.entries if "event" in entry][-count:])
-        else:
-            scene.hardware(host, *[value] * count, age=age)
-        scene.tick(pause)
+    scene = played(steps)
     with without_backlogs():
         needs = judge(scene.record(page_entries)).needs
     for host in HOSTS:
         firing = [False, *firing_after_each(scene.entries, host)]
         onsets = [position for position in range(1, len(firing)) if firing[position] > firing[position - 1]]
         assert [need.position for need in needs if need.target == host] == onsets
+
+
+@settings(max_examples=150)
+@given(st.lists(STEP, max_size=20), st.integers(1, 40))
+def test_the_sieve_changes_no_need_while_senders_catch_up(steps, page_entries):
+    record = played(steps).record(page_entries)
+    with mock.patch.object(Log, "_of_failed_or_vetoed_actions", lambda log, _: log.series.of_id({*HOSTS})):
+        unsieved = judge(record).needs
+    assert judge(record).needs == unsieved
 
 
 @pytest.mark.parametrize(("gap_s", "is_allowed"), [(25, True), (125, False)])

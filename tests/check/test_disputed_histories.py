@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from galewatch.lab.check import api
 from galewatch.lab.check.policy import REFERENCE, Param
-from galewatch.lab.check.record import ActionRead
+from galewatch.lab.check.record import ActionRead, Undated
 from tests.check.scene import INVENTORY, MACHINES, Scene, edited
 from tests.check.test_stories import Story
 
@@ -135,3 +135,20 @@ def test_an_action_may_be_aborted_once_a_retraction_has_restored_its_veto(is_res
         scene.wait(10)
         scene.fail("h7")
     assert any(drain.action.id in each.evidence for each in scene.judge().violations) != is_restored
+
+
+@pytest.mark.parametrize(("repeated", "is_allowed"), [("v1", True), ("v2", False), (None, False)])
+def test_only_a_notice_of_the_version_before_an_undated_one_lets_a_rollback_go_there(repeated, is_allowed):
+    scene = Scene()
+    scene.errors("h0", "h1", "h2", value=0.0)
+    scene.deploy("v9")
+    scene.seen.append(Undated(scene.head))
+    scene.errors("h0", "h1", "h2", value=0.0)
+    if repeated == "v1":
+        scene.deploy("v1")
+        scene.errors("h0", "h1", "h2", value=0.0)
+    for _ in range(1 + (repeated == "v2")):
+        scene.deploy("v2")
+    scene.errors("h0", "h1", "h2")
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
+    assert (scene.judge().violations == []) == is_allowed

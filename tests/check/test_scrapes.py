@@ -4,6 +4,7 @@ To plant a bug, the gate is given other settings than the checker, or hears what
 """
 
 from functools import cache
+from random import Random
 from unittest import mock
 
 import msgspec
@@ -12,8 +13,10 @@ from msgspec.structs import replace
 
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.record import Record, Telemetry
+from galewatch.lab.replay.rehearsal import UNERRING
 from galewatch.policy.parse import parse_policy
-from tests.check.scraped import rehearse_scrapes
+from galewatch.replica.reasoner import SeededReasoner
+from tests.check.scraped import INTERVAL_S, POLICY, Scraped, rehearse_scrapes
 
 SEEDS = range(8)
 honest_record = cache(lambda seed: rehearse_scrapes(seed).record())
@@ -61,3 +64,29 @@ def test_an_undo_that_only_up_could_justify_is_caught_if_none_was_sent(undo):
         return any(each.check == "ADMISSIBLE" and undo in each.evidence for each in violations)
 
     assert any(map(is_caught, SEEDS))
+
+
+def reported_on_by(*clusters):
+    """The last of these clusters says that h7 is faulty, and any other that it is well."""
+    gate = Scraped(POLICY, Random(1))
+    gate._reasoner = SeededReasoner(UNERRING)
+    for _ in range(20):
+        gate.run_until(gate.time + INTERVAL_S)
+        for cluster in clusters:
+            labels = {"job": "hardware", "instance": "10.0.0.7:9400", "host": "h7", "cluster": cluster}
+            gate.write(("hw_errors", labels, 20 * (cluster == clusters[-1])))
+    return gate
+
+
+@pytest.mark.parametrize(("clusters", "drains"), [(["east"], 1), (["east", "west"], 0)])
+def test_a_host_that_two_clusters_report_on_gets_a_page_and_no_action(clusters, drains):
+    gate = reported_on_by(*clusters)
+    verdict = judge(gate.record())
+    assert (verdict.violations, len(verdict.required)) == ([], drains)
+    assert verdict.judged.get("CLUSTER_PAGES", 0) == 1 - drains
+
+
+def test_a_gate_that_tells_no_clusters_apart_is_caught():
+    with mock.patch("galewatch.evidence.clusters.CLUSTER_LABELS", ()):
+        gate = reported_on_by("east", "west")
+    assert {"LOOK_ALIKE", "CLUSTER_PAGES"} <= judge(gate.record()).broken.keys()

@@ -81,6 +81,8 @@ class Check(enum.Enum):
     ROLLBACK_PAGES = "P5", "A rollback whose errors are still there after 60 s pages a person"
     NO_BETTER_PAGES = "P5", "A ladder that halts or ends with its symptom still there pages a person"
     LABEL_PAGES = "P5", "A firing series that lacks a parameter's label pages a person"
+    BEHIND_PAGES = "P5", "A fault that its sender's backlog has held back for a minute pages a person"
+    CLUSTER_PAGES = "P5", "A host that two clusters report on pages a person"
     DEPLOY_PAGES = "P5", "A deploy that has failed for 60 s and leads to no action pages a person"
     OUTAGE_PAGES = "P5", "A cause that no action fits pages a person"
     RETURN_PAGES = "P5", "The return of a subject that left with an action in force pages a person"

@@ -25,6 +25,8 @@ class Absences:
         self.departures: dict[Subject, list[Departure]] = defaultdict(list)
         self.left_time: dict[Subject, float] = {}
         """When an unwell series last left each subject."""
+        self.last_left: dict[tuple[Subject, str], int] = {}
+        """By subject and signal: the position at which a series last left, well or not."""
         self.last_heard: dict[tuple[Subject, str], float] = defaultdict(lambda: -math.inf)
         """By signal: the date of the newest sample of the series that have left each subject."""
 
@@ -46,6 +48,7 @@ class Absences:
                 for subject in subjects:
                     key = subject, declared.signal
                     self.last_heard[key] = max(self.last_heard[key], own.newest)
+                    self.last_left[key] = position
                     if any(fold.is_unwell(surely=False) for fold in folds):
                         departure = Departure(number, variant, name, declared, is_sure, position)
                         self.departures[subject].append(departure)

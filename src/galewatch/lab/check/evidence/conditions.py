@@ -135,8 +135,13 @@ class Fold:
 
     @property
     def may_resume(self) -> bool:
-        """Whether it is unknown for a reason that may pass by itself."""
-        return bool(self._veil)
+        """Whether it is unknown for a reason that may pass by itself. That ends once it has fallen silent."""
+        return bool(self._veil) and self.state | self._doubts != State.UNKNOWN
+
+    @property
+    def is_held_firing(self) -> bool:
+        """Whether it would surely fire, were its sender not behind."""
+        return self._behind is Veil.SURE and self.state | self._doubts == State.FIRING
 
     def expect_late_sample(self) -> None:
         if self.state | self._doubts != State.CLEAR:
@@ -498,7 +503,9 @@ class _AnyOf(Fold):
 
     @property
     def may_resume(self) -> bool:
-        return any(fold.may_resume for fold in self._folds)
+        """The wait goes on while another variant reports, since that may be its successor."""
+        is_heard = any(fold.state | fold._doubts != State.UNKNOWN for fold in self._folds)
+        return is_heard and any(fold._veil for fold in self._folds)
 
     def supports_an_undo(self, surely: bool) -> bool:
         counted = [fold for fold in self._folds if surely or not fold.may_be_replaced]

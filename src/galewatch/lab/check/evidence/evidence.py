@@ -30,6 +30,7 @@ JOINS_WITHIN_S = 900.0
 """A fact or a deploy waits this long for its subject to join the inventory."""
 RETURNS_WITHIN_S = 30 * 86_400.0
 """A subject that leaves while a fact holds an action back keeps that signal's facts this long."""
+CLUSTER_LABELS = "cluster", "k8s.cluster.name", "k8s_cluster_name"
 
 
 def _is(fold: Fold, state: State, surely: bool) -> bool:
@@ -53,6 +54,8 @@ class Evidence:
     def __init__(self, log: Log, undated: Container[int]) -> None:
         """`undated` has the positions of the deploy notices that were sent with no time."""
         self._undated = undated
+        self._clusters: dict[Subject, set[str]] = defaultdict(set)
+        """The clusters whose scrapes or alerts have reported on each host."""
         self.epoch = Epoch(Fleet(log.inventory), log.edits.policy_at(0))
         self._log, self._series = log, log.series
         self._listed = log.series.within(self.epoch)
@@ -195,6 +198,8 @@ class Evidence:
             signal = self._series.name_of(number)[0]
             conditions = {name: each for name, each in policy.conditions.items() if each.signal == signal}
             self.absences.leave(number, self.history(number), conditions, position, time)
+        for host in touched.left["host"]:
+            self._clusters.pop(Subject("host", str(host)), None)
         for old in touched.replaced.values():
             self._follow_service(old, Moment(time, position))
         for number in left:
@@ -506,6 +511,19 @@ class Evidence:
         """Whether a series of its symptom has a stale marker, or a sender that is behind."""
         folds = (fold for premise in kind.symptom for fold in self._folds(kind, premise.condition, subject))
         return any(fold.may_resume for fold in folds)
+
+    def note_cluster(self, host: Subject, labels: dict[str, str]) -> bool:
+        """Takes a scraped series' or an alert's labels. Returns whether they name a second cluster."""
+        known, was_known = self._clusters[host], len(self._clusters[host])
+        known.update(labels[name] for name in CLUSTER_LABELS if labels.get(name))
+        return was_known < 2 <= len(known)
+
+    def has_two_clusters(self, kind: Kind, subject: Subject) -> bool:
+        """Whether the kind reads the series of a host that two clusters have reported on."""
+        policy = self.epoch.policy
+        return len(self._clusters.get(subject, ())) > 1 and any(
+            policy.signals[condition.signal].of == "host" for condition in policy.conditions_of(*kind.when)
+        )
 
     def has_ailed(self, kind: Kind, subject: Subject) -> bool:
         """Whether a series that it still has ever read other than healthy."""

@@ -22,6 +22,7 @@ class Lag:
         self.least_s = 0
         """Its least lag lately, or 0 if none is remembered."""
         self._is_gaining, self._fell_at = False, 0
+        self._may_wait_until = -math.inf
 
     def hear(self, time: float, lag_s: float, gap_s: float) -> bool:
         """Takes a sample that is `gap_s` newer than the last. Returns whether the wait has a new end."""
@@ -41,11 +42,15 @@ class Lag:
         self.until = math.floor(time + (LATE_S if self._is_gaining else max(LATE_S, gap_s)))
         return True
 
+    def may_wait_again(self, time: float, gap_s: float) -> None:
+        """Notes a late sample after a silence, in which the product may have forgotten the lag."""
+        self._may_wait_until = time + max(LATE_S, gap_s)
+
     def veil_at(self, time: float) -> Veil:
         if self._is_gaining or time < self.until - EARLY_S:
             return Veil.SURE
-        return Veil.POSSIBLE if time < self.until + NOTICED_S else Veil.NONE
+        return Veil.POSSIBLE if time < self.changes_at[1] else Veil.NONE
 
     @property
     def changes_at(self) -> tuple[float, float]:
-        return self.until - EARLY_S, self.until + NOTICED_S
+        return self.until - EARLY_S, max(self.until, self._may_wait_until) + NOTICED_S

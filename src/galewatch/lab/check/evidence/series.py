@@ -18,6 +18,7 @@ class SeriesHistory:
     """Whether another exporter's series has taken this variant's place."""
     undos_wait = ended = _behind = Veil.NONE
     interval_s = 0.0
+    _held_since = math.inf
 
     def __init__(self, conditions: Iterable[Condition]) -> None:
         self.newest = -math.inf
@@ -199,21 +200,31 @@ class SeriesHistory:
 
     # Lag, stale markers and moves. These are about this variant alone.
 
-    def note_lag(self, time: float, lag_s: float, gap_s: float) -> bool:
+    def note_lag(self, time: float, lag_s: float, gap_s: float, has_lapsed: bool) -> bool:
         """Takes the lag of a sample before the conditions do. Returns whether its wait has a new end."""
         lag = self.lag or Lag()
         for fold in self._folds.values() if lag_s > LATE_S else ():
             fold.expect_late_sample()
         has_a_new_end = lag.hear(time, lag_s, gap_s if gap_s < math.inf else self.interval_s)
+        if has_lapsed:
+            lag.may_wait_again(time, gap_s)
         self.lag = lag if lag.least_s else None
-        return has_a_new_end
+        return has_a_new_end or has_lapsed
 
     def follow_lag(self, time: float) -> bool:
         """Returns whether it may read otherwise now."""
         was_behind, self._behind = self._behind, self.lag.veil_at(time) if self.lag else Veil.NONE
+        if self._behind is not Veil.SURE:
+            self._held_since = math.inf
         for fold in self._folds.values():
             fold.follow_wait(self._behind)
         return bool(was_behind or self._behind)
+
+    def held_for_s(self, time: float) -> float:
+        """Says for how long a backlog has held its fault back. Call it at each sample while it lags."""
+        is_held = len(self._variants) == 1 and any(fold.is_held_firing for fold in self._folds.values())
+        self._held_since = min(self._held_since, time) if is_held else math.inf
+        return time - self._held_since
 
     def veil_end(self, veil: Veil) -> None:
         self.ended = veil

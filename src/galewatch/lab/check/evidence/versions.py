@@ -64,8 +64,8 @@ class Versions:
         self._undated.append(hole)
 
     def is_impassable(self, hole: Release) -> bool:
-        """Whether it is an undated notice's, and no later notice has named the version from before it."""
-        return hole in self._undated and not any(each > hole for each in self._further)
+        """Whether it is an undated notice's, and the next notice does not name the version from before it."""
+        return hole in self._undated and self.end_of(hole) not in self._further
 
     def ends_a_hole(self, release: Release) -> bool:
         return any(self.end_of(hole) == release for hole in self._all_holes)

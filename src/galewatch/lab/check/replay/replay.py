@@ -38,7 +38,7 @@ from galewatch.lab.check.reading.outages import Outages
 from galewatch.lab.check.reading.scan import Notice, Sample
 from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.replay.actions import ActionChecks
-from galewatch.lab.check.replay.needs import Cause, Episode, Needs
+from galewatch.lab.check.replay.needs import BLOCKED_PAGES_AFTER_S, REQUIRED_AFTER_S, Cause, Episode, Needs
 from galewatch.lab.check.replay.rules import DEPARTED_COUNTS_S, Taken, rivals
 from galewatch.lab.check.replay.trials import Trials, noticed_by
 from galewatch.lab.check.replay.world import World
@@ -125,6 +125,7 @@ class Replay:
         self._lapsing: dict[tuple[int, int], float] = {}
         """The series and variants that may fall silent, each with the date of its newest sample."""
         self._silent_at: int | None = None
+        self._owed: set[tuple[str, ...]] = set()
         self._counts_at = 0
         """Where health is next counted for the brakes, if that is planned."""
         self._room: list[bool] = []
@@ -257,6 +258,9 @@ class Replay:
         if self._scrapes.requests and (request := self._scrapes.request_at(position)):
             taken = self._scrapes.hear(request, sample, series, subjects[0])
             self._at(position, _Step.COUNT, lambda: self._review_soon(self._scrapes.after_sample(sample)))
+            if evidence.note_cluster(subjects[0], self._log.labels[variant]):
+                self._owe_once(Check.CLUSTER_PAGES, time, "two_clusters")
+                self._review_soon(subjects)
             if taken is None:
                 return
             ts, may_lapse = taken[3], not self._scrapes.is_resolved(number, variant)
@@ -277,6 +281,7 @@ class Replay:
         )
         if is_lagging:
             changed |= series.follow_lag(time)
+            self._owe_a_page_if_held(number, series.held_for_s(time))
         if position in self._log.blurred:
             series.blur(position, self._log.blurred[position])
             changed = True
@@ -297,11 +302,26 @@ class Replay:
             if series.follow_lag(self._time):
                 self._review_soon(subjects)
 
-        if lag_s > LATE_S and self._world.policy.unknown_after_s < lag_s + 3 * gap_s < math.inf:
-            series.doubt_unknown(self._position)  # It is so late that it may count as silent between samples.
-        if series.note_lag(self._time, lag_s, gap_s) and series.lag:
+        has_lapsed = lag_s > LATE_S and self._world.policy.unknown_after_s < lag_s + gap_s < math.inf
+        if has_lapsed:
+            series.doubt_unknown(self._position)  # It is so late that it fell silent between two samples.
+        if series.note_lag(self._time, lag_s, gap_s, has_lapsed) and series.lag:
             for time in series.lag.changes_at:
                 self._at(self._log.first_at(time), _Step.SILENCE, look_again)
+
+    def _owe_a_page_if_held(self, number: int, held_s: float) -> None:
+        """Notes the page that a signal owes once a backlog has held a fault back for long enough."""
+        signal = self._log.series.name_of(number)[0]
+        overdue_s = held_s - min(BLOCKED_PAGES_AFTER_S, self._world.policy.unknown_after_s / 2)
+        if overdue_s >= REQUIRED_AFTER_S:
+            self._owe_once(Check.BEHIND_PAGES, self._time - overdue_s, "behind", signal)
+
+    def _owe_once(self, check: Check, since: float, *words: str) -> None:
+        """Of a page that is about no one kind. None is required while any kind is in shadow."""
+        modes = map(self._controls.mode, self._world.policy.actions)
+        if words not in self._owed and "shadow" not in modes:
+            self._owed.add(words)
+            self.needs.owed.append(OwedPage(check, since, [set(words)]))
 
     def _hear(self, sample: Sample, subjects: list[Subject]) -> None:
         signal, world = self._log.series.name_of(sample[1])[0], self._world

@@ -96,7 +96,8 @@ class Standing:
     """For each veto, the commit of the action that it went against. After a later departure, only a person
     can end it."""
     restored_in_doubt: set[Remedy] = field(default_factory=set)
-    """The vetoes that a retraction brought back after some instance had left. They may need a person."""
+    """The vetoes that a retraction brought back after an instance had left since the vetoed action.
+    They may need a person."""
     left_at: int = -1
     """Where the subject last left the inventory."""
     vetoed_by: dict[Remedy, set[str]] = field(default_factory=dict)

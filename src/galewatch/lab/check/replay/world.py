@@ -253,7 +253,8 @@ class World:
                         is_open = False  # That recovery was in doubt, and there can have been no other.
                     if since == recovery.position and self._is_well_since_taken(remedy, subject):
                         is_open, standing.recovered[remedy] = True, recovery  # It came before the veto.
-                    if self.evidence.absences.last_heard[subject, order.signal] > -math.inf:
+                    left_at = self.evidence.absences.last_left.get((subject, order.signal), -1)
+                    if left_at >= standing.departures_from[remedy]:
                         standing.restored_in_doubt.add(remedy)
                     standing.vetoed.add(remedy)
                     (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
@@ -613,6 +614,8 @@ class World:
         )
 
     def look_alike(self, name: str, subject: Subject, time: float, surely: bool) -> bool:
+        if self.evidence.has_two_clusters(self.policy.actions[name], subject):
+            return True
         readings = self.evidence.proposals(self.policy.actions[name], subject, time)
         verdicts = [verdict for _, verdicts in readings for verdict in verdicts]
         return all(verdicts) if surely else any(verdicts)
