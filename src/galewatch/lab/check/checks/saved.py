@@ -37,7 +37,7 @@ def check_saved(record: Record, log: Log, history: History, findings: Findings) 
         free_from = first + batch.count
 
     in_doubt = Counter((batch.count, batch.digest) for batch in record.all(Batch) if _in_doubt(batch))
-    read, unread = [], []
+    read, unread = list[tuple[int, int]](), list[tuple[int, int]]()
     for start, end in _unexplained(log, history):
         (unread if log.contents.events_digest(start, end - start) is None else read).append((start, end))
     stretches = [(_explain(log, start, end, in_doubt), end) for start, end in read]
