@@ -36,7 +36,7 @@ The plan for 2410 was to page in place of any rollback whose notice is dated bef
 - **A rollback's version (2410).** The history of actions has each finished rollback with its parameters. The upgrade reads back as far as the longest `reverts_deploy_within_s`, names the versions, and restores the rollbacks of services that had left.
 - **A receipt for an order that was set aside (2206).** The ledger lists those entries, so the upgrade reads each and leaves the refusal that 0.9.0 would have. An entry that has expired, or is in an archive that is down, is passed over, since it must not bar the upgrade.
 
-Both run for a log of 0.9.0 too, which may have inherited the gap. Both were tested on a gate in one process, with 0.8.0's behaviour patched in, and not with the real 0.8.0.
+Both run for a log of 0.9.0 too, which may have inherited the gap. Their tests use a gate in one process, with 0.8.0's behaviour patched in. A model-run tester also ran both with the real 0.8.0: see below.
 
 ## Tests and cost
 
@@ -55,6 +55,29 @@ No machine was turned away for not showing its release. There was no control wit
 
 Each process dials three more ports, once, for each instance of a 0.9.0 machine. A machine of 0.9.0 whose gate, replicas and executor are all down when it is first met stays out of the log until one of them is up.
 A start waits for three members' gates to answer or refuse, and for 2 s at most.
+
+## What a tester found
+
+A model-run tester, who had written none of this, upgraded real clusters from 0.9.0 one machine at a time, with one machine killed before the hand-over. Each had remote write with counters and `up`, alerts, a query to a real Prometheus,
+discovery from a file, a veto, two people's holds, a running action, a ladder in mid-step, dated and undated notices, and a standing page at PagerDuty and Alertmanager.
+
+| tried | result |
+|---|---|
+| The same with a stop, with divided gates, and with no `scrape_interval_s` | Held. No decision changed, no action ran twice, each undo came after its recovery and none before |
+| Orders and a new setting through old and new machines, before and after the hand-over | Held. A machine of the release that does not decide takes only stops and, if it is old, plain events. An order to an old one after the hand-over gets 503, and may take effect |
+| Orders resent under their keys after the upgrade, and each release's commands against the other's cluster | Held. 0.9.0 refuses `resume --all` |
+| A stored parameter `1.10`, and a stored rack with a space at its end | Both load. A file that discovery follows is refused whole until the rack is put right, and `discovery_stalled` pages |
+| 2206 and 2410 with the real 0.8.0 | Held. The copy got 400, the resent notice repeated no rollback, and two new deploys were rolled back |
+| OTLP from 0.8.0, with points that have different numbers of labels | **Bug 3220.** The host was never drained again, and `two_clusters` paged though no series named a cluster |
+| Going back to 0.9.0 after `gate_down` had paged | **Bug 3222.** 0.9.0 resolved the bare key, and the incident stayed open |
+
+**3220.** A placed row now keeps its cluster's mark in bits that 0.9.0 had freed. But 0.8.0 kept facts about the OTLP point there, and so does any row that a gateway cannot place, which an edit may yet place.
+So it needed no upgrade: declaring a signal while its batches were on their way did the same. `Frame._kinships_to_fold` now clears those bits in both kinds of row. Moving the mark was not possible, since no bit is free.
+The fixtures of 0.8.0 did not show it. The cost is three passes over the column of a frame that has flags, which was not timed.
+
+**3222.** The saved trace of a trouble now has the episode in its key too, which is the key that 0.9.0 then resolves. Bare keys until the hand-over were the other option, but a machine with no quorum cannot tell whether that has happened.
+
+One wrong guess: a restarted container seemed to stay firing only across an upgrade. The control with no upgrade did the same, since its old series must first fall silent.
 
 ## Missed actions that remain
 

@@ -37,3 +37,8 @@ Found by reading, and each now has a case in the tests but the last:
 `tests/executor/test_conflicts.py` takes seeded bodies through the webhook actuator, an executor and a gate.
 
 A webhook that has 409s of its own, and does not send the field, stops the cluster once after each outage of all members. The page says what to add. Only refusals are read, so nothing was timed.
+
+## Looking for false stops
+
+A model-run tester killed all five machines six times, in the middle of 60 actions each, against the shipped runner. Its commands succeeded, failed, hung or were refused, and in some rounds it was paused or a person had stopped all actions.
+The cluster never stopped itself, and no command ran twice. Two branches had no test, and have one now: a failure whose start only its caller saw, and Kubernetes's refusal of an attempt that its own abort had voided.

@@ -33,6 +33,9 @@ A set is whole because an old copy of one segment may not follow today's copy of
 We first refused every backup with a gap. But `recover` itself keeps a log with a hole if a seal lies beyond it, and such a cluster could then never have been backed up again.
 A folder cannot tell a file that it lost from one that every member lost, so the person says which, with `--accept-gaps`.
 
+A model-run tester then found that the option accepted too much (bug 3221). With no seal beyond the gap, it wrote a backup that `recover` refused or cut at the gap. Such a backup is now refused.
+The same tester damaged five real disks by rot and zeros, each in another place, and started the members twice. `recover` kept all 3,940 acknowledged events and every decision.
+
 ## The three admissions of 3001
 
 | admission | on real processes |

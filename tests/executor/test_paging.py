@@ -46,7 +46,7 @@ def run_executor(folder, pager, present, until, settings=None):
             machine=machine,
             folder=folder,
             data=folder,
-            cluster=SimpleNamespace(id="c", name="", generation=0, machines=[]),
+            cluster=SimpleNamespace(id="c", name="", alertname="", generation=0, machines=[]),
         )
         pages = paging.Paging(site, None, None, settings or settings_of(f"{pager.url}/api/v2/alerts"))
         async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:

@@ -5,6 +5,7 @@ import struct
 import time
 
 from galewatch.gate.state.controls import UNAPPROVED
+from galewatch.policy.parse import parse_accepted_policy
 from tests.cluster import samples
 from tests.formats.freeze_0_5_0 import digest, errors, whole_log
 
@@ -38,6 +39,14 @@ def check_the_past(cluster, told):
     check_filters(cluster, [json.loads(line) for line in told["decisions"].splitlines()])
 
 
+def may_be_judged_later(action, told):
+    """An open outcome is judged once the cluster has run on, but never for an undo or a person's action."""
+    if action.get("outcome", "not kept") is not None or action["by"] != "agent":
+        return False
+    kind = parse_accepted_policy(told["policy"]["text"].encode()).actions.get(action["kind"])
+    return not (kind and kind.undoes)
+
+
 def check_what_every_release_answers(cluster, told):
     for name in cluster.running:
         assert cluster.ask("GET", "/v1/decisions?limit=100000", on=name)[1].startswith(
@@ -47,7 +56,7 @@ def check_what_every_release_answers(cluster, told):
     for was in told["actions"]:
         now = cluster.json("GET", f"/v1/actions/{was['id']}")
         if was["finished"]:
-            if "outcome" in was and was["outcome"] is None:  # It is judged once the cluster has run on.
+            if may_be_judged_later(was, told):
                 now["outcome"] = None
             assert includes(now, was), (now, was)
         elif was["target"] == "h60":
