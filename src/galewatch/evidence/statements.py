@@ -18,7 +18,7 @@ from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.facts.book import FactBook
 from galewatch.evidence.facts.early import EARLY_S_MAX, Early, WaitingRoom, partition_of_key, spellings
 from galewatch.evidence.facts.facts import Facts
-from galewatch.evidence.frames.provenance import CLUSTER_MARK, UNDATED
+from galewatch.evidence.frames.provenance import CLUSTER_MARK, SCRAPE, UNDATED
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import EARLY, UNLABELLED, Origin, origin_of
 from galewatch.evidence.readings import Readings
@@ -62,7 +62,7 @@ class Statements:
         else:
             variant = samples.variant_of_statement(at)
         sent_ts, value, version = samples.ts.item(at), samples.value.item(at), samples.version_at(at)
-        kinship = 0 if samples.kinships is None else samples.kinships.item(at) & ~CLUSTER_MARK
+        kinship = 0 if samples.kinships is None else samples.kinships.item(at) & ~(CLUSTER_MARK | SCRAPE)
         variant = UNLABELLED if variant == EARLY else variant
         event = Early(position, time, sent_ts, value, version, variant, kinship, samples.target_at(at))
         if world.present[series]:

@@ -41,6 +41,7 @@ from galewatch.gate.upgrade.from_0_8.episodes import give_steps_their_episodes
 from galewatch.gate.upgrade.from_0_8.holds import keep_what_selectors_held
 from galewatch.gate.upgrade.from_0_8.undos import name_what_undos_undo
 from galewatch.gate.upgrade.from_0_9.former_members import settle_former_members
+from galewatch.gate.upgrade.from_0_9.rows import forget_earlier_intervals, with_earlier_intervals
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, MarkWithRows
@@ -48,7 +49,7 @@ from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Need, World, split_key
 
 _marks = msgspec.msgpack.Decoder(MarkWithRows)
-_FORMAT_OF_0_6_0, _FORMAT_OF_0_7_0, _FORMAT_OF_0_8_0 = 3, 4, 5
+_FORMAT_OF_0_6_0, _FORMAT_OF_0_7_0, _FORMAT_OF_0_8_0, _FORMAT_OF_0_9_0 = 3, 4, 5, 6
 
 
 class MarkedRows:
@@ -99,6 +100,7 @@ class Reopening:
         self._unlabelled_through = taken_over_at * (state["format"] == _FORMAT_OF_0_7_0)
         self._is_up_to_0_7_0 = state["format"] <= _FORMAT_OF_0_7_0
         self.is_of_0_8_0 = state["format"] == _FORMAT_OF_0_8_0
+        self._inferred_intervals = state["format"] <= _FORMAT_OF_0_9_0
         upgrades.upgrade(state)
         self._former_actuators = state.pop("former_actuators", None)
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
@@ -156,6 +158,8 @@ class Reopening:
 
     def _refold(self, entries: list[Entry], stepwise: list[rounds.Span]) -> None:
         samples = replace(Samples.read(entries), ignores_labels=self.ignored_labels)
+        if self._inferred_intervals and not self._world.policy.scrape_interval_s:
+            samples = with_earlier_intervals(samples)
         for entry, _ in self._editor.walk(entries, samples, self._unlabelled_through):
             if ends_round := rounds.ends_round(entry, stepwise):
                 self._editor.survey_if_due(self.seen.time)
@@ -208,6 +212,8 @@ class Reopening:
         if self.ignored_labels:
             await_labels(self._shard.seen, self.clock.time, self._undos())
             upgrades.note_merged_holds(memory.controls, self._world)
+        if self._inferred_intervals:
+            forget_earlier_intervals(self.seen.tables)
         shard = ShardState(_without_lines(self._shard.seen.save()), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))
