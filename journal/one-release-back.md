@@ -63,13 +63,27 @@ discovery from a file, a veto, two people's holds, a running action, a ladder in
 
 | tried | result |
 |---|---|
-| The same with a stop, with divided gates, and with no `scrape_interval_s` | Held. No decision changed, no action ran twice, each undo came after its recovery and none before |
+| The same with a stop, and with divided gates | Held. No decision changed, no action ran twice, and each undo came after its recovery and none before |
+| The same with no `scrape_interval_s` | **Bug 3223.** A faulty host was undrained, and one that had recovered was drained again |
+| All at once, on a real Kubernetes, with a node drained | Held. The node was undrained once well, and a later bad deploy went back to the version from before the upgrade |
 | Orders and a new setting through old and new machines, before and after the hand-over | Held. A machine of the release that does not decide takes only stops and, if it is old, plain events. An order to an old one after the hand-over gets 503, and may take effect |
 | Orders resent under their keys after the upgrade, and each release's commands against the other's cluster | Held. 0.9.0 refuses `resume --all` |
 | A stored parameter `1.10`, and a stored rack with a space at its end | Both load. A file that discovery follows is refused whole until the rack is put right, and `discovery_stalled` pages |
 | 2206 and 2410 with the real 0.8.0 | Held. The copy got 400, the resent notice repeated no rollback, and two new deploys were rolled back |
 | OTLP from 0.8.0, with points that have different numbers of labels | **Bug 3220.** The host was never drained again, and `two_clusters` paged though no series named a cluster |
 | Going back to 0.9.0 after `gate_down` had paged | **Bug 3222.** 0.9.0 resolved the bare key, and the incident stayed open |
+
+**3223.** The upgrade converts a seal, and folds the evidence since then by today's rules. The conversion kept each state that 0.9.0 had reached under an inferred interval, but that fold waited a minute for each sample.
+So a change of state from the last 30 s was taken back, while the action that it had led to stood. The first sign was small: a `protected` page was missing just after the hand-over.
+
+| option | verdict |
+|---|---|
+| Keep 0.9.0's inference for that fold | Not built. It is the code that this release deleted |
+| Make each such row unknown | Not built. It would withhold right actions for two minutes, and needs both folds to tell which rows differ |
+| **Count each scrape of that stretch as a reading, and a recording rule's as 15 s, as 0.9.0 did by default** | Chosen. The rows forget those intervals at the hand-over |
+
+Two things remain, both only for the last 30 s before the upgrade. An HA pair with no replica label and no interval counts twice there. And an exporter that 0.9.0 followed to a new address with no `up` leaves its old series firing, so its host may be drained again. Both were found by reading, and were not run.
+Declaring `scrape_interval_s` and sending `up` before the upgrade avoids them.
 
 **3220.** A placed row now keeps its cluster's mark in bits that 0.9.0 had freed. But 0.8.0 kept facts about the OTLP point there, and so does any row that a gateway cannot place, which an edit may yet place.
 So it needed no upgrade: declaring a signal while its batches were on their way did the same. `Frame._kinships_to_fold` now clears those bits in both kinds of row. Moving the mark was not possible, since no bit is free.

@@ -1,4 +1,4 @@
-"""0.9.0 acted on scrapes under an inferred interval. Folding them again must not take back what they showed."""
+"""0.9.0 acted on scrapes under an inferred interval. Folding them again must take nothing back."""
 
 import numpy as np
 import pytest
