@@ -59,10 +59,11 @@ POLICY = without_caps(
 class Scraped(Recorded):
     """Takes requests as a gateway does."""
 
-    def __init__(self, policy, random):
+    def __init__(self, policy, random, intervals_s=None):
         super().__init__(policy, INVENTORY, random)
         self._directory = directory_of(self._gate.world.topology)
-        self._reader, self._rules = SeriesReader(self._gate.world.policy, self._directory), RuleDetector()
+        self._rules, self._intervals_s = RuleDetector(), intervals_s or {}
+        self._reader = SeriesReader(self._gate.world.policy, self._directory, self._intervals_s)
 
     def write(self, *series):
         """Each series is a name, its labels and one value."""
@@ -75,7 +76,7 @@ class Scraped(Recorded):
             for name, labels, value in series
             if name == "up"
         ]
-        self.seen.append(record.Telemetry("remote_write", first, len(events), stale, ups))
+        self.seen.append(record.Telemetry("remote_write", first, len(events), stale, ups, self._intervals_s))
 
     def notify(self, labels, began, is_firing):
         began, now = (datetime.fromtimestamp(time, UTC).isoformat() for time in (began, self.time))
@@ -158,14 +159,7 @@ class Monitoring:
     def disturb(self):
         random, now = self.random, self.cluster.time
         exporter = random.choice(self.exporters)
-        match random.choice(
-            ["fault"] * 8
-            + ["heat", "congestion"] * 4
-            + ["reset"]
-            + ["failure"] * 2
-            + ["move"] * 2
-            + ["loss", "company"]
-        ):
+        match random.choice(DISTURBANCES):
             case "fault":
                 self.faulty ^= {exporter.host}
             case "heat":
@@ -189,15 +183,18 @@ class Monitoring:
                 self.faulty.discard(exporter.host)
 
 
-def rehearse_scrapes(seed, seconds=400):
-    """Every fifth seed declares no interval, and every third has a second server with no replica label."""
+def rehearse_scrapes(seed, seconds=400, discovers=False):
+    """Every fifth seed declares no interval, and every third has a second server with no replica label.
+
+    With `discovers`, the true interval is discovered, and any that is declared is too long.
+    """
     random = Random(seed)
     policy = replace(
         POLICY,
-        scrape_interval_s=None if seed % 5 == 4 else INTERVAL_S,
+        scrape_interval_s=None if seed % 5 == 4 else 15 if discovers else INTERVAL_S,
         follow_exporters=random.choice([True, True, True, False, "always"]),
     )
-    cluster = Scraped(policy, random)
+    cluster = Scraped(policy, random, {"hardware": INTERVAL_S} if discovers else {})
     monitoring, start = Monitoring(cluster, random), cluster.time
     for second in range(1, seconds):
         cluster.run_until(start + second)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from galewatch.lab.check import sent
 from galewatch.lab.check.judge import judge
+from galewatch.lab.check.reading.history import acknowledgements
 from galewatch.lab.check.record import Batch, Record, read_page, start_record
 
 SETS = 3
@@ -21,12 +22,14 @@ def sliced(record, folder):
     """Divides the subjects among a few senders' sets, each of which keeps all its subjects' events."""
     entries = [msgspec.json.decode(line) for page in record.log for line in read_page(page).splitlines()]
     start_record(folder, run := replace(record.run, log="outline"))
+    answers = (answer for batch in record.all(Batch) for answer in acknowledgements(batch))
+    acknowledged = {at for answer in answers for at in range(answer.first, answer.first + answer.count)}
     outline, subjects, excerpts = [], defaultdict(set), defaultdict(list)
     for (is_event, time), alike in groupby(entries, lambda entry: (entry["type"] == "event", entry["time"])):
         alike = list(alike)
         summary = {"position": alike[0]["position"], "time": time, "type": "events", "count": len(alike)}
         outline += [summary] if is_event else alike
-        for entry in alike if is_event else ():
+        for entry in (each for each in alike if each["position"] in acknowledged):
             subject = next(filter(None, map(entry["event"].get, ("service", "host", "tenant"))))
             subjects[name := f"set{crc32(subject.encode()) % SETS}"].add(subject)
             line = msgspec.json.encode(entry["event"]) + b"\n"

@@ -90,3 +90,11 @@ def test_a_gate_that_tells_no_clusters_apart_is_caught():
     with mock.patch("galewatch.evidence.clusters.CLUSTER_LABELS", ()):
         gate = reported_on_by("east", "west")
     assert {"LOOK_ALIKE", "CLUSTER_PAGES"} <= judge(gate.record()).broken.keys()
+
+
+@pytest.mark.parametrize("seed", [2, 4])
+def test_a_discovered_interval_outranks_a_declared_or_an_assumed_one(seed):
+    honest = rehearse_scrapes(seed, 150, discovers=True).record()
+    assert judge(honest).violations == []
+    seen = [replace(each, intervals_s={}) if isinstance(each, Telemetry) else each for each in honest.seen]
+    assert "ADMISSIBLE" in judge(Record(honest.run, seen, honest.log)).broken

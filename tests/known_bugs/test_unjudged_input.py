@@ -1,15 +1,21 @@
-"""Input that the checker cannot judge."""
+"""What the checker cannot judge, and where it disagrees with the gate."""
 
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import Event
+from galewatch.gate import records
+from galewatch.lab.check.api import Event, Removed
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE
+from galewatch.lab.check.record import Answer, Batch, Fault, Telemetry
 from tests.check.rehearsed import Recorded
-from tests.check.scene import INVENTORY
+from tests.check.scene import INVENTORY, MACHINES, Scene
+from tests.check.sliced import judge_here, sliced
+from tests.check.test_stories import Story
+from tests.known_bugs.test_disagreements import bug
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInput, reason="bug 237: the checker refuses the record")
@@ -18,3 +24,114 @@ def test_237_pods_that_only_telemetry_names_are_judged():
     cluster.send([Event(cluster.time, "error_rate", service.id, service.hosts[0], value=0, instance="pod")])
     cluster.run_until(cluster.time + 1)
     assert judge(cluster.record()).violations == []
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="bug 237: the checker refuses the record")
+@pytest.mark.parametrize(
+    "event",
+    [
+        {"signal": "hw_errors", "host": "h7", "labels": {"prometheus_replica": "a"}},
+        {"signal": "error_rate", "service": "web", "host": "h0"},
+    ],
+    ids=["with a replica label", "of an instance"],
+)
+def test_237_every_scrape_is_judged(event):
+    scene = Scene()
+    scene.send(*[event | {"value": 20}] * 3)
+    scene.seen.append(Telemetry("remote_write", scene.head - 2, 3))
+    assert scene.judge().violations == []
+
+
+@bug("237: the checker does not read the setting `match`")
+def test_237_a_drain_is_allowed_once_match_names_the_cluster():
+    scene = Scene(policy=replace(REFERENCE, scrape_interval_s=1))
+    for cluster, value in ("west", 0), *[("east", 20)] * 3:
+        scene.send({"signal": "hw_errors", "host": "h7", "value": value, "labels": {"cluster": cluster}})
+        scene.seen.append(Telemetry("remote_write", scene.head, 1))
+        if cluster == "west":
+            scene.append("setting", name="match", value="cluster=east")
+        scene.tick(1)
+    scene.act("drain_host", "h7")
+    assert scene.judge().violations == []
+
+
+@bug("237: the record does not say whether a refusal had `fenced`")
+def test_237_an_action_after_a_refusal_that_should_have_stopped_the_cluster_is_caught():
+    """The whole cluster was down, and the actuator's 409 does not say that it is for another reason."""
+    scene = Scene()
+    scene.seen.append(Fault("restart all", scene.time, scene.time + 5, MACHINES))
+    scene.wait(5)
+    scene.fail("h7", "h19")
+    scene.act("drain_host", "h7", state="refused")
+    scene.act("drain_host", "h19")
+    assert scene.judge().violations
+
+
+@bug("237: the checker leaves causes to the replicas")
+def test_237_a_rollback_in_a_cycle_that_failed_within_one_sample_is_caught():
+    scene, (web, pair) = Scene(), INVENTORY.services
+    scene.patch(services=[replace(web, depends_on=["pair"]), replace(pair, depends_on=["web"])])
+    instances = [{"service": each.id, "host": host} for each in (web, pair) for host in each.hosts]
+    for value in 0.0, 0.1:
+        if value:
+            scene.deploy("v2")
+        for _ in range(3):
+            scene.send(*({"signal": "error_rate", "value": value, **instance} for instance in instances))
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
+    assert scene.judge().violations
+
+
+@bug("237: the checker requires no page for a need that a veto blocks")
+def test_237_a_veto_that_no_sample_can_end_must_page():
+    scene = Scene()
+    scene.run = replace(scene.run, pager=True)
+    scene.fail("h7")
+    scene.act("drain_host", "h7")
+    scene.wait(31)
+    scene.act("undrain_host", "h7", operator=True)
+    scene.patch(remove=Removed(hosts=["h7"]))
+    scene.patch(hosts=[INVENTORY.hosts[7]])
+    for _ in range(18):
+        scene.fail("h7")
+        scene.wait(10)
+    assert scene.judge().violations
+
+
+@bug("3247: a slice has only the events that were acknowledged")
+def test_3247_slices_find_a_missed_drain_whose_evidence_was_stored_but_never_acknowledged(tmp_path):
+    scene = Scene()
+    scene.hardware("h1", 0)
+    scene.fail("h7")
+    scene.change(Batch, answers=[Answer("n1", scene.time, scene.time, 0, 0, 0)])
+    scene.wait(20)
+    whole = scene.record()
+    if "NEED_MET" not in judge(whole).broken:
+        pytest.fail("the whole log must show the miss")
+    assert "NEED_MET" in judge_here(sliced(whole, tmp_path)).broken
+
+
+WRONGLY_RESTORED = bug("3240: the gate does not remember where a recovery lay that came before its veto")
+
+
+@pytest.mark.parametrize("retracts_a_bad_sample", [False, pytest.param(True, marks=WRONGLY_RESTORED)])
+def test_3240_a_veto_stays_ended_if_its_recovery_was_never_retracted(retracts_a_bad_sample):
+    """A person undoes a drain after the host has healed. Only samples before and after that are retracted."""
+    story = Story(replace(REFERENCE, rules={}))
+    story.order(records.SetMode("undrain_host", "shadow"))
+    story.hardware(20, 3)
+    story.until("drain_host", "done")
+    story.hardware(20, 1)
+    if retracts_a_bad_sample:
+        story.retract("hw_errors", {"host": "h7"}, 1, story.position)
+    story.hardware(0, 8)
+    story.order(records.SetMode("undrain_host", "approve", 600))
+    story.order(records.Request("undrain_host", "h7", story.position, author="ada"))
+    story.wait(5)
+    story.order(records.Stop(True))
+    story.hardware(20, 8)
+    first = story.position
+    story.hardware(0, 3)
+    story.retract("hw_errors", {"host": "h7"}, first, story.position)
+    story.order(records.Stop(False))
+    story.hardware(20, 20)
+    assert [act.kind for act in story.actions.values() if act.state == "done"].count("drain_host") == 2

@@ -17,7 +17,7 @@ import contextlib
 import gc
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
@@ -245,6 +245,13 @@ class Telemetry(msgspec.Struct, frozen=True, tag="telemetry"):
     stale: frozenset[int] = frozenset()
     """The positions of its stale markers."""
     ups: list[Up] = []
+    intervals_s: dict[str, float] = {}
+    """The scrape interval that discovery had found for each job."""
+
+    def policy_for(self, labels: Mapping[str, str], policy: Policy) -> Policy:
+        """Returns the policy as it applies to one series. A discovered interval outranks a declared one."""
+        discovered_s = self.intervals_s.get(labels.get("job", ""))
+        return msgspec.structs.replace(policy, scrape_interval_s=discovered_s) if discovered_s else policy
 
 
 class Restore(msgspec.Struct, frozen=True, tag="restore"):

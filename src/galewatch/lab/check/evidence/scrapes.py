@@ -123,7 +123,7 @@ class Scrapes:
                 f"the checker judges scrapes only of hosts, and with no replica label: {labels}"
             )
         if not is_alert:
-            series.set_interval(policy.interval_s)
+            series.set_interval(request.policy_for(labels, policy).interval_s)
         family = {name: value for name, value in labels.items() if name not in _ADDRESS_LABELS}
         if any(other.family == family and other.series.may_owe for other in self._streams[number].values()):
             series.doubt_unknown(position - 1)

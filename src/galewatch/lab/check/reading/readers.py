@@ -161,7 +161,7 @@ class Meters:
 
     def __init__(self, policy: Policy, telemetry: list[Telemetry]) -> None:
         self._scraped = {
-            position
+            position: request
             for request in telemetry
             if request.protocol == "remote_write"
             for position in range(request.first, request.first + request.count)
@@ -194,7 +194,10 @@ class Meters:
             return Measured(texts.counts(date, signal.within_s), variant)
         if signal.rate_s and is_fresh:
             counter = self._counters[series][variant]
-            if position in self._scraped and counter.has_crossed(date, event.value, policy):
+            request = self._scraped.get(position)
+            if request and counter.has_crossed(
+                date, event.value, request.policy_for(event.labels or {}, policy)
+            ):
                 return Measured([], variant)
             return Measured(counter.rates(date, time, event, signal.rate_s, silence_s), variant)
         return Measured([math.nan if event.value is None else event.value], variant)
