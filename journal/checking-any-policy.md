@@ -96,7 +96,7 @@ The checker allows either answer, and requires neither, in these cases:
 
 - A rate whose allowed values lie on both sides of a threshold, or that follows a late sample. A pattern's count at a late text, or with equal lines that came together.
 - A silence from when it has lasted `silent_for_s`, until it has lasted 10 s longer beside values that came at most 5 s apart.
-- For 3 s around the end of a late sender's wait, and while a series is so late that it may count as silent between samples.
+- For 3 s around the end of a late sender's wait, and for one more wait after a series was so late that it fell silent between two samples.
 - A series that resumes after a stale marker, until its next whole run. A move that only a silent `up`, or `follow_exporters: always`, proves.
 - An undo after an alert, if its exporter failed a scrape lately, or its host's other samples paused.
 - A brake for `lifts_after_s` after too few may have been healthy, unless it was seen to block.

@@ -93,3 +93,13 @@ def test_the_gate_pages_a_fault_that_a_backlog_holds_back():
         story.send([Event(story.time - 110 + second / 2, "hw_errors", host="h7", value=20.0)])
     verdict = judge(story.record())
     assert (verdict.violations, verdict.judged["BEHIND_PAGES"]) == ([], 1)
+
+
+@pytest.mark.parametrize(("age_s", "taken"), [(0, [("drain_host", "h7")]), (70, [])])
+def test_a_sample_with_no_value_ends_the_wait_if_it_comes_in_time(age_s, taken):
+    story = Story()
+    for second in range(10):
+        story.wait(1)
+        story.send([Event(story.time - 100 + 3 * second, "hw_errors", host="h7", value=20.0)])
+    story.send([Event(story.time - age_s, "hw_errors", host="h7")])
+    assert story.taken() == taken

@@ -9,7 +9,7 @@ from galewatch.errors import InvalidInput
 from galewatch.gate import records
 from galewatch.lab.check.api import Event, Removed
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE
+from galewatch.lab.check.policy import REFERENCE, Budget, Kind, Param
 from galewatch.lab.check.record import Answer, Batch, Fault, Telemetry
 from tests.check.rehearsed import Recorded
 from tests.check.scene import INVENTORY, MACHINES, Scene
@@ -135,3 +135,17 @@ def test_3240_a_veto_stays_ended_if_its_recovery_was_never_retracted(retracts_a_
     story.order(records.Stop(False))
     story.hardware(20, 20)
     assert [act.kind for act in story.actions.values() if act.state == "done"].count("drain_host") == 2
+
+
+@pytest.mark.parametrize("others", ["", pytest.param("a", marks=bug("3249: a blocked item keeps its turn"))])
+def test_3249_an_item_is_repeated_though_a_budget_blocks_another(others):
+    """Unit b holds the budget's only place, so its repeat needs no other."""
+    restart = Kind("host", REFERENCE.actions["drain_host"].when, params={"unit": Param(label="name")})
+    one_place = Budget("restart", "fleet", 0, at_least=1)
+    story = Story(replace(REFERENCE, actions={"restart": restart}, rules={"one_place": one_place}))
+    story.samples("hw_errors", 20, 3, {"host": "h7", "labels": {"name": "b"}})
+    story.until("restart", "claimed")
+    for _ in range(40):
+        story.samples("hw_errors", 20, 1, *({"host": "h7", "labels": {"name": n}} for n in [*others, "b"]))
+        story.wait(0.9)
+    assert sum(act.params == {"unit": "b"} for act in story.actions.values()) > 1

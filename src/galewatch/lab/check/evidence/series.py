@@ -19,6 +19,8 @@ class SeriesHistory:
     undos_wait = ended = _behind = Veil.NONE
     interval_s = 0.0
     _held_since = math.inf
+    newest_blank = -math.inf
+    """The date of the newest sample with no value. That too shows how late its sender is."""
 
     def __init__(self, conditions: Iterable[Condition]) -> None:
         self.newest = -math.inf

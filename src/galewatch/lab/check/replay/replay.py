@@ -273,8 +273,11 @@ class Replay:
                 self._fall_silent(number, variant)
             return
         is_lagging = series.lag or time - ts > LATE_S
-        if is_lagging and ts > series.newest and not math.isnan(value):
-            self._note_lag(series, subjects, time - ts, ts - series.newest)
+        newest, is_blank = max(series.newest, series.newest_blank), math.isnan(value)
+        if is_lagging and ts > newest and (was_live or not is_blank):
+            self._note_lag(series, subjects, time - ts, ts - newest)
+        if is_blank and was_live:
+            series.newest_blank = max(series.newest_blank, min(ts, time))
         is_steady = was_live and series.prolong(position, value, ts, time)
         changed = not is_steady and series.sample(
             position, value, ts, time, evidence.epoch.policy.unknown_after_s
