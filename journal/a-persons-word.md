@@ -81,6 +81,8 @@ It also remembers who has resumed while others' stops stayed, or a script that r
 **Any instance counts for an ended veto,** since one that left in good health may have had only false samples. The retraction itself names the departed series, but not when they left, nor those that have returned.
 So each patch tells the arbiter which hosts and services lost an instance. The price is that, after a retraction, a veto may wait for a person though a later recovery was true.
 
+The checker found the opposite fault (bug 3240). A retraction from *before* a recovery counted as taking it away, so any later retraction brought the veto back. Only retractions since the veto's end count now.
+
 Two gaps stay. While a veto *stands*, a pod that leaves on false healthy samples is no departure, even once they are retracted. And nothing places an unlisted pod that has no symptom, so only the actuator can check its host, as Kubernetes's does.
 
 These held: 17 scripts of earlier releases on vetoes, holds, late lifts and budgets, and a repeated timed hold under one key. With the fixes taken out, the tests of the upgrade, the real cluster and the console failed.

@@ -47,6 +47,8 @@ A target now takes one place for each item that it has in force. With `within_s`
 - A host under the implied cap, which is about hosts out of service.
 - A service's rollbacks, each of which reverts another deploy.
 
+One fault stays (bug 3249). An item that the budget blocks keeps its target's turn, so the item that holds the place is not repeated. That pages after a minute. Passing the turn on would let the repeats reset that page.
+
 The limit is still a share of the *targets*, since nobody knows how many zones or volumes there are.
 
 ## Brakes for a rack

@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.gate import records
 from galewatch.lab.check.api import Event, Removed
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE, Budget, Kind, Param
@@ -108,33 +107,6 @@ def test_3247_slices_find_a_missed_drain_whose_evidence_was_stored_but_never_ack
     if "NEED_MET" not in judge(whole).broken:
         pytest.fail("the whole log must show the miss")
     assert "NEED_MET" in judge_here(sliced(whole, tmp_path)).broken
-
-
-WRONGLY_RESTORED = bug("3240: the gate does not remember where a recovery lay that came before its veto")
-
-
-@pytest.mark.parametrize("retracts_a_bad_sample", [False, pytest.param(True, marks=WRONGLY_RESTORED)])
-def test_3240_a_veto_stays_ended_if_its_recovery_was_never_retracted(retracts_a_bad_sample):
-    """A person undoes a drain after the host has healed. Only samples before and after that are retracted."""
-    story = Story(replace(REFERENCE, rules={}))
-    story.order(records.SetMode("undrain_host", "shadow"))
-    story.hardware(20, 3)
-    story.until("drain_host", "done")
-    story.hardware(20, 1)
-    if retracts_a_bad_sample:
-        story.retract("hw_errors", {"host": "h7"}, 1, story.position)
-    story.hardware(0, 8)
-    story.order(records.SetMode("undrain_host", "approve", 600))
-    story.order(records.Request("undrain_host", "h7", story.position, author="ada"))
-    story.wait(5)
-    story.order(records.Stop(True))
-    story.hardware(20, 8)
-    first = story.position
-    story.hardware(0, 3)
-    story.retract("hw_errors", {"host": "h7"}, first, story.position)
-    story.order(records.Stop(False))
-    story.hardware(20, 20)
-    assert [act.kind for act in story.actions.values() if act.state == "done"].count("drain_host") == 2
 
 
 @pytest.mark.parametrize("others", ["", pytest.param("a", marks=bug("3249: a blocked item keeps its turn"))])

@@ -178,7 +178,8 @@ class Undermined(Cue, frozen=True):
 
     retraction: Retraction
     ended: dict[Need, tuple[EndedVeto, ...]]
-    retractions: list[Retraction]
+    retractions: dict[int, Retraction]
+    """The latest, by position."""
 
 
 class Unwatched(Cue, frozen=True):
@@ -486,6 +487,6 @@ class Ruling(msgspec.Struct, omit_defaults=True):
     awaited: dict[Need, float] = {}
     """The vetoes that a healthy run ends, and from when it counts."""
     ended: dict[Need, tuple[EndedVeto, ...]] = {}
-    retractions: list[Retraction] = []
+    retractions: dict[int, Retraction] = {}
     vetoed: dict[Need, float | None] = {}
     """While halted: every need under a veto, and from when a healthy run ends that, if one does."""

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from galewatch.gate import records
 from galewatch.lab.check.policy import REFERENCE, Kind
 from tests.check.test_absences import ON_ERRORS
 from tests.check.test_stories import Story
@@ -35,3 +36,27 @@ def test_only_a_whole_healthy_run_ends_it_again(is_deployed, healthy_s):
     errors(0.0, healthy_s)
     errors(0.1, 30)
     assert [kind for kind, _ in story.taken()][2:] == ["drain_host"] * (healthy_s == 30)
+
+
+@pytest.mark.parametrize("retracts_a_bad_sample", [False, True])
+def test_a_veto_stays_ended_if_its_recovery_was_never_retracted(retracts_a_bad_sample):
+    """Bug 3240. A person undoes a drain after the host has healed. Only other samples are retracted."""
+    story = Story(replace(REFERENCE, rules={}))
+    story.order(records.SetMode("undrain_host", "shadow"))
+    story.hardware(20, 3)
+    story.until("drain_host", "done")
+    story.hardware(20, 1)
+    if retracts_a_bad_sample:
+        story.retract("hw_errors", {"host": "h7"}, 1, story.position)
+    story.hardware(0, 8)
+    story.order(records.SetMode("undrain_host", "approve", 600))
+    story.order(records.Request("undrain_host", "h7", story.position, author="ada"))
+    story.wait(5)
+    story.order(records.Stop(True))
+    story.hardware(20, 8)
+    first = story.position
+    story.hardware(0, 3)
+    story.retract("hw_errors", {"host": "h7"}, first, story.position)
+    story.order(records.Stop(False))
+    story.hardware(20, 20)
+    assert [act.kind for act in story.actions.values() if act.state == "done"].count("drain_host") == 2

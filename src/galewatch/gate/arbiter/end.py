@@ -80,7 +80,7 @@ class ArbiterEnd:
         return ruling
 
     def _inquire(self, wanted: cues.Inquire, ruling: Ruling) -> None:
-        ruling.retractions = list(self.memory.retractions.values())
+        ruling.retractions = dict(self.memory.retractions)
         if wanted.in_play:
             ruling.in_play = self.arbiter.needs_in_play(self.arbiter.outline.policy)
         if wanted.awaited:

@@ -328,7 +328,8 @@ class Dealer:
             return
         if self._terms.fails_while_halted:
             ruling = self._ask(cues.Inquire(awaited=True))
-            self._tell(cues.Hindsight(self._shards.ask(cues.Unwatched(ruling.awaited, ruling.retractions))))
+            unwatched = cues.Unwatched(ruling.awaited, list(ruling.retractions.values()))
+            self._tell(cues.Hindsight(self._shards.ask(unwatched)))
         self.roster.end_sessions()  # Each worker then gives its votes again.
         self._share_attendance()
         self._begin_afresh()

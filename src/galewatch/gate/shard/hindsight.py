@@ -24,9 +24,12 @@ def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
         found = Premises(need, seen, time)
         series = {seen.numbers.fleet_number(one) for census in found.censuses for one in census.instances}
         # An earlier retraction may have taken the recovery, and this one the run that stood in for it.
-        taken = [one for one in asked.retractions if not series.isdisjoint(one.series)]
+        taken_at = {at: other for at, other in asked.retractions.items() if series.intersection(other.series)}
+        taken = list(taken_at.values())
         for ended in asked.ended[need]:
-            is_hit = retraction in taken and any(one.overlaps(ended.positions) for one in taken)
+            # A recovery never rests on samples that were retracted before it.
+            later = (other for at, other in taken_at.items() if at >= ended.positions[1])
+            is_hit = retraction in taken and any(other.overlaps(ended.positions) for other in later)
             if ended.veto.until == "person":
                 if is_hit or retraction.overlaps(ended.positions):
                     findings.undermined.append((need, ended))
