@@ -56,9 +56,14 @@ class Runner:
         (self.folder / "runner.yaml").write_text(json.dumps({"commands": commands}))
 
     def command(self, *more, launch=("-m", "galewatch")):
-        places = ["--data", self.folder / "data", "--password-file", self.folder / "password"]
-        listen = ["--listen", f"127.0.0.1:{self.port}"]
-        return [sys.executable, *launch, "runner", self.folder / "runner.yaml", *places, *listen, *more]
+        """An option in `more` takes the place of the usual one."""
+        usual = {
+            "--data": self.folder / "data",
+            "--password-file": self.folder / "password",
+            "--listen": f"127.0.0.1:{self.port}",
+        }
+        options = [word for option, value in usual.items() if option not in more for word in (option, value)]
+        return [sys.executable, *launch, "runner", self.folder / "runner.yaml", *options, *more]
 
     def start(self, *more, under=(), **options):
         command, log = [*under, *self.command(*more, **options)], self.folder / "runner.log"

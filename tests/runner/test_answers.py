@@ -22,7 +22,7 @@ from tests.runner.rig import request
 def test_a_value_is_one_argument_and_the_request_is_the_input(runner):
     sent = request(kind="unit", fence=2**63 - 1, params={"unit": "a b; $(echo c) 'd' * {target} ø\n"})
     assert runner.post("/execute", sent)[0] == 202
-    assert runner.ended() == {"state": "done", "note": "out err �"}
+    assert runner.ended() == {"state": "done", "note": "out err �", "fenced": False}
     (run,) = runner.runs()
     assert (run["args"], run["request"]) == (["h1", sent["params"]["unit"]], sent)
     assert runner.execute("b", fence=2**63 - 2) == 409
@@ -53,6 +53,7 @@ def test_a_failure_has_its_status_and_the_end_of_its_output(runner):
     assert runner.ended("b") == {
         "state": "failed",
         "note": f"{runner.folder}/absent could not be started: No such file or directory",
+        "fenced": False,
     }
 
 
@@ -85,8 +86,16 @@ def test_an_abort_ends_the_whole_group_with_sigterm_and_then_sigkill(runner):
     runner.began(2)
     assert runner.settle("unsent", abort="a stop")["state"] == "void"
     runner.settle("parent", abort="a stop"), runner.settle("stubborn", abort="a stop")
-    assert runner.ended("parent") == {"state": "failed", "note": "aborted, signal 15 (Terminated)"}
-    assert runner.ended("stubborn") == {"state": "failed", "note": "aborted, signal 9 (Killed)"}
+    assert runner.ended("parent") == {
+        "state": "failed",
+        "note": "aborted, signal 15 (Terminated)",
+        "fenced": False,
+    }
+    assert runner.ended("stubborn") == {
+        "state": "failed",
+        "note": "aborted, signal 9 (Killed)",
+        "fenced": False,
+    }
     eventually(lambda: not birth_of(child), "the child to be killed")
 
 
@@ -113,7 +122,7 @@ def test_sigterm_aborts_a_command_that_goes_on(runner):
     runner.process.terminate()
     assert runner.process.wait() == 0
     runner.start()
-    assert runner.settle() == {"state": "failed", "note": "aborted, signal 15 (Terminated)"}
+    assert runner.settle() == {"state": "failed", "note": "aborted, signal 15 (Terminated)", "fenced": False}
 
 
 def test_sighup_reads_good_files_again_and_ignores_bad_ones(runner):
