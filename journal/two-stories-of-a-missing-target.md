@@ -56,7 +56,10 @@ So a young server's labels are in doubt, and the rest is believed. A protection 
 | 3163 | A kind whose `select` matched only the other reading had no need, so it waited ten minutes and nobody was paged. | A target that may match has a need, and the gate blocks it like any other doubt. |
 | 3165 | VictoriaMetrics has no `runtimeinfo`, so its first list was taken as whole. | Its start is read from `process_start_time_seconds`. A server that gives neither is still believed: doubting it would stall every new cluster behind a proxy, however old its Prometheus. |
 | 3166 | A brake's `select` was read one way only. Three failed workers whose label was in doubt were not counted, and a drain went ahead at 4 healthy of 8. | The gate asks whether the subjects in doubt could tip the brake. A first version blocked on any such subject, which would have held a thousand hosts back for one. Keeping two counts in each shard was rejected, since a sum of each shard's worse count is neither story. |
-| 3167 | A fault that only the other reading's override would show is not seen until the doubt is settled. | Still open, in `tests/known_bugs/test_labels_in_doubt.py`. Seeing it takes a second run of samples for each series, under the other thresholds. |
+| 3167 | A fault that only the other reading's override would show was not seen until the doubt was settled. | The condition goes by whichever reading's threshold fires sooner, so the fault makes a need, which the gate blocks and pages. A second run of samples for each series proved needless: nothing is done during the doubt, and its end is an edit of the threshold like any other. |
+
+For 3167, a first version took the soonest of all the overrides that might match. With `role` either `db` or `web`, and an override for each, it chose the default, which neither reading has. The seeded test caught that on 17 of 20 seeds.
+Thresholds that point opposite ways have no sooner one, so there the inventory's value still decides. An undo may also wait for the stricter reading to clear, with no page, until the doubt is settled.
 
 For 3166, each need of a kind whose brake has a `select` reads the labels of every subject that has one in doubt. That was not timed.
 

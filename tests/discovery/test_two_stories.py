@@ -10,7 +10,8 @@ from galewatch.discovery.guard import Guard
 from galewatch.discovery.source import UNLISTED_S
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
-from galewatch.policy.source_labels import is_unsure, other_values
+from galewatch.policy.schema import Condition, Override, Threshold
+from galewatch.policy.source_labels import OTHER_VALUE_PREFIX, is_unsure, other_values
 from galewatch.policy.world import Need
 from tests.discovery.test_partial_targets import Following, target
 from tests.discovery.test_unheard_services import MACHINES, Followed
@@ -240,3 +241,47 @@ def test_3166_an_action_waits_while_a_label_in_doubt_could_put_its_brake_on(
     rig.following.now += UNLISTED_S
     rig.read(staying)
     assert outcome == "act" or block(rig, "sure0").rule == "storm"
+
+
+@pytest.mark.parametrize("returns", [False, True])
+@pytest.mark.parametrize("is_override_stricter", [False, True])
+def test_3167_a_fault_that_only_one_readings_threshold_shows_pages_until_that_is_settled(
+    monkeypatch, is_override_stricter, returns
+):
+    """The host has the role `db` only if its other target, which disputes that, is gone."""
+    policy = yaml.safe_load(default_policy_text())
+    override = {"select": ["role=db"], "fires": {"above": 2 if is_override_stricter else 1000}}
+    policy["conditions"]["host_faulty"]["overrides"] = [override]
+    whole = [*MACHINES, spare("node", role="db"), spare("logs", role="logs")]
+    rig, values = (
+        Followed(monkeypatch, whole, yaml.safe_dump(policy).encode()),
+        [5 if is_override_stricter else 500] * 3,
+    )
+    rig.read(whole[:-1])
+    rig.send("hw_errors", *values, host="spare")
+    assert rig.vote("drain_host", "spare") == ["in_doubt"]
+    rig.wait(1)
+    assert "in_doubt drain_host" in rig.pages
+
+    rig.following.now += UNLISTED_S
+    rig.read(whole if returns else whole[:-1])
+    rig.wait(20)
+    assert ("act" in rig.vote("drain_host", "spare")) == (is_override_stricter != returns)
+    assert "in_doubt drain_host" not in rig.pages
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_condition_fires_as_soon_as_under_any_reading_of_its_labels_and_no_sooner(seed):
+    draw = random.Random(seed)
+    for _ in range(50):
+        texts = draw.sample(["role=db", "role=web", "role!=db", "tier=gold", "tier!=gold"], 3)
+        overrides = tuple(Override((text,), Threshold(above=draw.randint(1, 9))) for text in texts)
+        condition = Condition("errors", Threshold(above=5), overrides=overrides)
+        labels = {"role": draw.choice(["db", "web", ""]), "tier": draw.choice(["gold", ""])}
+        name = draw.choice(list(labels))
+        other = draw.choice(["db", "web", ""] if name == "role" else ["gold", ""])
+        readings = labels, labels | {name: other}, labels | {OTHER_VALUE_PREFIX + name: other}
+        *each, in_doubt = (
+            condition.alternatives()[condition.choice_for(read)].fires.above for read in readings
+        )
+        assert in_doubt == min(each), (texts, readings)

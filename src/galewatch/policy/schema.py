@@ -11,7 +11,7 @@ from msgspec import Meta, field
 from msgspec.structs import replace
 
 from galewatch.matchers import compiled
-from galewatch.policy.source_labels import may_match
+from galewatch.policy.source_labels import may_match, other_values
 
 Subject = Literal["host", "tenant", "service", "instance"]
 Target = Literal["host", "tenant", "service"]
@@ -87,6 +87,12 @@ class Threshold(Declared, frozen=True):
             return value > self.above
         return self.below is not None and value < self.below
 
+    def is_met_sooner_than(self, other: "Threshold") -> bool:
+        """Says whether every value that meets the other meets this one, and some more do."""
+        if self.above is not None and other.above is not None:
+            return self.above < other.above
+        return self.below is not None and other.below is not None and self.below > other.below
+
 
 class Clearing(Threshold, frozen=True):
     """Its `samples` and `for_s` replace the condition's, for clearing only."""
@@ -127,7 +133,19 @@ class Condition(Declared, frozen=True):
         ]
 
     def choice_for(self, labels: Mapping[str, str]) -> int:
-        """Which of its `alternatives` holds for a subject with these labels."""
+        """Returns which of its `alternatives` holds for a subject with these labels.
+
+        If labels in doubt leave two, it is the one that fires sooner. So a fault that either would show makes
+        a need, which the gate blocks and pages until the doubt is settled.
+        """
+        choice = self._first_selecting(labels)
+        if self.overrides and (others := other_values(labels)):
+            other, rules = self._first_selecting({**labels, **others}), self.alternatives()
+            if rules[other].fires.is_met_sooner_than(rules[choice].fires):
+                return other
+        return choice
+
+    def _first_selecting(self, labels: Mapping[str, str]) -> int:
         return next((at for at, one in enumerate(self.overrides, 1) if compiled(one.select).match(labels)), 0)
 
 
