@@ -72,7 +72,8 @@ Three things need care.
 - The left of an `or` is meant to end, as in the cookbook's `fault or 0 * present`. It is not counted.
 - A yardstick such as `scalar(avg(x))` loses series when other hosts go. Only selectors that keep a host's label are counted.
 
-Tenants, services and instances are not covered, since their pods come and go. A host's sum over its pods is: a drain
+The series of tenants, services and instances are not counted, since their pods come and go: see [3105](#sums-over-pods-3105).
+A host's sum over its pods is: a drain
 shrinks it, so that undrain now waits, and pages. Equal counts do not prove equal series, but a disk that is replaced by
 another has recovered.
 
@@ -216,12 +217,50 @@ rose to two, stayed awaited for ever, and `lost` paged. That page advised `up`, 
 So a series that comes after the first bad value, and ends while another is still bad, is no longer awaited. An overlap at the
 first or the last bad value still waits, and pages. The page now names a retraction, which undrained the host on a real cluster.
 
-### Sums over pods (3105, open)
+### Sums over pods (3105)
 
-A tenant's or a service's sum still clears while the exporter of its bad pod is down. A pod that was deleted gives the same
-answer, and a throttle or a rollback deletes pods, so a count would hold every such undo. The inventory lists no Jobs, so it cannot
-excuse the fall either. What would settle it is the `up` of the target that the ended series came from. That needs a range back
-to the firing, and was not tried. The expected failure is in `tests/known_bugs/test_sums_over_pods.py`.
+**Problem.** A tenant's or a service's sum cleared while the exporter of its bad pod was down, so the noisy-tenant runbook
+unthrottled. The tester left it open, because a deleted pod gives the same sum, and a count of series would hold every undo that
+follows a deletion. But the two stories differ in `up`: a deleted pod's target goes on answering, or leaves the list.
+
+**Rule.** While a tenant's or a service's sum owes a healthy run, a value that is not bad counts as missing if a target that fed
+its bad values has `up == 0`. `lost` then pages, and says to look for that target.
+
+| Option | Verdict |
+|---|---|
+| Hold while any target of the selector's jobs is down | Not built. A large fleet always has one. |
+| Join the series of a long range with `up == 0` | Not built. It reads every series over that range, undoes wrongly when the range ends, and waits for targets that were down before the fault. |
+| Count the targets, as a host's series are counted | Not built. A pod that is its own target takes that away when it is deleted. |
+| **A bad value names its targets, every value names those that are down, and the fold compares the two** | Chosen. It needs no time limit and no new state, and whoever asks remembers nothing. |
+
+The fold awaits the targets of the latest bad value, and any earlier one for as long as that stays down. So the list does not
+grow with a long fault's turnover. Each target is named by a 32-bit hash of `job` and `instance`. A collision can only hold an undo.
+
+A target's name follows the query's relabellings. It cannot follow a join whose labels a sum then drops, since PromQL has no
+many-to-many match. There an element rests on all the targets that agree with it in the labels which outlast the join. That
+may hold an undo for another tenant's target, if it goes down during the fault.
+
+**What cannot be told.** Series whose `job` and `instance` match no `up`, as after federation or under a recording rule that drops
+them, end in the same way whether their exporter is down or their pod is deleted. A target that leaves the list is taken to be gone.
+
+**What is left.** When the exporter returns, a `rate` lacks its series for one more scrape, which may give one healthy reading. That
+matters only with `samples: 1`, and was found by reading. If the elements times the targets that are down exceed a million, the
+list is cut to "any", and every such undo waits and pages.
+
+**Tests.** `tests/runbooks/test_sums_over_pods.py` plays seven fates of the bad pod under five queries, the runbook's among them,
+on a real Prometheus and a real VictoriaMetrics. Without the rule 40 of those 70 fail, and so does the stack's test. The other 30
+are recoveries and deletions, which are undone beside another tenant's failing target and one that was down all along.
+
+**Cost.** This is the noisy-tenant runbook over 20,000 pods in 997 namespaces, with 500 targets up and 20 down. It is in CPU
+seconds, for four runs at a load average of 45. The question about targets is sent only while some element is bad.
+
+| Form | Prometheus | The gateway's dating | Answer |
+|---|---|---|---|
+| Before | 3.8 to 4.7 | 0.02 to 0.04 | 0.56 MB |
+| With `up == 0` | 3.8 to 4.9 | Not timed apart | 0.57 MB |
+| While a tenant is bad | 0.6 to 0.9 more | 0.18 to 0.27 | 2.7 MB more |
+
+Each element's labels also take 7 bytes for each target that is down, before compression.
 
 An instance's sum is not counted on purpose. Its series come from one exporter, so all of them end if that is down. And a
 process that restarts drops the counters of its errors, so a count would hold the most ordinary recovery.

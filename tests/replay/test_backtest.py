@@ -16,6 +16,7 @@ from yarl import URL
 
 from galewatch.cli import configure
 from galewatch.cli.main import main
+from galewatch.evidence.conditions.labels import TARGETS
 from galewatch.ingest import site_match
 from galewatch.ingest.remote_write import WriteRequest
 from galewatch.lab.replay import prometheus as fetching
@@ -164,6 +165,18 @@ def test_a_week_of_answers_comes_whole_and_once(server):
     assert [(one.time, one.measured[0].value) for one in found] == [
         (ts, ts - ts % 20) for ts in range(NOW - WEEK, NOW + 1) if ts % 35 == 0
     ]
+
+
+def test_a_tenants_sum_names_its_targets_in_the_answers_that_are_bad(server):
+    text = 'max by (tenant) (label_replace(celsius, "tenant", "shop", "", ""))'
+    document = json.loads(policy({"of": "tenant", "query": text, "every_s": 60})) | {"actions": {}}
+
+    async def read():
+        history = read_history(URL(server), [parse_policy(json.dumps(document).encode())], NOW - LAST_S, NOW)
+        return [answer.measured[0] async for answer in history if isinstance(answer, QueryAnswer)]
+
+    found = {(sum_.value, len(sum_.labels.get(TARGETS, "").split())) for sum_ in asyncio.run(read())}
+    assert found == {(40, 0), (85, 4)}
 
 
 def test_the_shortest_step_stays_within_the_limit_on_points(server):

@@ -9,8 +9,10 @@ import random
 
 import pytest
 
+from galewatch.evidence.conditions.labels import TARGETS
 from galewatch.ingest.scrape_dates import Query
-from tests.runbooks.asking import START, serving, with_dates
+from galewatch.policy.schema import Threshold
+from tests.runbooks.asking import START, measure, serving, with_dates
 
 NOW = START + 901
 OF_A_POD = [
@@ -105,6 +107,18 @@ def test_only_the_live_host_gives_new_readings(ask):
     texts = [generated(rng, rng.choice(OF_A_POD)) for rng in map(random.Random, range(400))]
     wrong = [(text, hosts) for text in texts if (hosts := fresh_hosts(ask, text)) != {"2"}]
     assert not wrong, f"{len(wrong)} are wrong, such as {sorted(wrong, key=lambda one: len(one[0]))[:8]}"
+
+
+def test_the_targets_under_a_bad_sum_are_found_through_any_joins_and_relabellings(ask):
+    wrong, found = [], 0
+    for rng in map(random.Random, range(400)):
+        text = generated(rng, f"sum by (pod) ({rng.choice(OF_A_POD)})")
+        query = Query(text, 15, 120, None, fires_over_pods=frozenset([Threshold(above=-1e300)]))
+        if query.questions_of_origin(ask(with_dates(query), NOW)):
+            named = [sum_.labels[TARGETS] for sum_ in measure(ask, query, NOW)]
+            found += 1
+            wrong += [text] * (not all(named))
+    assert found > 200 and not wrong
 
 
 @pytest.mark.parametrize("number", range(len(DIVISIONS)))

@@ -23,12 +23,16 @@ signals:
   raid: {of: host, query: 'raid_failed or 0 * raid_present', every_s: 1}
   long: {of: host, query: '%s', every_s: 1}
   errors: {of: instance, query: errors, every_s: 1}
+  cpu: {of: tenant, query: sum by (tenant) (cpu), every_s: 1}
 conditions:
   worn: {signal: sectors, fires: {above: 10}, clears: {below: 1}}
   degraded: {signal: raid, fires: {above: 0.5}, clears: {below: 0.5}}
   high: {signal: long, fires: {above: 0.5}, clears: {below: 0.5}}
   failing: {signal: errors, fires: {above: 0.5}, clears: {below: 0.5}}
+  greedy: {signal: cpu, fires: {above: 40}, clears: {below: 30}}
 actions:
+  throttle: {target: tenant, stays_in_service: true, when: [{condition: greedy, is: firing}]}
+  unthrottle: {target: tenant, undoes: throttle, when: [{condition: greedy, is: clear}]}
   replace: {target: host, stays_in_service: true, when: [{condition: worn, is: firing}]}
   replaced: {target: host, undoes: replace, when: [{condition: worn, is: clear}]}
   rebuild: {target: host, stays_in_service: true, when: [{condition: degraded, is: firing}]}
@@ -147,12 +151,20 @@ def test_only_this_clusters_faults_are_acted_on_and_only_true_recoveries_are_und
     stack.exports("sectors", 50, host="h8", instance="old")
     stack.exports("errors", 1, namespace="shop", service="web-http", node="h9", instance="10.8.0.9:80")
     stack.exports("errors", 0, namespace="shop", pod="typo-0")
+    for tenant in "t1", "t2":
+        stack.exports("cpu", 100, tenant=tenant, job="pods", instance=f"greedy-{tenant}")
+        stack.exports("cpu", 1, tenant=tenant, job="pods", instance=f"modest-{tenant}")
+        stack.exports("up", 1, job="pods", instance=f"greedy-{tenant}")
     stack.set("prometheus", f"{stack.front}?header.X-Scope-OrgID=team-a")
 
     for host in "h3", "h4", "h8":
         stack.cluster.decided("replace", host)
     for kind, target in ("rebuild", "h5"), ("restart", "shop/web"), ("lower", "h6"):
         stack.cluster.decided(kind, target)
+    for tenant, up in ("t1", 0), ("t2", STALE):  # One's exporter is down, and the other's pod is deleted.
+        stack.cluster.decided("throttle", tenant)
+        stack.exports("up", up, job="pods", instance=f"greedy-{tenant}")
+        stack.exports("cpu", STALE, tenant=tenant, job="pods", instance=f"greedy-{tenant}")
     stack.exports("sectors", STALE, host="h3", disk="a")
     stack.exports("raid_failed", STALE, host="h5")
     stack.exports("level", STALE, host="h6")  # Only its namesake in the other cluster is left.
@@ -174,6 +186,9 @@ def test_only_this_clusters_faults_are_acted_on_and_only_true_recoveries_are_und
         stack.cluster.decided(kind, target)
     assert "h3" in eventually(lambda: stack.page("lost sectors"), "the page for the vanished disk")
     assert "h6" in eventually(lambda: stack.page("lost long"), "the page for the silent host")
+    stack.cluster.decided("unthrottle", "t2")
+    assert "t1" in eventually(lambda: stack.page("lost cpu"), "the page for the exporter that is down")
+    assert stack.ran("t1") == ["throttle"]
     assert "shop/typo-0" in eventually(
         lambda: stack.page("unmatched errors"), "the page for the unlisted pod"
     )

@@ -4,6 +4,9 @@ A sum falls just the same whether a disk has recovered or is no longer exported,
 cluster's or a namesake's. So an element says in its labels what it rests on: how many of a host's series,
 and which cluster's. The fold keeps those labels with a variant that has fired. Until that has cleared, a good
 value that rests on fewer series, or on another cluster's, is passed over as if the answer lacked it.
+
+A tenant's or a service's pods come and go, so its series are not counted. Its bad values name the scrape
+targets that feed them instead, and a good value is passed over while `up` shows one of those to be down.
 """
 
 from collections.abc import Callable, Iterator, Mapping
@@ -15,6 +18,7 @@ from msgspec.structs import replace
 from galewatch.evidence.changes import Changes
 from galewatch.evidence.clusters import HIDDEN_CLUSTER, THE_MATCHED
 from galewatch.evidence.conditions.heirs import condition_of
+from galewatch.evidence.conditions.labels import TARGETS, TARGETS_DOWN
 from galewatch.evidence.event import NO_INSTANCE
 from galewatch.evidence.frames.provenance import COUNTED
 from galewatch.evidence.frames.samples import Samples
@@ -29,7 +33,9 @@ LIVE_SERIES = "galewatch_series"
 """The label that counts the series under an element which are still being scraped."""
 SERIES_IN_RANGE = "galewatch_series_in_range"
 """The label that also counts those which have ended, and which the query still reads."""
-BASIS_LABELS = frozenset([LIVE_SERIES, SERIES_IN_RANGE, HIDDEN_CLUSTER])
+ANY_TARGET = "*"
+"""It stands for a list of targets that would be too long."""
+BASIS_LABELS = frozenset([LIVE_SERIES, SERIES_IN_RANGE, HIDDEN_CLUSTER, TARGETS, TARGETS_DOWN])
 """They say what an element rests on, and are no part of its identity."""
 _SERIES_LATELY = "galewatch_series_lately"
 """The fold adds this to the labels that it keeps. It is `SERIES_IN_RANGE` of the latest bad value."""
@@ -61,17 +67,27 @@ def rows_to_pass_over(
 
 
 def _lacks_bad_series(labels: Mapping[str, str], while_bad: Mapping[str, str]) -> bool:
-    """Whether a value rests on another cluster, or on fewer series than the first or the latest bad one did.
+    """Whether a value rests on another cluster, lacks a target that is down, or rests on fewer series than
+    the first or the latest bad one did.
 
     A count that rose and fell again between those two shows a series that another has replaced.
     """
     clusters = {labels.get(HIDDEN_CLUSTER), while_bad.get(HIDDEN_CLUSTER)} - {None, THE_MATCHED}
     awaited = max(_count_in(while_bad, name) for name in (LIVE_SERIES, SERIES_IN_RANGE, _SERIES_LATELY))
-    return len(clusters) > 1 or _count_in(labels, LIVE_SERIES) < awaited
+    is_fewer = _count_in(labels, LIVE_SERIES) < awaited
+    return len(clusters) > 1 or is_fewer or bool(_awaited_targets(labels, while_bad))
+
+
+def _awaited_targets(labels: Mapping[str, str], while_bad: Mapping[str, str]) -> set[str]:
+    """Returns those of the targets that fed the bad values which may be down at this value."""
+    fed, down = set(while_bad.get(TARGETS, "").split()), set(labels.get(TARGETS_DOWN, "").split())
+    return fed if ANY_TARGET in down or (down and ANY_TARGET in fed) else fed & down
 
 
 def _after_bad_value(kept: dict[str, str], labels: Mapping[str, str]) -> dict[str, str]:
     """Once the site's own series are bad, it no longer matters whose made the variant fire."""
+    if TARGETS in labels:  # A target that has gone down is awaited even if the others' pods stay bad.
+        kept[TARGETS] = " ".join(sorted({*labels[TARGETS].split(), *_awaited_targets(labels, kept)}))
     if SERIES_IN_RANGE in labels:
         kept[_SERIES_LATELY] = labels[SERIES_IN_RANGE]
     if HIDDEN_CLUSTER in labels and (HIDDEN_CLUSTER not in kept or labels[HIDDEN_CLUSTER] == THE_MATCHED):

@@ -16,7 +16,8 @@ Two copies of the query may go with it: one that reads no series, which gives it
 leaves out the last scrape of each series that has ended.
 
 A query that aggregates is also asked what its answer no longer shows: how many series lie under each of a
-host's elements, for `evidence/sums.py`, and which clusters they come from, for `evidence/clusters.py`.
+host's elements and which targets feed a tenant's or a service's, for `evidence/sums.py`, and which clusters
+they come from, for `evidence/clusters.py`.
 """
 
 import math
@@ -30,11 +31,13 @@ import promql_parser as ast
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.clusters import CLUSTER_LABELS, HIDDEN_CLUSTER, SEVERAL, THE_MATCHED, cluster_of
+from galewatch.evidence.conditions.labels import TARGETS, TARGETS_DOWN
 from galewatch.evidence.sums import BASIS_LABELS, LIVE_SERIES, SERIES_IN_RANGE
+from galewatch.ingest import sum_targets
 from galewatch.ingest.site_match import Match, names_cluster
 from galewatch.matchers import compiled
 from galewatch.policy.label_names import spelt
-from galewatch.policy.promql import LINGERS_S, Input, Needs, outline_of
+from galewatch.policy.promql import BASELINE_S, LINGERS_S, Input, Needs, outline_of
 from galewatch.policy.promql_labels import ALL, NONE, Grouping
 from galewatch.policy.promql_text import METADATA, NAME, instant, limited, parsed, written
 from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
@@ -101,14 +104,17 @@ class Query(NamedTuple):
     host_labels: frozenset[str] = frozenset()
     """The labels that may name an element's host. It is empty unless the signal is a host's sample."""
     match: Match = ()
+    fires_over_pods: frozenset[Threshold] = frozenset()
+    """The thresholds that a bad value meets. It is empty unless the signal is a tenant's or a service's."""
 
     @classmethod
     def all_of(cls, policy: Policy, match: Match = ()) -> "dict[str, Query]":
         """By signal."""
-        thresholds = defaultdict[str, set[Threshold]](set)
+        thresholds, fires = defaultdict[str, set[Threshold]](set), defaultdict[str, set[Threshold]](set)
         for condition in policy.conditions.values():
             for rule in condition.alternatives():
                 thresholds[condition.signal] |= {rule.fires, rule.clears}
+                fires[condition.signal].add(rule.fires)
         timing = policy.unknown_after_s, policy.scrape_interval_s
         host_labels = frozenset(spelt([*policy.labels.host, *policy.labels.node, *policy.labels.address]))
         return {
@@ -119,6 +125,7 @@ class Query(NamedTuple):
                 frozenset(thresholds[name]),
                 host_labels if (signal.of, signal.role) == ("host", "sample") else frozenset(),
                 match,
+                frozenset(fires[name] if signal.of in ("tenant", "service") else ()),
             )
             for name, signal in policy.signals.items()
             if signal.query
@@ -128,6 +135,10 @@ class Query(NamedTuple):
     def own_text(self) -> str:
         """The query over the site's own series. Raises `InvalidInput` if it cannot be limited to those."""
         return _limited(self.text, self.match) if self.match else self.text
+
+    @property
+    def _own_up(self) -> str:
+        return self._replace(text="up").own_text
 
     @property
     def awaited_s(self) -> float:
@@ -150,7 +161,9 @@ class Query(NamedTuple):
         if live := _on_live_series(text, self.awaited_s):
             parts[LIVE] = live
         if reads & {"nothing", "age", "date"}:
-            parts[ROUND] = f"time()-min(timestamp({self._replace(text='up').own_text}))"
+            parts[ROUND] = f"time()-min(timestamp({self._own_up}))"
+        if self._summed_over_pods():
+            parts[TARGETS_DOWN] = sum_targets.which_are_down(self._own_up)
         may_be_stale = bool(live) or "match" in reads
         for number, source in enumerate(inputs):
             questions = *self._dates_of(source, may_be_stale), *self._counts_of(source)
@@ -199,6 +212,19 @@ class Query(NamedTuple):
             read = _series_of(source) if source.range_s else f"{_timestamps(source)}>bool 0"
             yield SERIES_IN_RANGE, source.carried("sum", read)
 
+    def _summed_over_pods(self) -> list[tuple[int, Input]]:
+        """Returns the numbered selectors under a tenant's or a service's sums, but for yardsticks."""
+        inputs = outline_of(self.own_text).inputs or () if self.fires_over_pods else ()
+        return [
+            (number, source)
+            for number, source in enumerate(inputs)
+            if source.reads == "value" and source.is_summed
+            if source.grouping != NONE and source.offset_s < BASELINE_S
+        ]
+
+    def _is_bad(self, value: float) -> bool:
+        return any(threshold.met_by(value) for threshold in self.fires_over_pods)
+
     def _dropping(self, labels: Iterable[str]) -> list[tuple[int, Input]]:
         """Returns the numbered selectors whose series may differ in these labels, and share an element."""
         inputs, chosen = outline_of(self.own_text).inputs or (), ALL.by(labels)
@@ -206,9 +232,16 @@ class Query(NamedTuple):
             (n, source) for n, source in enumerate(inputs) if source.is_selector and not source.keeps(chosen)
         ]
 
-    def questions_of_origin(self, elements: Iterable[Element]) -> list[str]:
-        """If an answer's elements may mix several clusters, returns the questions that show which do."""
+    def questions_of_origin(self, elements: Sequence[Element]) -> list[str]:
+        """Returns the questions that only some answers need: which targets feed the elements, if one of them
+        is bad, and which elements mix several clusters, if any may."""
         clusters, parts = self._hidden_clusters(elements), {}
+        values = (float(element.value[1]) for element in elements if TAG not in element.metric)
+        if (summed := self._summed_over_pods()) and any(map(self._is_bad, values)):
+            for number, source in summed:
+                # A target's stale markers may be stored before its `up`, so ended series still count here.
+                lately = source._replace(range_s=max(source.range_s, self.awaited_s))
+                parts[f"{TARGETS} {number}"] = sum_targets.which_feed(source, _series_of(lately))
         for place, (label, name) in enumerate(clusters) if 1 < len(clusters) <= CLUSTERS_MAX else ():
             for number, source in self._dropping([label]):
                 within = source._replace(selector=limited(source.selector, [(label, "=", name)]) or "")
@@ -252,7 +285,20 @@ class Query(NamedTuple):
                 labels[HIDDEN_CLUSTER] = cluster
             if cluster == SEVERAL:
                 measurement.value = math.nan
+        self._name_targets(measured, dates)
         return measured
+
+    def _name_targets(self, measured: list[Measurement], dates: _Dates) -> None:
+        """Labels each bad value with the targets that feed it, and every value with those that are down."""
+        if down := sum_targets.as_label(sum_targets.targets_in(dates[TARGETS_DOWN]), len(measured)):
+            for measurement in measured:
+                measurement.labels[TARGETS_DOWN] = down
+        answers = [(source, dates[f"{TARGETS} {number}"]) for number, source in self._summed_over_pods()]
+        bad = [measurement for measurement in measured if self._is_bad(measurement.value)] if answers else []
+        feeders = sum_targets.Feeders(answers)
+        for measurement in bad:
+            own = {name: text for name, text in measurement.labels.items() if name not in BASIS_LABELS}
+            measurement.labels[TARGETS] = sum_targets.as_label(feeders.of(own), len(bad))
 
     def _dated(self, own: list[Measurement], dates: _Dates, asked_at: float) -> list[Measurement]:
         answered_as_of = max(dates[NOW].values(), default=asked_at)

@@ -53,6 +53,10 @@ class Step(NamedTuple):
     before: str = ""
     after: str = ""
 
+    @property
+    def is_join(self) -> bool:
+        return bool(self.after) and not self.before
+
 
 class Input(NamedTuple):
     """One selector of a query."""

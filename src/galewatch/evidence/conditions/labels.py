@@ -23,6 +23,10 @@ RECOVERED_MAX = 256
 """How many variants of a series are remembered after they recover. That is as many as it can have at once."""
 FAMILY_BITS = 29
 """Of `Variant.family`."""
+TARGETS = "galewatch_targets"
+"""The label that lists the scrape targets which feed a bad sum. See `evidence/sums.py`."""
+TARGETS_DOWN = "galewatch_targets_down"
+"""The label that lists all the targets whose `up` is 0, whichever elements they have fed."""
 
 
 class Labelled(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, order=True, gc=False):
@@ -106,6 +110,14 @@ def variants_of(kept: Kept, table: Table, slot: int, time: float) -> list[Varian
     rows, readings = table.copy_rows(np.array([slot])), readings_of(table.read_variants(slot, time))
     for variant, reading, family in zip(rows["variant"].tolist(), readings, _families(rows), strict=False):
         packed = by_row.get((identity_of(variant), reading.pod))
-        labels = msgspec.msgpack.decode(packed) if packed else None if variant else {}
+        labels = _shown(packed) if packed else None if variant else {}
         found.append(Variant(variant, reading, labels, family))
     return found
+
+
+def _shown(packed: bytes) -> dict[str, str]:
+    """Leaves out the lists of targets, which are long, and mean nothing to a person or a reasoner."""
+    labels: dict[str, str] = msgspec.msgpack.decode(packed)
+    labels.pop(TARGETS, None)
+    labels.pop(TARGETS_DOWN, None)
+    return labels

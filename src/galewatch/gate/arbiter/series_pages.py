@@ -2,8 +2,8 @@
 
 LOST = (
     "A series of {signal} on {subject} stopped reporting while it was firing. If its exporter has moved,"
-    " send `up`, or set `follow_exporters: always`. If it is gone for good, or lay under a query's sum and"
-    " will not return, retract it"
+    " send `up`, or set `follow_exporters: always`. If it lay under a query's sum, look for a target with"
+    " `up == 0`, and mend or remove that. If the series is gone for good, retract it"
 )
 CROWDED = (
     "Bad samples of {signal} on {subject} can make no run, so they lead to no action: a label differs on"

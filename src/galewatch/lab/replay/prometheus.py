@@ -255,7 +255,13 @@ async def _with_questions(
         points = _joined(await ask_together(pieces, lambda piece: ask(query=piece), stamp_of))
     except InvalidInput as error:
         raise Unavailable(f"no verdict, because the query {query.text!r} failed: {error}") from None
-    elements = [Element(labels[key]) for key in np.unique(points["key"]).tolist()]
+    # An element is bad at some time if its least or its greatest value is.
+    by_key = points[np.argsort(points["key"])]
+    elements = [
+        Element(labels[run["key"].item(0)], (0, repr(float(extreme.reduce(run["value"])))))
+        for run in _runs(by_key, by_key["key"])
+        for extreme in (np.fmin, np.fmax)
+    ]
     origins = in_pieces(query.questions_of_origin(elements), base)
     return _joined([points, *[await ask(query=piece) for piece in origins]])
 
