@@ -72,7 +72,8 @@ The first fix of 3182 passed its tests, and failed with a real 0.9.0: both clust
 
 The test of two clusters failed once, with nothing wrong: it looked for the host `db3` in texts that held the cluster id `8efc2a96883db370`. Its hosts now have other names.
 The property test of receivers had come to allow a number of incidents with one key. It now requires each to be the very episode that a receiver or former place holds.
-Silent telemetry still pages when every kind is in shadow.
+Silent telemetry still pages when every kind is in shadow. One chaos run at a fiftieth of the fleet, with a restore, a lost majority and a restore by hand, broke no promise.
+The tests of the dead member, the take-over, the upgrade and `--name` each fail with their fix taken out.
 
 ## Tests
 
