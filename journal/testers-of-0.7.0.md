@@ -1,6 +1,7 @@
 # Model-run testers of 0.7.0, and their leads
 
 Three testers began on 0.6.0, and others then tried each group of fixes on real processes. Their finds are the bugs from 301 on.
+This is the record of that time. [A later entry](admitted-failures.md#leads-from-the-testers-of-070) says what became of the gravest leads that had no number.
 
 ## One record against every promise
 

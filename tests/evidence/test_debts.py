@@ -307,3 +307,10 @@ def test_the_servers_of_an_ha_pair_do_not_keep_breaking_each_others_runs(before,
     scrapes(after, 1)
     stage.time += 30
     assert scrapes(after, 3) == state
+
+
+def test_three_equal_values_at_uneven_gaps_make_a_run():
+    stage = Stage()
+    for gap_s in 1, 0.051, 0.022:
+        stage.hardware(50, gap_s=gap_s)
+    assert stage.state() == "firing"

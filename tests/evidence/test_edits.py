@@ -59,6 +59,15 @@ def test_what_was_failing_before_a_deploy_outlasts_a_new_name_and_threshold():
     assert stage.release().failing_before == ("errors",)
 
 
+def test_a_raised_threshold_excuses_the_errors_from_before_a_deploy():
+    stage = Stage()
+    stage.errors(0.07, 0.07, 0.07)
+    stage.edit(edited(("above: 0.05", "above: 0.2")))
+    stage.deploy("v2")
+    stage.errors(0.9, 0.9, 0.9)
+    assert (stage.release().failing_before, stage.release().last_good) == ((), "v1")
+
+
 def test_bad_samples_on_both_sides_of_an_edit_are_one_failure_before_a_deploy():
     stage = Stage()
     stage.errors(0.5, 0.5)
