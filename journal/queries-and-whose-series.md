@@ -243,8 +243,10 @@ may hold an undo for another tenant's target, if it goes down during the fault.
 **What cannot be told.** Series whose `job` and `instance` match no `up`, as after federation or under a recording rule that drops
 them, end in the same way whether their exporter is down or their pod is deleted. A target that leaves the list is taken to be gone.
 
-**What is left.** When the exporter returns, a `rate` lacks its series for one more scrape, which may give one healthy reading. That
-matters only with `samples: 1`, and was found by reading. If the elements times the targets that are down exceed a million, the
+**A mistake on the way.** I first went by `up == 0` alone. But when an exporter returns, a `rate` lacks its series for one more
+scrape, and with `samples: 1` that undid the action. So a target counts as down until two scrapes in the range have worked.
+
+**What is left.** If the elements times the targets that are down exceed a million, the
 list is cut to "any", and every such undo waits and pages.
 
 **Tests.** `tests/runbooks/test_sums_over_pods.py` plays seven fates of the bad pod under five queries, the runbook's among them,

@@ -31,19 +31,25 @@ def config(exporter, h1_every):
 
 
 def policy_with_selectors():
-    """`cool` is for the hosts that do not run `shop`. `trim` is for any, and its brake counts only those."""
+    """`cool` is for the hosts that do not run `shop`. `trim` is for any, and its brake counts only those.
+    `oil` is for any too, and those have a lower threshold."""
     policy = yaml.safe_load(default_policy_text())
-    for kind, signal, select in ("cool", "heat", ["service!=shop"]), ("trim", "bloat", []):
+    for kind, signal, select in (
+        ("cool", "heat", ["service!=shop"]),
+        ("trim", "bloat", []),
+        ("oil", "wear", []),
+    ):
         policy["signals"][signal] = {"of": "host"}
         policy["conditions"][signal] = {"signal": signal, "fires": {"above": 10}, "clears": {"below": 1}}
         when = [{"condition": signal, "is": "firing"}]
         policy["actions"][kind] = {"target": "host", "when": when, "select": select, "stays_in_service": True}
+    policy["conditions"]["wear"]["overrides"] = [{"select": ["service!=shop"], "fires": {"above": 2}}]
     brake = {"type": "brake", "actions": ["trim"], "condition": "bloat", "select": ["service!=shop"]}
     policy["rules"]["few_bloated"] = brake | {"min_healthy": 0.9}
     return yaml.safe_dump(policy)
 
 
-def test_3163_and_3166_what_a_label_in_doubt_holds_back_pages(tmp_path):
+def test_3163_3166_and_3167_what_a_label_in_doubt_holds_back_pages(tmp_path):
     """The server is young, so it is in doubt whether h1 and h2 have the label `service`."""
 
     def pages():
@@ -65,7 +71,8 @@ def test_3163_and_3166_what_a_label_in_doubt_holds_back_pages(tmp_path):
             cluster.send(samples("bloat", 0, host=f"h{number}"))
         cluster.send(samples("bloat", 50, host="h3"))
         cluster.send(samples("heat", 50, host="h1"))
-        eventually(lambda: pages() >= {"in_doubt cool", "in_doubt trim"}, "the pages")
+        cluster.send(samples("wear", 5, host="h2"))
+        eventually(lambda: pages() >= {"in_doubt cool", "in_doubt trim", "in_doubt oil"}, "the pages")
         assert {decision["outcome"] for decision in cluster.decisions()} == {"blocked"}
 
 

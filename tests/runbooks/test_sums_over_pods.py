@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 
 import pytest
 
-from galewatch.evidence.conditions.labels import TARGETS
+from galewatch.evidence.conditions.labels import TARGETS, TARGETS_DOWN
 from galewatch.ingest import sum_targets
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer, elements_of
@@ -133,8 +133,8 @@ def ask(request, tmp_path_factory):
         yield ask
 
 
-def play(ask, story):
-    site = Site(POLICY % (story.of, story.text, story.of, story.of))
+def play(ask, story, policy=POLICY):
+    site = Site(policy % (story.of, story.text, story.of, story.of))
     query, shift = Query.all_of(site.policy_in_force)["cpu"], site.time - START
     reader = SeriesReader(site.policy_in_force, Directory())
     for now in range(START + 1, START + 15 * SCRAPES, 15):
@@ -160,6 +160,21 @@ def test_an_action_is_undone_unless_a_target_that_fed_its_fault_is_down(ask, see
     if "stays down" in story.fate:
         (summary,) = [page.summary for page in site.pages if page.key == "lost cpu"]
         assert "`up == 0`" in summary
+
+
+@pytest.mark.parametrize("fate", [fate for fate in FATES if "returns" in fate])
+def test_a_rate_is_no_recovery_while_it_has_only_one_sample_of_a_target_that_is_back(ask, fate):
+    story = Story(len(FATES) + list(FATES).index(fate))
+    site = play(ask, story, POLICY.replace("{below: 30}", "{below: 30, samples: 1}"))
+    assert "rate(" in story.text and (undone_at(site) is not None) == FATES[fate]
+
+
+def test_only_the_targets_that_the_match_setting_chooses_are_named(ask):
+    story = Story(len(FATES))
+    policy = Site(POLICY % (story.of, story.text, story.of, story.of)).policy_in_force
+    query = Query.all_of(policy, (f"instance=~(greedy|modest.)-{story.seed}",))["cpu"]
+    (measured,) = measure(ask, query, START + 15 * (story.ends + 20))
+    assert len(measured.labels[TARGETS_DOWN].split()) == 1
 
 
 def test_with_too_many_targets_to_name_any_that_is_down_holds_the_undo(ask, monkeypatch):

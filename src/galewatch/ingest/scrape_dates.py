@@ -162,8 +162,8 @@ class Query(NamedTuple):
             parts[LIVE] = live
         if reads & {"nothing", "age", "date"}:
             parts[ROUND] = f"time()-min(timestamp({self._own_up}))"
-        if self._summed_over_pods():
-            parts[TARGETS_DOWN] = sum_targets.which_are_down(self._own_up)
+        if summed := [source for _, source in self._summed_over_pods()]:
+            parts[TARGETS_DOWN] = sum_targets.which_are_down(self._own_up, summed)
         may_be_stale = bool(live) or "match" in reads
         for number, source in enumerate(inputs):
             questions = *self._dates_of(source, may_be_stale), *self._counts_of(source)

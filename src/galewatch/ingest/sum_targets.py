@@ -21,9 +21,17 @@ _BY_TARGET = ALL.by([_TARGET])
 Labels = frozenset[tuple[str, str]]
 
 
-def which_are_down(up: str) -> str:
-    """Returns PromQL with an element for each of these targets whose last scrape failed."""
-    return f"group {_BY_TARGET}({_with_target(f'{up}==0')})"
+def which_are_down(up: str, sources: Iterable[Input]) -> str:
+    """Returns PromQL with an element for each of these targets whose last scrape failed.
+
+    A rate needs two samples, so a target still counts as down while only one scrape in a range has worked.
+    """
+    down = f"{up}==0"
+    if ranges := [source.range_s for source in sources if source.range_s]:
+        scrapes = f"{up}[{round(min(ranges) * 1000)}ms]"
+        is_just_back = f"(sum_over_time({scrapes})==1)<count_over_time({scrapes})"
+        down += f" or {up} and {ALL.matching}({is_just_back})"
+    return f"group {_BY_TARGET}({_with_target(down)})"
 
 
 def which_feed(source: Input, series: str) -> str:
