@@ -35,7 +35,7 @@ With the share set just under 1, a run has both an outline and all its pages, an
 |---|---|---|---|
 | Two hard storms at a fifth of the brief's size, in five slices, with 384 blocked decisions | 1,596 | 0 | Only the two that count pages |
 
-`tests/bench/test_separate_machines.py` repeats that with two load machines, and doctors the record in five ways.
+`tests/bench/test_separate_machines.py` repeats that with two load machines, and doctors the record in five ways. [A review](teaching-the-checker-the-rules-of-0-10-0.md#slices) found four more things that could pass, and closed three.
 
 ## Meeting
 

@@ -82,7 +82,7 @@ Today's gate made 81 histories with `tests.check.rehearsed`, and the checkers of
 | All | 81 | 1,099 | 1,094 | 3 | 0 |
 
 Of the five required actions that went, one is blocked by a budget that now counts items, and one by a veto. Those were two of the old checker's three violations, and the third was seed 6, above.
-The other three lie in seed 4 of `bare holds`, where lifts are now refused and needs begin later. They were not traced singly.
+The other three lie in seed 4 of `bare holds`, and are traced in [the review](#an-independent-review).
 
 ## Tests that changed
 
@@ -98,10 +98,69 @@ The other three lie in seed 4 of `bare holds`, where lifts are now refused and n
 - With `follow_exporters: always`, and two exporters after all, the second one's counter undid the first one's action (`scraped` 6). The setting was then untrue, so the checker allows either answer. With the default, that history passes.
 - The hunt for planted bugs showed that `runbooks` seeds 1 and 2 failed under the new caps. No test ran that scope without a planted bug, and now one does.
 
+## An independent review
+
+A model-run reviewer who wrote none of the above read each change against the accepted rules. It then switched off each doubtful leniency by itself, and judged 96 stored histories again.
+
+| Leniency | Histories that reach it, and that fail without it | Verdict |
+|---|---|---|
+| A late series may be unknown if its lag and three gaps exceed the limit | 24, 2 | **Tightened.** The manual says one gap. What the failures needed was a second wait after a real silence, which is all that is allowed now |
+| An outcome may wait for a series to resume | 7, 0 | **Tightened,** since it could wait for ever. It ends once all variants are silent. Ending it at the first one's silence was wrong: the gate waits for a successor's run (`scraped` 4). The manual now has the rule |
+| A restored veto may need a person if any instance has ever left | 9, 0 | **Tightened** to a departure since the vetoed action |
+| A later notice opens an undated notice's hole (this was not in the table above) | 0, 0 | **Tightened** (3248). A repeat of the bad version's own notice let a rollback cross the hole. Only the next notice counts now, if it names the version before |
+| A need in shadow yields to other shadows | 4, 2 | Kept. The manual says that shadows count among themselves, and no real action rests on it |
+| A successor with retracted or labelled samples | 12, 1 | Kept. A leaver counts against its successor until that has a run. It is wider than that rule, since it ignores how many samples remain |
+| A successor within 10 s of an undated version | 0, 0 | Kept, by the same rule |
+| Hosts that came within 5 s of a notice | 3, 0 | Kept. No rule said so, but the input fits two stories, and the page is still owed. The manual now says it |
+| A place is kept if the host leaves in the round of its recovery | 1, 0 | Kept. No rule says so, but the gate decides at a round's end, and it only ever holds an action back |
+| A dismissal before the need began | 3, 0 | Kept. It needs four logged noes |
+| No `no better` once another version has come | 0, 0 | Kept. No rule says so, but the errors are then no longer that rollback's result |
+
+The other looser changes follow from accepted rules: on vetoes, on shadows that page nobody, bug 2751 and seed 5005. The gate failed none of the tightened checks.
+
+**The tests that changed.** Lifting the caps keeps the old histories as demanding as they were, and `test_runbooks.py` runs others with the caps on, so that stands.
+`test_recorded.py` had dropped every violation of a budget. It now lifts only the implied caps, and names the one decision that today's count of items forbids.
+`test_conditions.py` gained a property with the rule on backlogs on: the sieve changes no need.
+
+**The three untraced actions** of `bare holds` 4 were all taken. Releases with no prefix at 245.8 and 266.9 s are now refused, and those with one came 10 s later. From then on, each need lasted less than the 15 s that make it required.
+
+### What fresh histories showed
+
+176 histories, mostly with the caps on, had six disagreements. A seventh came with a later change to the gate.
+
+| Bug | History | Who was wrong |
+|---|---|---|
+| 3240 | 1 `caps rivals instances labels` | **The gate.** A retraction from before a recovery restored the veto that the recovery had ended. It was fixed |
+| 3249 | 15 `caps racks items` | **The gate,** and it is open. An item that a budget blocks keeps its turn, so the item that holds the place is not repeated |
+| 3241 | 5 `caps bare holds people` | The checker. A selector missed a patch at whose position another hold expired, which could also hide a held action |
+| 3242 | 4 `caps rivals instances labels` | The checker forgot an ended veto when its host left, though a retraction restores it |
+| 3243 | 7, the same | The checker. An action whose veto is restored while it runs is aborted, so its outcome may be `unknown`. **Looser** |
+| | 17 `backlogs ladders` | The checker, in its new check of `behind`. A sample with no value that comes in time ends the wait, as the manual says of any sample. **Looser** on actions, which it then requires |
+| 3250 | 4 `items instances undos` | The checker did not know that a rollback now counts successors on a condition that a kind for instances reads. It folds that condition twice. **It allows and requires** those rollbacks, and still forbids the other kind |
+
+Each has a scripted test. Nobody else has reviewed the three changes in bold. The checker also learnt the pages `behind` and `two_clusters`, that a host of two clusters gets no action, and discovered intervals.
+
+### Counts on the final code
+
+The table follows once the gate is final.
+
+### Slices
+
+On sparse fleets with late senders, slices give the whole log's needs and violations, for a right gate and for gates that drain too many or too few (`test_slices.py`). A policy with an implied cap is refused. Four things could pass that the whole log catches:
+
+| Bug | What passed | Now |
+|---|---|---|
+| 3244 | One batch in doubt excused any number of unread stretches, of any length up to its own. So a torn batch passed, and so did one stored twice | The lengths must be sums of those batches' sizes, and so must their total |
+| 3245 | If a sender's set was missing, nobody missed its subjects' actions. Marks for scrapes and undated notices were dropped | Such a record is refused, and so is a subject in two sets |
+| 3246 | A batch was compared only if it lay wholly in drawn pages of 10,000 entries. One that carries a backlog has up to 20,000, so it hardly ever was. This was found by reading | Six neighbouring pages are drawn together |
+| 3247 | A missed action whose evidence was stored, and never acknowledged | Open, with an expected failure |
+
+By reading, a slice also cannot see that a calm neighbour has fallen silent, which bears on `keep`. It refuses the run only if one of its own series does.
+
 ## What is left
 
-The checker still does not judge queries, replica labels, discovered intervals, start times, scrapes of instances or facts, aliases or unlisted pods. Only `tests/check/scraped.py` sends remote write and alerts: the simulator's clients and the fleet on real processes do not.
-It does not check the 13 s of `deploy cannot tell`, the pages `behind` and `old_veto`, a veto's 30 days, or that a failing cycle is excused.
+The checker still does not judge queries, replica labels, start times, scrapes of instances or facts, aliases, unlisted pods, the setting `match` or a refusal's `fenced`. Only `tests/check/scraped.py` sends remote write and alerts: the simulator's clients and the fleet on real processes do not.
+It does not check the 13 s of `deploy cannot tell`, the page `old_veto`, a veto's 30 days, or that a failing cycle is excused.
 Of bug 2122, three leniencies stay: an episode that may be over, a joint symptom before any action, and an undo after only a leaver reported.
 
 **Cost.** On a chaos record of 87,222 entries it makes 6,294,896 calls, where 0.9.0's checker makes 6,297,696. With ten rehearsals besides, it took 5.7 and 5.6 s of CPU, against 5.3 and 6.2 s, at a load of about 90. No full-size record was judged.

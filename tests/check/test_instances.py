@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Host, Instance, Removed, Resolve, Rollout, Tenant
+from galewatch.lab.check.policy import REFERENCE, Kind, Premise
 from tests.check.scene import INVENTORY, Scene
 
 WEB, PAIR = INVENTORY.services
@@ -234,3 +235,17 @@ def test_a_pod_that_left_is_judged_in_the_place_of_one_with_no_whole_run(
     scene.runs("x:v3 y:v3", version="v3")
     scene.report("x y")
     assert scene.rolled_back("v3", "v1") == ([] if may_pass_over else INADMISSIBLE)
+
+
+@pytest.mark.parametrize(("kind", "broken"), [("rollback_deploy", []), ("delete_pod", INADMISSIBLE)])
+def test_a_successor_counts_for_a_rollback_and_not_for_a_kind_that_shares_its_condition(kind, broken):
+    scene, deleting = Pods(), Kind("instance", [Premise("service_errors", "firing")])
+    policy = replace(REFERENCE, actions=REFERENCE.actions | {"delete_pod": deleting})
+    scene.run = replace(scene.run, policy=policy)
+    scene.deploy("v2")
+    scene.runs("w:v2 x:v2")
+    scene.report("w x")
+    scene.runs("y:v2 z:v2")
+    params = {"from": "v2", "to": "v1"} if kind == "rollback_deploy" else {"host": "h0", "instance": "y"}
+    scene.act(kind, "web", params)
+    assert scene.broken() == broken

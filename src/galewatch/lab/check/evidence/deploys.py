@@ -111,8 +111,15 @@ def _may_have_come_with(deploy: Release, member: Member) -> bool:
 
 
 class Deploys:
-    def __init__(self, log: Log, epoch: Callable[[], Epoch], history: Callable[[int], SeriesHistory]) -> None:
-        self._log, self._epoch, self._history = log, epoch, history
+    def __init__(
+        self,
+        log: Log,
+        epoch: Callable[[], Epoch],
+        history: Callable[[int], SeriesHistory],
+        with_heirs: dict[Condition, Condition],
+    ) -> None:
+        """Rollbacks read the copy that `with_heirs` has of a condition, if it has one."""
+        self._log, self._epoch, self._history, self._with_heirs = log, epoch, history, with_heirs
         self.rosters: dict[str, Roster] = {}
         self.known: dict[str, Versions] = {}
         self._policy_at: dict[tuple[str, int], Policy] = {}
@@ -158,7 +165,8 @@ class Deploys:
     def condition(self, service: str, premise: Premise) -> Condition:
         if self._epoch().policy.conditions[premise.condition].silent_for_s:
             raise InvalidInput(f"the checker cannot judge a rollback on a silence: {premise.condition}")
-        return self._epoch().condition(premise.condition, Subject("service", service))
+        condition = self._epoch().condition(premise.condition, Subject("service", service))
+        return self._with_heirs.get(condition, condition)
 
     def _signals(self) -> Iterator[str]:
         signals = self._epoch().policy.signals.items()

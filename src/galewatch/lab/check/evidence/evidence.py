@@ -6,9 +6,10 @@ Questions take `surely`. With it they ask what holds in spite of all doubts, and
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 
 import numpy as np
+from msgspec.structs import asdict
 
 from galewatch.lab.check.api import Retract, Service
 from galewatch.lab.check.evidence.absences import Absences, Departure
@@ -50,6 +51,23 @@ def _has_shown_it(fold: Fold) -> bool:
     return fold.has_run_since(0, surely=False) and fold.has_run_since_a_reset()
 
 
+class _WithHeirs(Condition, frozen=True, cache_hash=True):
+    """A second fold of a condition that a kind for instances reads. Only rollbacks count successors."""
+
+
+def _copies_with_heirs(policies: list[Policy]) -> dict[Condition, Condition]:
+    """Gives one for each condition that both a rollback and a kind for instances ever read."""
+
+    def read_by(is_wanted: Callable[[Kind], object]) -> set[Condition]:
+        kinds = ((policy, kind) for policy in policies for kind in policy.actions.values() if is_wanted(kind))
+        return {condition for policy, kind in kinds for condition in policy.conditions_of(*kind.when)}
+
+    shared = read_by(lambda kind: kind.aimed_at == "instance") & read_by(
+        lambda kind: kind.reverts_deploy_within_s
+    )
+    return {each: _WithHeirs(**asdict(each)) for each in shared if not each.silent_for_s}
+
+
 class Evidence:
     def __init__(self, log: Log, undated: Container[int]) -> None:
         """`undated` has the positions of the deploy notices that were sent with no time."""
@@ -63,7 +81,8 @@ class Evidence:
         self._conditions: dict[str, dict[Condition, None]] = defaultdict(dict)
         """For each signal, all that an action ever rests on. Each is folded from the start."""
         read = [each for policy in log.edits.policies for each in policy.conditions_of(*policy.premises())]
-        for condition in (each for each in read if not each.silent_for_s):
+        self._with_heirs = _copies_with_heirs(log.edits.policies)
+        for condition in (each for each in [*read, *self._with_heirs.values()] if not each.silent_for_s):
             self._conditions[condition.signal][condition] = None
         self.silences = Silences({each for each in read if each.silent_for_s})
         self._histories: dict[int, tuple[SeriesHistory, list[Subject]]] = {}
@@ -74,7 +93,9 @@ class Evidence:
         """By signal and labels."""
         self._left_at: dict[Subject, float] = {}
         """Of those that have left, and keep facts."""
-        self.deploys = Deploys(log, lambda: self.epoch, lambda number: self.history(number)[0])
+        self.deploys = Deploys(
+            log, lambda: self.epoch, lambda number: self.history(number)[0], self._with_heirs
+        )
         self._waiting: dict[Subject, list[Notice]] = defaultdict(list)
         self.absences = Absences()
         self._come: set[tuple[object, ...]] = set()
@@ -170,7 +191,8 @@ class Evidence:
                         continue
                     history = self.history(number)[0]
                     earlier = [history[old] for old in had if old in history]
-                    history[condition].replace(earlier, position)
+                    for form in {condition, self._with_heirs.get(condition, condition)}:
+                        history[form].replace(earlier, position)
 
     def relabel(self, subject: Subject, had: dict[str, str], position: int) -> set[Subject]:
         """Another override is an edit of the condition. Returns the subjects that this bears on."""
@@ -182,6 +204,8 @@ class Evidence:
             for history, subjects in map(self.history, self._series.about(self.epoch, new.signal, subject)):
                 if subjects[0] == subject:
                     history[new].replace([history[old]], position)
+                    if copy := self._with_heirs.get(new):
+                        history[copy].replace([history[self._with_heirs.get(old, old)]], position)
                     touched.update(subjects)
         if touched and subject.type == "service":
             self.deploys.relabelled_at[subject.id] = position
@@ -251,8 +275,8 @@ class Evidence:
         if old.version != new.version:
             versions.show(release := Release(*now, new.version, "inventory"))
             deploys.note(old.id, release)
-        for name, gone in failing:
-            self._succeed(old.id, name, gone, joined, now.position, keeps_version=old.version == new.version)
+        for name, condition, gone in failing:
+            self._succeed(old.id, (name, condition), gone, joined, now.position, old.version == new.version)
         self._follow_rollout(new, now)
 
     def _follow_rollout(self, service: Service, now: Moment) -> None:
@@ -261,27 +285,32 @@ class Evidence:
                 service.version, min(service.rollout.progress, now.date), now.position
             )
 
-    def _failing(self, service: str, left: list[Member]) -> Iterator[tuple[str, dict[Fold, set[str]]]]:
+    def _failing(
+        self, service: str, left: list[Member]
+    ) -> Iterator[tuple[str, Condition, dict[Fold, set[str]]]]:
         """For each condition: those that may be firing as they leave, and the versions that they may run."""
         policy = self.epoch.policy
         aimed = (kind for kind in policy.actions.values() if kind.aimed_at == "instance")
         unshared = {
             name for kind in aimed for premise in kind.when for name in policy.members(premise.condition)
         }
-        for name in (name for name in policy.conditions if name not in unshared):
-            signal = (condition := self.epoch.condition(name, Subject("service", service))).signal
-            if condition in self._conditions[signal] and policy.signals[signal].of == "instance":
+        for name in policy.conditions:
+            signal = (own := self.epoch.condition(name, Subject("service", service))).signal
+            if own not in self._conditions[signal] or policy.signals[signal].of != "instance":
+                continue
+            for condition in filter(None, [None if name in unshared else own, self._with_heirs.get(own)]):
                 folds = {member.histories[signal][condition]: member for member in left}
                 firing = {fold: member for fold, member in folds.items() if fold.possible & State.FIRING}
                 yield (
                     name,
+                    condition,
                     {fold: self.deploys.versions_of(service, one, fold) for fold, one in firing.items()},
                 )
 
     def _succeed(
         self,
         service: str,
-        name: str,
+        named: tuple[str, Condition],
         gone: dict[Fold, set[str]],
         joined: list[Member],
         position: int,
@@ -294,7 +323,7 @@ class Evidence:
         how long it lasts if a run is not three samples, and whether it is if the version changes too.
         """
         policy, running = self.epoch.policy, self.versions(service).latest.version
-        condition, kinds = self.epoch.condition(name, Subject("service", service)), policy.actions.values()
+        (name, condition), kinds = named, policy.actions.values()
         is_of_hosts = any(
             name in policy.members(p.condition) for kind in kinds if kind.target == "host" for p in kind.when
         )
