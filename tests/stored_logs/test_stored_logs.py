@@ -1,0 +1,68 @@
+"""The gate makes of each stored log what it made before, and does so after restores and in any layout.
+
+After a deliberate change of rule, `python -m tests.stored_logs.refresh` rewrites the transcripts.
+"""
+
+from random import Random
+
+import pytest
+
+from tests.stored_logs import storage
+from tests.stored_logs.driver import Replay, limits_of, round_ends
+from tests.stored_logs.transcript import Transcriber, difference
+
+SEALS_MAX, ROUNDS_PER_SEAL = 8, 30
+DIVIDED_SHARE = 0.25
+
+
+def in_one_process(log, rng):
+    """Returns the transcript, the marks, and the seals at some random indexes, with one at the last."""
+    ends, transcriber, seals = round_ends(log), Transcriber(log), {}
+    sealed = {*rng.sample(ends, min(SEALS_MAX, 1 + len(ends) // ROUNDS_PER_SEAL)), ends[-1]}
+    for index in ends:
+        transcriber.follow(index)
+        if index in sealed:
+            seals[index] = transcriber.replay.seal()
+    return transcriber.lines, transcriber.replay.marks, seals
+
+
+def check_same_gate(name, replay, marks, seals):
+    """Folds the log in long passes, and starts the gate again from its own seal after each."""
+    for index, expected in seals.items():
+        replay.advance(index)
+        strays = set(replay.marks) ^ {mark for mark in marks if mark[0] <= index}
+        assert not strays, f"{name} has other marks from entry {min(strays)[0]}"
+        seal = replay.seal()
+        sections = sorted(part for part in seal | expected if seal.get(part) != expected.get(part))
+        assert not sections, f"{name} has another seal at entry {index}, in {sections}"
+        replay.restore(seal)
+
+
+@pytest.mark.parametrize("bundle", storage.bundles())
+def test_a_stored_log_leads_to_its_transcript(bundle):
+    logs, transcripts = storage.read_logs(bundle), storage.read_transcripts(bundle)
+    assert [log.name for log in logs] == list(transcripts)
+    for log in logs:
+        with limits_of(log):
+            lines, marks, seals = in_one_process(log, rng := Random(log.name))
+            if found := difference(transcripts[log.name], lines):
+                pytest.fail(f"{log.name} has another transcript, with {found}", pytrace=False)
+            shards = rng.choice([2, 3, 5]) if rng.random() < DIVIDED_SHARE else 0
+            layout = f"{shards} shards" if shards else "one process"
+            check_same_gate(f"{log.name}, when restored in {layout},", Replay(log, shards), marks, seals)
+
+
+def test_the_files_are_paired_and_small():
+    bundles, files = storage.bundles(), set(storage.FOLDER.glob("*/*.xz"))
+    assert bundles and files == {*map(storage.logs_path, bundles), *map(storage.transcripts_path, bundles)}
+    assert storage.stored_bytes() <= storage.BYTES_MAX
+
+
+def test_a_difference_shows_the_field_that_changed_in_a_long_line():
+    stored = f"7 decision 1 act drain_host h1 reason={'long ' * 200}prefix=5 by=agent"
+    shown = difference(["3 page", stored], ["3 page", stored.replace("prefix=5", "prefix=6")]).splitlines()
+    assert shown == [
+        "lines stored (-) and replayed (+): +decision 1, -decision 1",
+        "-7 decision 1 act drain_host h1 ... long long long prefix=5 by=agent",
+        "+7 decision 1 act drain_host h1 ... long long long prefix=6 by=agent",
+    ]
