@@ -74,6 +74,7 @@ def test_seeds_on_which_a_deploy_once_ended_a_veto(seed, option):
         *((seed, "rivals") for seed in (*range(200, 212), 305) if seed != 205),
         (302, "bare"),
         (100, "items ladders instances"),
+        (11, "items instances"),
     ],
 )
 def test_seeds_that_were_once_dropped_or_left_failing(seed, options):

@@ -135,8 +135,17 @@ class Fold:
 
     @property
     def may_resume(self) -> bool:
-        """Whether it is unknown for a reason that may pass by itself. That ends once it has fallen silent."""
-        return bool(self._veil) and self.state | self._doubts != State.UNKNOWN
+        """Whether it is unknown for a reason that may pass by itself.
+
+        That ends once all its variants have fallen silent. One that still reports may be a successor.
+        """
+        variants = self._variants
+        is_heard = any(fold.state | fold._doubts != State.UNKNOWN for fold in variants)
+        return is_heard and any(fold._veil for fold in variants)
+
+    @property
+    def _variants(self) -> list["Fold"]:
+        return [self]
 
     @property
     def is_held_firing(self) -> bool:
@@ -502,10 +511,12 @@ class _AnyOf(Fold):
         return _of_all([possible for possible, _ in then]), Fired(max(f.date for _, f in then), is_sure=False)
 
     @property
-    def may_resume(self) -> bool:
-        """The wait goes on while another variant reports, since that may be its successor."""
-        is_heard = any(fold.state | fold._doubts != State.UNKNOWN for fold in self._folds)
-        return is_heard and any(fold._veil for fold in self._folds)
+    def _variants(self) -> list[Fold]:
+        return [variant for fold in self._folds for variant in fold._variants]
+
+    @property
+    def _was_clear(self) -> bool:
+        return all(fold._was_clear for fold in self._folds)
 
     def supports_an_undo(self, surely: bool) -> bool:
         counted = [fold for fold in self._folds if surely or not fold.may_be_replaced]
