@@ -57,7 +57,7 @@ Entries in this journal from before that commit keep the old words. Only their p
 
 ## The proof
 
-The script compares every struct's tag and encoded fields, the OpenAPI description and the policy's schema before and after, and stops if one differs.
+The script compares tags and encoded fields before and after.
 
 ## The cost
 
@@ -199,7 +199,6 @@ Modules are given as they were, under `galewatch`.
 | `gleaner` | `segment_repair` |
 | `haste` | `urgency` or `serial_senders` |
 | `hearsay` | `peer_summaries` |
-| `kinship` | `family_checksum` |
 | `level` | `status` |
 | `lull` | `round_batcher` |
 | `naps` | `wakeup_batcher` |

@@ -1,12 +1,11 @@
 """Makes the moves and renames of `tables.py` in a clean checkout, and leaves them staged.
 
     python3 -m venv /tmp/renames && /tmp/renames/bin/pip install libcst
-    /tmp/renames/bin/python experiments/renames/apply.py make .venv/installed-dev
+    /tmp/renames/bin/python experiments/renames/apply.py
 
-The arguments are a command that builds the C library, some of whose names change. LibCST finds each use of a
-class. The checkout's own `.venv` supplies ruff, and imports the product. If the script stops, it lists the
-problems. Then run `git reset --hard && git clean -fd src tests`, run the build command, mend the table, and
-run the script again.
+LibCST finds each use of a class. The checkout's own `.venv` supplies ruff, and imports the product. If the
+script stops, it lists the problems. Then run `git reset --hard && git clean -fd src tests`, mend the table,
+and run it again.
 """
 
 import ast
@@ -35,7 +34,7 @@ FROZEN = Path("src/galewatch_compat/release_0_5_0")
 PLANTED_BUGS = Path("tests/simulation/planted_bugs.py")
 PLANTED = "__planted_"
 """In the name of a copy of a source file that holds a planted bug, and is renamed like the original."""
-TEXT_SUFFIXES = {".py", ".md", ".toml", ".c", ".h", ".js", ".yaml", ".yml", ".service", ".txt", ".sh", ""}
+TEXT_SUFFIXES = {".py", ".md", ".toml", ".js", ".yaml", ".yml", ".service", ".txt", ".sh", ""}
 # These run with the code of an earlier commit, or tell what the names were.
 LEFT_ALONE = re.compile(r"experiments/(?!.*\.md$)|tests/formats/freeze_0_|journal/plain-names\.md")
 _OLD_CODE = re.compile(r"galewatch_compat\.release_0_5_0|tests\.formats\.freeze_0_")
@@ -359,16 +358,13 @@ class Renamer(cst.CSTTransformer):
             others = [one for one in updated.keywords if one.keyword.value != "tag"]
             updated = updated.with_changes(keywords=[*others, pin])
         for old, stored in shape["fields"].items():
-            if (new := self.by_words(old)) != old and not any(word.in_strings for word in self.words_in(old)):
+            if (new := self.by_words(old)) != old and shape["is_struct"]:
                 updated = updated.with_changes(
                     body=updated.body.with_changes(
                         body=[self.pinned(line, new, stored) for line in updated.body.body]
                     )
                 )
         return updated
-
-    def words_in(self, name):
-        return [word for word in self.words if self.by_words(name, [word]) != name]
 
     def pinned(self, line, name, stored):
         field = line.body[0] if isinstance(line, cst.SimpleStatementLine) else None
@@ -449,8 +445,6 @@ class Renamer(cst.CSTTransformer):
             text = self.in_program(text)
         elif self._in_types and re.search("[A-Z]", text) and not re.search(r"\w \w", text):
             text = self.in_code(text)
-        elif text.isidentifier():
-            text = self.by_words(text, [word for word in self.words if word.in_strings])
         elif re.fullmatch(r"\w+(\.\w+)+", text):
             text = self.in_dotted_name(text)
         return updated.with_changes(value=node.prefix + node.quote + text + node.quote)
@@ -472,10 +466,6 @@ def rename_in(path, old_path):
     """Returns the words that were used, and the problems."""
     text, renamer = path.read_text(), Renamer(path, old_path)
     renamer.words = [word for word in renamer.words if re.search(word.beside, text)]
-    if path.suffix != ".py":
-        renamer.words = [word for word in renamer.words if word.in_strings]
-        path.write_text(re.sub(r"\w+", lambda name: renamer.by_words(name[0]), text))
-        return renamer.used, []
     names = set(re.findall(r"\w+", text))
     has_symbol = any(place.rpartition(".")[2] in names for place in symbols)
     parts = {part.lower() for name in names for part in re.findall("[A-Z]?[a-z]+|[A-Z]+", name)}
@@ -513,11 +503,10 @@ def collisions(path, text, new, olds):
 
 
 def rename(old_paths):
-    paths = [path for path in files() if is_editable(path) and path.suffix in (".py", ".c", ".h")]
+    paths = [path for path in files() if is_editable(path) and path.suffix == ".py"]
     paths = [path for path in paths if FROZEN not in path.parents and path != PLANTED_BUGS]
-    sources = [path for path in paths if path.suffix == ".py"]
-    modules.update({module_of(path): old_paths[str(path)] for path in sources})
-    follow_reexports(sources)
+    modules.update({module_of(path): old_paths[str(path)] for path in paths})
+    follow_reexports(paths)
     used = set()
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for words, found in pool.map(rename_in, paths, [old_paths[str(path)] for path in paths], chunksize=8):
@@ -642,14 +631,12 @@ def compare_formats(before, after):
         names = symbols.get(place), old, renamer.by_words(old)
         now = next(filter(None, (after["structs"].get(f"{module}.{name}") for name in names)), None)
         stored = list(shape["fields"].values())
-        if place not in tables.IN_MEMORY and (
-            not now or (now["tag"], list(now["fields"].values())) != (shape["tag"], stored)
-        ):
+        if not now or (now["tag"], list(now["fields"].values())) != (shape["tag"], stored):
             problems.append(f"{place} was encoded as {shape}, and now as {now}")
 
 
 def main():
-    if len(sys.argv) < 2 or run("git", "status", "--porcelain"):
+    if run("git", "status", "--porcelain"):
         sys.exit(__doc__)
     check_moves()
     renames = read_classes()
@@ -677,7 +664,6 @@ def main():
     run("git", "add", "--all")
     problems.extend(run(RUFF, "check", "--quiet", "--output-format", "concise", check=False).splitlines())
     stop_on_problems()
-    run(*sys.argv[1:])
     compare_formats(before, read_formats())
     stop_on_problems()
     for old in tables.MOVES:  # Stale bytecode would keep an old package importable.

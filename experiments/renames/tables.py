@@ -285,8 +285,6 @@ class Word(NamedTuple):
     """What replaces the word in comments and docstrings. By default, they keep it."""
     whole: bool = False
     """Only a name that is this word, or its plural, changes. `in_force` is plain English."""
-    in_strings: bool = False
-    """It also names fields of NumPy's and C's records, so it changes in one-word strings and in C."""
     beside: str = ""
     """A pattern that the file must hold, for a word that also has other meanings."""
 
@@ -327,8 +325,7 @@ WORDS = [
     Word("gleaner", "segment_repair", ANYWHERE),
     Word("haste", "urgency", "log/|tests/log/", "urgency"),
     Word("haste", "serial_senders", "gateway/|tests/gateway/"),
-    Word("hearsay", "peer_summaries", "replica/|native/|tests/replica/", "peers' summaries", in_strings=True),
-    Word("kinship", "family_checksum", ANYWHERE, "family checksum", in_strings=True),
+    Word("hearsay", "peer_summaries", "replica/|native/|tests/replica/", "peers' summaries"),
     Word("level", "status", "gate/(?!history/)|tests/(gate|memory)/", "status"),
     Word("lull", "round_batcher", "gate/server/|tests/gate/server/"),
     Word("naps", "wakeup_batcher", "log/server/|tests/log/serving/", whole=True),
@@ -476,6 +473,3 @@ allowed_importers = ["galewatch_compat.release_0_5_0"]""",
 }
 
 NEW_FILES = "src/galewatch_compat/py.typed", "src/galewatch_lab/py.typed"
-
-# These structs are never encoded, so a word that also changes in strings may change their fields.
-IN_MEMORY = "galewatch.evidence.frames.frame.Rows", "galewatch.ingest.series._Fields"
