@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import Event, Removed
+from galewatch.lab.check.api import Event, Instance, Patch, Removed
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Budget, Kind, Param
+from galewatch.lab.check.policy import REFERENCE, Budget, HoldDown, Kind, Param, Premise
 from galewatch.lab.check.record import Answer, Batch, Fault, Telemetry
 from tests.check.rehearsed import Recorded
 from tests.check.scene import INVENTORY, MACHINES, Scene
@@ -121,3 +121,33 @@ def test_3249_an_item_is_repeated_though_a_budget_blocks_another(others):
         story.samples("hw_errors", 20, 1, *({"host": "h7", "labels": {"name": n}} for n in [*others, "b"]))
         story.wait(0.9)
     assert sum(act.params == {"unit": "b"} for act in story.actions.values()) > 1
+
+
+@pytest.mark.parametrize("newcomer", ["", pytest.param("late", marks=bug("3251: the gate says unknown"))])
+def test_3251_the_gate_and_the_checker_agree_on_an_outcome_after_an_items_instance_has_left(newcomer):
+    """Its successor is well. A newcomer beside that has had no whole run when the action is judged."""
+
+    def run(*pods):
+        instances = [Instance(pod, "h7", "v1") for pod in pods if pod]
+        story.change(Patch(services=[INVENTORY.services[0].listing(instances)]))
+
+    def report(pod, *values):
+        for value in values if pod else ():
+            named = {"service": "web", "host": "h7", "instance": pod, "labels": {"name": "b"}}
+            story.samples("error_rate", value, 1, named)
+
+    when = [Premise("service_errors", "firing", on_more_than=0.5)]
+    restart = Kind("host", when, params={"unit": Param(label="name")})
+    story = Story(replace(REFERENCE, actions={"restart": restart}, rules={"rest": HoldDown(seconds=600)}))
+    run("old")
+    report("old", 0.1, 0.1, 0.1)
+    story.until("restart", "done")
+    run("new")
+    story.wait(1)
+    report("new", 0, 0)
+    run("new", newcomer)
+    report(newcomer, 0.1, 0.1, 0)
+    for _ in range(40):
+        story.wait(2)
+        report("new", 0)
+    assert judge(story.record()).violations == []
