@@ -13,7 +13,8 @@ from tests.check.rehearsed import rehearse
 
 
 def at_random(random, question):
-    cause = random.choice(prompt_for(question).schema["properties"]["cause"]["enum"])
+    causes = prompt_for(question).schema["properties"].get("cause", {"enum": ["none"]})
+    cause = random.choice(causes["enum"])
     answer = {"reasoning": "", "cause": cause, "act": random.random() < 0.5}
     try:
         return read_answer(question, json.dumps(answer), "dice")

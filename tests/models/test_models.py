@@ -15,6 +15,7 @@ from galewatch.evidence.causes import Culprit
 from galewatch.replica.causes.weighing import Suspect
 from galewatch.replica.lineage import Recent
 from galewatch.replica.models import bounds, setting
+from galewatch.replica.models.budget import Meter
 from galewatch.replica.models.prompt import prompt_for
 from galewatch.replica.reasoner import SeededReasoner
 from tests.models.provider import completion, running_provider, vote
@@ -54,7 +55,7 @@ def test_a_model_votes_through_structured_output(provider):
     assert said.summary == "small: No to drain_host. A sensor [2J fault."
     (request,) = provider.requests
     assert (request["path"], request["model"]) == ("/v1/chat/completions", "small")
-    assert request["response_format"]["json_schema"]["schema"]["required"] == ["reasoning", "cause", "act"]
+    assert request["response_format"]["json_schema"]["schema"]["required"] == ["reasoning", "act"]
     assert (reasoners.meter.outcomes, reasoners.meter.tokens) == (
         {"answered": 1},
         {"input": 100, "output": 10},
@@ -172,7 +173,7 @@ def test_no_call_is_made_before_the_provider_says_to(provider):
 
 def test_the_budget_outlasts_a_new_setting_and_comes_back_after_an_hour(provider, tmp_path):
     reasoners, now = machine(), [0.0]
-    reasoners.meter = bounds.Meter(tmp_path / "spent", lambda: now[0])
+    reasoners.meter = Meter(tmp_path / "spent", lambda: now[0])
 
     async def calls_until_refused(name):
         reasoner = reasoners.open(setting_for(provider.url, name, tokens_per_hour=2000, output_tokens_max=16))
@@ -322,6 +323,16 @@ def test_telemetry_is_quoted_as_data_and_the_runbook_is_not():
     assert json.loads(prompt.data)["beliefs"][0]["claim"] == attack
     assert not any(marker in prompt.data for marker in ("<|", "[INST]", "[/INST]", "\n"))
     assert len(prompt_for(question("x" * 10**6)).data) < 1000
+
+
+def test_the_prompt_says_nothing_of_what_is_empty():
+    bare = prompt_for(question(readings=(Recent("h1", "hw_errors", (0.0,), None),)))
+    whole = json.dumps(bare)
+    assert not [word for word in ("suspect", "cause", "recent_text", "params", "null") if word in whole]
+    assert json.loads(bare.data)["samples"] == [{"of": "h1", "signal": "hw_errors", "values": [0.0]}]
+    full = prompt_for(question(texts=("refused",), suspects=(Suspect(Culprit("rack", "r1"), "it fails", 0),)))
+    assert "`suspects`" in full.instructions and "`recent_text`" in full.instructions
+    assert full.schema["required"] == ["reasoning", "cause", "act"]
 
 
 def test_a_rotated_key_is_read_after_one_refusal(provider, tmp_path):

@@ -15,7 +15,8 @@ from galewatch.bell import Bell
 from galewatch.cluster.config import ModelSettings
 from galewatch.policy.world import Need
 from galewatch.replica.models import setting
-from galewatch.replica.models.bounds import BoundedReasoner, Meter
+from galewatch.replica.models.bounds import BoundedReasoner
+from galewatch.replica.models.budget import Meter
 from galewatch.replica.models.prompt import prompt_for
 from galewatch.replica.reasoner import Conclusion, Seat
 from galewatch.replica.server import worker

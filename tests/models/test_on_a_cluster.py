@@ -8,11 +8,12 @@ from pathlib import Path
 
 import pytest
 
+from galewatch.replica.models.budget import TOKENS_MIN
 from tests.cluster import running_cluster, samples, small_inventory
 from tests.executor import planted
 from tests.executor.receiver import running_receiver
 from tests.models.provider import running_provider, vote
-from tests.models.scene import KEY
+from tests.models.scene import KEY, setting_for
 from tests.operations.stage import ok
 from tests.programs import eventually
 
@@ -117,3 +118,31 @@ def test_another_model_is_set_on_the_running_cluster(cluster):
         cluster.send(samples("hw_errors", 50, host="h31"))
         cluster.decided("drain_host", "h31", "no_action")
         assert {(request["model"], request["key"]) for request in other.requests} == {("next", "second-key")}
+
+
+def test_the_default_budget_follows_the_fleet_and_the_end_of_a_users_own_is_forecast(cluster):
+    def drain(host):
+        cluster.send(samples("hw_errors", 50, host=host))
+        cluster.decided("drain_host", host)
+
+    def forecasts():
+        return [page for page in cluster.pager.taken if "reasoner_budget_low" in page["key"]]
+
+    def spent():
+        return [cluster.status(name)["replicas"]["model_tokens"].get("output", 0) for name in cluster.names]
+
+    hosts = [{"id": f"new{number}", "rack": f"new{number}"} for number in range(30_000)]
+    cluster.json("PATCH", "/v1/inventory", {"hosts": hosts})
+    usage = {"prompt_tokens": 100, "completion_tokens": TOKENS_MIN}
+    cluster.provider.answer = lambda body: (200, vote()[1] | {"usage": usage})
+    ok(cluster, "settings", "set", "reasoner", setting_for(cluster.provider.url))
+    cluster.wait_ready()
+    for number in range(30):  # No machine could pay for a second answer out of a small fleet's budget.
+        drain(f"new{number}")
+        if max(spent()) >= 2 * TOKENS_MIN:
+            break
+    budget = max(spent()) + TOKENS_MIN
+    ok(cluster, "settings", "set", "reasoner", setting_for(cluster.provider.url, tokens_per_hour=budget))
+    told = f"of its {budget:,} tokens"
+    eventually(lambda: told in json.dumps(cluster.json("GET", "/v1/doctor")), "doctor's forecast")
+    eventually(forecasts, "a page")

@@ -134,8 +134,8 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     """It may be left out if the server has only one."""
     timeout_s: Annotated[float, msgspec.Meta(gt=0, le=45)] = 20.0
     calls_at_once: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 16
-    tokens_per_hour: Annotated[int, msgspec.Meta(ge=1, le=10**12)] = 2_000_000
-    """This and `calls_at_once` are for each machine."""
+    tokens_per_hour: Annotated[int, msgspec.Meta(ge=1, le=10**12)] | None = None
+    """This and `calls_at_once` are for each machine. With None, the budget follows the fleet's size."""
     output_tokens_max: Annotated[int, msgspec.Meta(ge=16, le=100_000)] = 1000
 
 

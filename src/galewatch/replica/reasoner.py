@@ -48,6 +48,12 @@ class Question:
     readings: tuple[Recent, ...] = ()
     texts: tuple[str, ...] = ()
     """These two are filled only for a model. The texts come from telemetry, and are not to be trusted."""
+    extra: int = 0
+    """It is 0 for a call that the need waits for. Others stand in for such a call, the lowest first."""
+    is_ahead: bool = False
+    """Whether no decision could follow yet: the premises do not hold, or the need is held down or blocked."""
+    wanted_for_s: float = 0.0
+    """How long the gate has been asking. A model's bounds go by these three when they have to choose."""
 
     @property
     def need(self) -> Need:

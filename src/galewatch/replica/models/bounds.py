@@ -4,15 +4,16 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections import Counter
+from collections import deque
 from collections.abc import Awaitable, Callable
-from pathlib import Path
+from dataclasses import replace
 from typing import Literal, Protocol
 
 from galewatch.cluster.config import ModelSettings
-from galewatch.cluster.kept import Kept
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.support import VOTE_LASTS_S
+from galewatch.replica.models.budget import KEPT_FOR_OPEN_NEEDS, RATE_MINUTES, Meter
+from galewatch.replica.models.queue import CallQueue
 from galewatch.replica.reasoner import Conclusion, Question
 from galewatch.trouble import Trouble
 
@@ -30,8 +31,6 @@ PAUSE_S = 1.0
 PAUSE_S_MAX = 8.0
 PROBE_AFTER_S = 2.0
 PROBE_AFTER_S_MAX = 30.0
-SAVE_GAP_S = 0.5
-_MINUTE_S, _MINUTES = 60, 60
 
 
 class Abstention(Unavailable):
@@ -43,49 +42,8 @@ class Abstention(Unavailable):
         self.retry_after_s = retry_after_s
 
 
-class Meter:
-    """One machine's calls and tokens. No new session, setting or process renews the budget."""
-
-    def __init__(self, path: Path, clock: Callable[[], float] = time.monotonic) -> None:
-        self.outcomes = Counter[str]()
-        self.tokens = Counter[str]()
-        self._clock, self._offset_s = clock, time.time() - clock()
-        """Its minutes are the wall clock's as it stood at the start, so a later jump renews nothing."""
-        self._kept, self._by_minute = Kept(path, dict[int, int]), Counter[int]()
-        for minute, tokens in self._kept.saved.items():
-            self._by_minute[min(minute, self._minute())] += tokens
-        self._saving: asyncio.Task[None] | None = None
-        self._is_unsaved = False
-
-    @property
-    def spent_in_the_last_hour(self) -> int:
-        oldest = self._minute() - _MINUTES
-        for minute in [minute for minute in self._by_minute if minute < oldest]:
-            del self._by_minute[minute]
-        return self._by_minute.total()
-
-    def spend(self, tokens: int, minute: int | None = None) -> int:
-        """Returns the minute that they were put down to, for a later correction."""
-        minute = self._minute() if minute is None else minute
-        self._by_minute[minute] += tokens
-        self._is_unsaved = True
-        if self._saving is None or self._saving.done():
-            self._saving = asyncio.create_task(self._save())
-        return minute
-
-    async def _save(self) -> None:
-        """Beside the calls, so that a stalled disk holds up no vote."""
-        while self._is_unsaved:
-            self._is_unsaved = False
-            await self._kept.save(self._by_minute)
-            await asyncio.sleep(SAVE_GAP_S)
-
-    def _minute(self) -> int:
-        return int((self._clock() + self._offset_s) // _MINUTE_S)
-
-
 class Charge:
-    """What one call costs. One that is cancelled or late keeps its estimate: the provider may bill it."""
+    """What one call costs. Until its answer says better, that is an estimate: the provider may bill it."""
 
     def __init__(self, meter: Meter, tokens_per_hour: int) -> None:
         self._meter, self._limit = meter, tokens_per_hour
@@ -100,8 +58,8 @@ class Charge:
         self.settle(input_tokens, output_tokens)
 
     def settle(self, input_tokens: int, output_tokens: int) -> None:
-        more = input_tokens + output_tokens - self.input - self.output
-        self._minute = self._meter.spend(more, self._minute)
+        if more := input_tokens + output_tokens - self.input - self.output:
+            self._minute = self._meter.spend(more, self._minute)
         self.input, self.output = input_tokens, output_tokens
 
 
@@ -122,7 +80,9 @@ class BoundedReasoner:
         self._settings, self._open_model, self._meter = settings, open_model, meter
         self._model: Model | None = None
         self._opening: asyncio.Future[Model] | None = None
-        self._turns = asyncio.Semaphore(settings.calls_at_once)
+        self._queue = CallQueue(settings.calls_at_once)
+        self._answer_tokens = deque[int](maxlen=16)
+        """The lengths of the last answers."""
         self._paused_until = self._answered_at = 0.0
         self._failures = 0
         """Since the last answer."""
@@ -135,40 +95,69 @@ class BoundedReasoner:
 
     @property
     def troubles(self) -> list[Trouble]:
+        troubles = [forecast] if (forecast := self._forecast()) else []
+        if failure := self._lasting_failure:
+            key = "reasoner_budget" if failure.outcome == "over_budget" else "reasoner_failing"
+            summary = f"Its replicas abstain, because their reasoner {self._name} gives no vote: {failure}"
+            troubles.append(Trouble(key, summary))
+        return troubles
+
+    @property
+    def _lasting_failure(self) -> Abstention | None:
         failure = self._failure if self._failures >= FAILURES_TO_PAGE else None
         if self._long_pause and self._answered_at < self._long_pause[0]:
             failure = self._long_pause[1]
-        if failure is None:
-            return []
-        model = self._settings.name or self._settings.url.partition("#")[0]
-        key = "reasoner_budget" if failure.outcome == "over_budget" else "reasoner_failing"
-        return [
-            Trouble(key, f"Its replicas abstain, because their reasoner {model} gives no vote: {failure}")
-        ]
+        return failure
+
+    @property
+    def _name(self) -> str:
+        return self._settings.name or self._settings.url.partition("#")[0]
+
+    @property
+    def _budget(self) -> int:
+        return self._meter.budget(self._settings)
+
+    def _forecast(self) -> Trouble | None:
+        if (minutes := self._meter.minutes_until(self._budget)) is None:
+            return None
+        return Trouble(
+            "reasoner_budget_low",
+            f"Its reasoner {self._name} has spent {self._meter.spent_in_the_last_hour:,} of its"
+            f" {self._budget:,} tokens an hour. At the rate of the last {RATE_MINUTES} minutes, the rest"
+            f" lasts {minutes} min at most, and its replicas then abstain. Raise its `tokens_per_hour`.",
+        )
 
     async def reason(self, question: Question) -> Conclusion:
         """A call's time begins with its turn. Otherwise, in a storm, most would be paid for and cut short."""
         async with contextlib.AsyncExitStack() as turn:
             try:
                 async with asyncio.timeout(VOTE_USEFUL_S - self._settings.timeout_s):
-                    await turn.enter_async_context(self._turns)
+                    await turn.enter_async_context(self._queue.turn(question))
                     while (pause_s := self._paused_until - time.monotonic()) > 0:
                         await asyncio.sleep(pause_s)
             except TimeoutError:
                 self._meter.outcomes["no_turn"] += 1
                 raise Abstention("no_turn", "too many calls were waiting") from None
+            is_running_out = self._meter.spent_in_the_last_hour > (1 - KEPT_FOR_OPEN_NEEDS) * self._budget
+            if question.is_ahead and is_running_out:  # This is no failure, so it pauses no other call.
+                self._meter.outcomes["over_budget"] += 1
+                raise Abstention("over_budget", "the last of its tokens are kept for open needs")
             return await self._call(question)
 
     async def _call(self, question: Question) -> Conclusion:
-        charge, began = Charge(self._meter, self._settings.tokens_per_hour), time.monotonic()
+        charge, began = Charge(self._meter, self._budget), time.monotonic()
         try:
-            async with asyncio.timeout(self._settings.timeout_s) as limit:
-                conclusion = (await (await self._opened()).answer(question, charge)).bounded(question.params)
-            if limit.expired():  # The reasoner caught its cancellation.
-                raise TimeoutError
+            with self._queue.timing():
+                async with asyncio.timeout(self._settings.timeout_s) as limit:
+                    model = await self._opened()
+                    conclusion = (await model.answer(question, charge)).bounded(question.params)
+                if limit.expired():  # The reasoner caught its cancellation.
+                    raise TimeoutError
         except asyncio.CancelledError as error:
             if (task := asyncio.current_task()) and not task.cancelling():  # It is the reasoner's own.
                 raise self._note_failure(question, error) from None
+            # The provider may finish the answer and bill it, but that is an answer like the others.
+            charge.settle(charge.input, min(charge.output, max(self._answer_tokens, default=charge.output)))
             # A provider that hangs would otherwise never be seen to fail, since replicas give up first.
             if self._answered_at < began < time.monotonic() - self._settings.timeout_s / 2:
                 self._start_probing(question)
@@ -178,6 +167,7 @@ class BoundedReasoner:
         finally:
             self._meter.tokens.update(input=charge.input, output=charge.output)
         self._meter.outcomes["answered"] += 1
+        self._answer_tokens.append(charge.output)
         self._failures, self._failure, self._answerable = 0, None, question
         self._answered_at = time.monotonic()
         return conclusion
@@ -239,8 +229,8 @@ class BoundedReasoner:
             wait_s = min(2 * wait_s, PROBE_AFTER_S_MAX)
             with contextlib.suppress(Abstention):
                 if self._is_in_doubt(since):
-                    await self.reason(self._answerable or failed)
+                    await self.reason(replace(self._answerable or failed, extra=0, is_ahead=False))
         self._probing = None
 
     def _is_in_doubt(self, since: float) -> bool:
-        return bool(self._failure or self.troubles) or self._answered_at < since
+        return bool(self._failure or self._lasting_failure) or self._answered_at < since

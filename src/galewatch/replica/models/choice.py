@@ -10,7 +10,8 @@ from typing import Any
 
 from galewatch.cluster.config import ModelSettings, ReasonerSettings, Site
 from galewatch.replica.models import setting
-from galewatch.replica.models.bounds import Abstention, BoundedReasoner, Charge, Meter, Model
+from galewatch.replica.models.bounds import Abstention, BoundedReasoner, Charge, Model
+from galewatch.replica.models.budget import Meter
 from galewatch.replica.reasoner import Conclusion, Question, Reasoner, Seat, SeededReasoner
 from galewatch.trouble import Trouble
 

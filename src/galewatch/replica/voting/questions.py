@@ -10,6 +10,7 @@ from galewatch.replica.beliefs.outcomes import Outcomes
 from galewatch.replica.causes.suspects import Survey
 from galewatch.replica.lineage import Recent
 from galewatch.replica.reasoner import Conclusion, Question
+from galewatch.replica.voting import turns
 from galewatch.replica.voting.stance import Stance
 
 
@@ -25,6 +26,7 @@ class Questions:
         prefix: int,
         time: float,
         standing: Standing | None,
+        outlook: turns.Outlook,
     ) -> Question:
         """Given the target's `standing`, it adds recent values and what earlier actions achieved."""
         (need, second), world = stance.seat, beliefs.world
@@ -32,6 +34,9 @@ class Questions:
         if standing is not None:
             readings, stance.sampled_at = beliefs.recent(need)
             known += self.outcomes.beliefs(need, standing, time)
+        has_voted = stance.proposal is not None and stance.proposal.round >= outlook.asked.round
+        if not outlook.is_ahead:
+            stance.wanted_since = min(stance.wanted_since, time - outlook.asked_s)
         self._count += 1
         return Question(
             replica_name(second or world.owner(need), self._zone),
@@ -44,6 +49,9 @@ class Questions:
             self._count,
             suspects=survey.suspects,
             readings=readings,
+            extra=turns.extra(need, self._zone, bool(second), outlook.asked, has_voted),
+            is_ahead=outlook.is_ahead,
+            wanted_for_s=max(0.0, time - stance.wanted_since),
         )
 
 

@@ -5,6 +5,7 @@
 It may be withdrawn at any point. A replica that is asked again keeps its last proposal meanwhile.
 """
 
+import math
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
@@ -38,6 +39,8 @@ class Stance:
     bearing: Hashable = None
     """That of the survey behind its call and its proposal."""
     sampled_at: list[int] = field(default_factory=list)
+    wanted_since: float = math.inf
+    """When the gate first asked, as far as its calls know. A slot that is escalated opens anew."""
 
     def is_outdated(self, now: Prospect, standing: Standing) -> bool:
         """The forecast moves with each series that turns, so a call runs on until it is surely void."""

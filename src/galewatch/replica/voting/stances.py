@@ -362,7 +362,7 @@ class Stances:
             stance.holds = outlook.holds
             self.urgent |= wants_prefix and stance.is_told
             if stance.asking is None and self._alarms.is_time(need, self._asks_in(stance, outlook)):
-                self._ask(stance)
+                self._ask(stance, outlook)
             found.awaits_turn |= seat not in self._stances and asked.mood != "settled"
 
     def _prospect(self, need: Need, standing: Standing) -> Prospect | None:
@@ -512,7 +512,7 @@ class Stances:
 
     # Calls
 
-    def _ask(self, stance: Stance) -> None:
+    def _ask(self, stance: Stance, outlook: turns.Outlook) -> None:
         need, second = seat = stance.seat
         self._stances[seat] = stance
         if second:
@@ -529,7 +529,7 @@ class Stances:
                 return
         standing = self._standing(need) if self.is_detailed else None
         stance.asking = self.calls[seat] = self._questions.pose(
-            self.beliefs, stance, survey, self.prefix, self._time, standing
+            self.beliefs, stance, survey, self.prefix, self._time, standing, outlook
         )
 
     def sampled_at(self, question: Question) -> list[int]:

@@ -73,6 +73,11 @@ class Outlook(NamedTuple):
     lag_s: float
     """How long the worker's own reports take to come back to it."""
 
+    @property
+    def is_ahead(self) -> bool:
+        """Whether no decision could follow from a call yet."""
+        return self.asked.parked or not (self.asked.open or (self.holds and self.held_s <= 0))
+
 
 def _place(need: Need, zone: int) -> int:
     return (xxhash.xxh32_intdigest(" ".join(need).encode()) + zone) % ZONES
@@ -80,6 +85,18 @@ def _place(need: Need, zone: int) -> int:
 
 def is_reserve(need: Need, zone: int, is_second: bool) -> bool:
     return is_second or _place(need, zone) > ZONES // 2
+
+
+def extra(need: Need, zone: int, is_second: bool, asked: Question, has_voted: bool) -> int:
+    """Returns 0 if the need waits for this replica's call, or else the call's rank among the extra ones.
+
+    `has_voted` is for the present round, so that call would only renew a vote.
+    """
+    if has_voted:
+        return 1
+    if asked.round or (asked.mood == "split" and not is_second):
+        return 0
+    return ZONES if is_second else max(0, _place(need, zone) - 1)
 
 
 def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outlook: Outlook) -> float | None:
