@@ -235,6 +235,28 @@ def test_the_undo_of_what_is_in_force_can_be_renamed_and_not_dropped(rig, drain)
     assert rig.gate.world.policy.undo_of("drain_host") == "uncordon"
 
 
+@pytest.mark.parametrize("state", ["pending", "in force", "vetoed", "undone"])
+def test_3261_a_signal_keeps_its_of_while_an_action_or_a_veto_awaits_its_recovery(rig, state):
+    """Under the new `of`, nothing would say which series had fired, so a healthy one could clear the host."""
+    rig.configure(DEFAULT.replace(b"hw_errors: {of: host", b"hw_errors: {of: instance"))
+    rig.send("hw_errors", 99, 99, 99, service="s5", host="h5")
+    for service in "s3", "s4":
+        rig.send("hw_errors", 99, 99, 99, service=service, host="h5")
+    assert rig.vote("drain_host", "h5") == ["act"]
+    if state == "vetoed":
+        cancel(rig)
+    elif state != "pending":
+        rig.finish()
+    if state == "undone":
+        rig.wait(31)
+        for service in "s3", "s4", "s5":
+            rig.send("hw_errors", 0, 0, 0, service=service, host="h5")
+        assert rig.vote("undrain_host", "h5") == ["act"]
+        rig.finish()
+    answer = rig.configure(DEFAULT)
+    assert ("changes the `of` of hw_errors" in answer.message) == bool(answer.error) == (state != "undone")
+
+
 def test_a_deploy_resets_an_instance_that_is_out_of_the_inventory(rig):
     without = small_inventory()
     without["services"][5]["hosts"].remove("h5")

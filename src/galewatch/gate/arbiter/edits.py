@@ -25,7 +25,8 @@ from galewatch.policy.world import split_key
 
 
 def check(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> None:
-    for cause in chain(_orphans(old, new, states, controls), _moves(old, new, states, controls)):
+    finders = _orphans, _moves, _regroupings
+    for cause in chain.from_iterable(find(old, new, states, controls) for find in finders):
         raise InvalidInput(f"policy: actions: {cause}")
 
 
@@ -75,6 +76,32 @@ def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: C
                     f"{kind} is in force or under way on the {' '.join(split_key(key))}, and another actuator"
                     " could not undo it. Undo it first"
                 )
+
+
+def _regroupings(
+    old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls
+) -> Iterator[str]:
+    """A signal's series start afresh under another `of`, so a healthy one could pass for a recovery."""
+    changed = {
+        name for name in old.signals.keys() & new.signals if old.signals[name].of != new.signals[name].of
+    }
+    causes = {
+        kind: f"and this changes the `of` of {signal}, which forgets the series that fired"
+        for kind, action in old.actions.items()
+        for premise in action.when
+        for name in old.members(premise.condition)
+        if (signal := old.conditions[name].signal) in changed
+    }
+    for key, state in states.items() if causes else ():
+        standing = [kind for kind, force in state.forces() if not force.shadow]
+        standing += [act.kind] if (act := state.unfinished) else []
+        for kind in (kind for kind in standing if kind in causes and old.undo_of(kind)):
+            subject = " ".join(split_key(key))
+            yield f"{kind} is in force or under way on the {subject}, {causes[kind]}. Undo it first"
+    for hold in controls.all_holds:
+        if hold.kind in causes and hold.until == "recovery":
+            subject = f"{hold.of} {hold.target}"
+            yield f"{hold.kind} is vetoed on the {subject}, {causes[hold.kind]}. Release it first"
 
 
 def _still_ailing(state: TargetState) -> set[str]:
