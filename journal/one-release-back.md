@@ -82,8 +82,16 @@ So a change of state from the last 30 s was taken back, while the action that it
 | Make each such row unknown | Not built. It would withhold right actions for two minutes, and needs both folds to tell which rows differ |
 | **Count each scrape of that stretch as a reading, and a recording rule's as 15 s, as 0.9.0 did by default** | Chosen. The rows forget those intervals at the hand-over |
 
-Two things remain, both only for the last 30 s before the upgrade. An HA pair with no replica label and no interval counts twice there. And an exporter that 0.9.0 followed to a new address with no `up` leaves its old series firing, so its host may be drained again. Both were found by reading, and were not run.
-Declaring `scrape_interval_s` and sending `up` before the upgrade avoids them.
+Two bugs remain, both only for the last 30 s before the upgrade. Each was reproduced on a real 0.9.0 cluster, killed and restarted on this release, and has an expected failure in `tests/known_bugs/test_last_samples_of_0_9_0.py`.
+
+| bug | under 0.9.0 | after the upgrade | why it is open |
+|---|---|---|---|
+| **3280.** An HA pair has no replica label and no interval | Two bad scrapes left the host pending | Their four samples fired, and the host was drained a scrape early | Only the deleted inference tells that pair from one faster scraper, and a longer wait brings 3223 back |
+| **3281.** An exporter has moved, and sends no `up` | The host was clear, and undrained | The host is unknown. In one process it stayed so for ten minutes, and `lost` paged | Following every move in that fold is a few lines. But 0.9.0 followed none in a fleet with second exporters, where that could undrain a faulty host |
+
+We had guessed from the code that 3281 drains the host again. It does not: 0.9.0 followed a move only once the old series had ended or fallen silent, and such a series does not fire. A later fault at the new address still fires.
+A first run showed neither bug. Its undrains waited out their hold-down, which probably let a seal come between the samples and the kill.
+Declaring `scrape_interval_s` and sending `up` before the upgrade avoids both.
 
 **3220.** A placed row now keeps its cluster's mark in bits that 0.9.0 had freed. But 0.8.0 kept facts about the OTLP point there, and so does any row that a gateway cannot place, which an edit may yet place.
 So it needed no upgrade: declaring a signal while its batches were on their way did the same. `Frame._kinships_to_fold` now clears those bits in both kinds of row. Moving the mark was not possible, since no bit is free.
