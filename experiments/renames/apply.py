@@ -16,6 +16,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tempfile
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache
@@ -29,7 +30,7 @@ import wrapping
 from libcst.metadata import MetadataWrapper, QualifiedNameProvider, QualifiedNameSource
 
 HERE = Path(__file__).parent
-PYTHON, RUFF = ".venv/bin/python", ".venv/bin/ruff"
+PYTHON, RUFF, MYPY = ".venv/bin/python", ".venv/bin/ruff", ".venv/bin/mypy"
 FROZEN = Path("src/galewatch_compat/release_0_5_0")
 PLANTED_BUGS = Path("tests/simulation/planted_bugs.py")
 PLANTED = "__planted_"
@@ -49,7 +50,7 @@ modules = {}
 
 
 def run(*command, check=True):
-    environment = os.environ | {"PYTHONPATH": "src:.", "PYTHONDONTWRITEBYTECODE": "1"}
+    environment = os.environ | {"PYTHONPATH": "src:.", "MYPYPATH": "src:.", "PYTHONDONTWRITEBYTECODE": "1"}
     done = subprocess.run(command, capture_output=True, text=True, env=environment)
     if check and done.returncode:
         sys.exit(f"{' '.join(command)} failed:\n{done.stdout}{done.stderr}")
@@ -635,6 +636,20 @@ def compare_formats(before, after):
             problems.append(f"{place} was encoded as {shape}, and now as {now}")
 
 
+def unknown_names_in_tests():
+    """What mypy cannot find, by file. An expected failure, or a test that is not run, would hide a miss."""
+    options = "--config-file=", "--check-untyped-defs", "--ignore-missing-imports", "--explicit-package-bases"
+    with tempfile.TemporaryDirectory() as cache_folder:
+        said = run(MYPY, *options, f"--cache-dir={cache_folder}", "tests", "benchmarks", check=False)
+    if not re.search(r"\d+ source files", said):
+        sys.exit(f"mypy did not check the tests:\n{said}")
+    found = defaultdict(list)
+    for line in said.splitlines():
+        if re.search(r"\[(attr-defined|name-defined|call-arg|union-attr)\]", line):
+            found[moved_path(line.partition(":")[0])].append(line)
+    return found
+
+
 def main():
     if run("git", "status", "--porcelain"):
         sys.exit(__doc__)
@@ -653,6 +668,7 @@ def main():
     for place, shape in before["structs"].items():
         if not place.startswith(tables.NEVER_STORED):
             structs[with_moved_modules(place)] = shape
+    unknown_before = unknown_names_in_tests()
     plant()
     rename(move())
     edit()
@@ -665,6 +681,9 @@ def main():
     problems.extend(run(RUFF, "check", "--quiet", "--output-format", "concise", check=False).splitlines())
     stop_on_problems()
     compare_formats(before, read_formats())
+    for path, lines in unknown_names_in_tests().items():
+        if len(lines) > len(unknown_before[path]):
+            problems.extend([f"{path} has more unknown names than it had:", *lines])
     stop_on_problems()
     for old in tables.MOVES:  # Stale bytecode would keep an old package importable.
         shutil.rmtree(place_of(old), ignore_errors=True)

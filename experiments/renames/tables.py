@@ -295,6 +295,8 @@ OBSERVERS = (
     "evidence/|gate/|replica/|lab/(replay/|simulation/replicas)|benchmarks/(beliefs|replay)/"
     "|tests/(evidence|examples|formats|gate|gateway|ingest|known_bugs|memory|native|replay|replica|runbooks)/"
 )
+# The checker's `Scene` has a `seen` of its own.
+_HAS_OBSERVATIONS = r"(?s)\A(?!.*from tests\.check\.scene).*(\._?seen\b|seen: .?(Obs|Read)|\bseen=)"
 DEPLOYS = "evidence/deploys/|gate/upgrade/|tests/(evidence|memory|gate/deploys)/"
 
 WORDS = [
@@ -336,7 +338,7 @@ WORDS = [
     Word("post", "transport", r"gate/(gate\.py|crew/|dealer/)", whole=True),
     Word("referee", "subject_resolver", "ingest/", "subject resolver"),
     Word("ruling", "arbiter_reply", "gate/", "arbiter's reply"),
-    Word("seen", "observations", OBSERVERS, whole=True, beside=r"\._?seen\b|seen: .?(Obs|Read)|\bseen="),
+    Word("seen", "observations", OBSERVERS, whole=True, beside=_HAS_OBSERVATIONS),
     Word("shelf", "sealed_segments", "log/|lab/simulation/|tests/log/", "set of sealed segments"),
     Word("sluggishness", "slow_leader_detector", ANYWHERE),
     Word("stay", "instance_period", DEPLOYS, whole=True),
@@ -442,6 +444,9 @@ allowed_importers = ["galewatch_compat.release_0_5_0"]""",
         "FOLDER.parents[1]": "FOLDER.parents[2]",
         'split(".")[1:]': 'split(".")[2:]',
     },
+    "tests/discovery/test_frozen_source.py": {'"Follower"': '"SourceFollower"'},
+    "tests/discovery/test_resuming_watches.py": {'"Follower"': '"SourceFollower"'},
+    "tests/gate/test_page_keys.py": {'"Cause"': '"PageRequest"'},
     "tests/import_cycles.py": {
         '"galewatch.evidence.", "galewatch.gate."': (
             '"galewatch.evidence.", "galewatch.gate.", "galewatch_compat."'
