@@ -75,6 +75,45 @@ The property test of receivers had come to allow a number of incidents with one 
 Silent telemetry still pages when every kind is in shadow. One chaos run at a fiftieth of the fleet, with a restore, a lost majority and a restore by hand, broke no promise.
 The tests of the dead member, the take-over, the upgrade and `--name` each fail with their fix taken out.
 
+## Incidents that somebody else opened
+
+The tester also left three ways in which open incidents came to differ from standing pages.
+
+**A copy resolved its original's incidents (3187).** Resuming a copy was taken as leave to resolve what it had inherited. But two stories give the same log, folders and orders:
+
+1. The cluster was moved or restored by hand, and the original is gone. Its incidents should end with their causes.
+2. The folders were copied to try something, and the original still runs. Its incidents must stay open.
+
+So a generation that no operator declared now holds back. It resolves only its own episodes, and its page names what settles the question: `recover --take-over`. `Controls.is_from_before_a_copy` is the rule. An incident that stays open costs a click, and one that is wrongly closed hides a fault.
+
+| option | verdict |
+|---|---|
+| Hold back only if the addresses changed | Not built. A copy on another network may keep its addresses |
+| Treat the copy as a drill | Not built. A real move would lose its pager |
+| Open the standing pages again under the copy's generation | Not built. It pages people twice, and a move's old incidents stay open all the same |
+| **Keep the inherited episodes, and never resolve them** | Chosen. After a restore by hand, a person now resolves them |
+
+The gate was only half of it. Each executor's file of traces is copied too, and a copied machine resolved its original's troubles 30 s after it started, with no resume. Traces now name their machine's address.
+With both fixed, the tests in virtual time passed, and the one on real processes failed. The original had been killed before it logged a delivery, so the copy sent that page again, saw it end a second later, and corrected its own message with a resolve. Executors now hold back their corrections of inherited episodes too.
+
+**A trouble's incident outlived its machine (3185).** A trouble cannot be paged through the log, which may be the trouble. But it can be noted there afterwards, and now is, in `Paged`. The gate lists to each executor its own machine's incidents, and those of machines that have left. The executor reports those that it does not have, and they become leftovers. That one rule covers removal, replacement, a wiped disk and a new address.
+
+- A record that held a machine's whole set would be simpler, but a late copy of it would close an incident that stands. So records say what was opened and what has ended.
+- Silence is not taken for an end: a dead machine's disk is still full.
+- A member that is replacing another runs before it is enlisted, and would have been taken for one that had left. It notes nothing until then.
+- Removing a machine that held no group woke no executor. A change to the list of machines now does.
+
+It costs two records for each trouble, and the four repeated resolves that other incidents have.
+
+**An incident of lost history stays open (3186).** No code can know of it. These two stories give `recover` the same backup:
+
+1. After the backup, nothing happened until the disks were lost.
+2. After the backup, a host failed, its incident was opened, the disks were lost, and the host healed.
+
+PagerDuty's Events API resolves by exact key and lists nothing. The key holds the page's own key, which may name any target, and its number, so it cannot be guessed either. `recover` now lists these incidents among what may be lost, and says what to do.
+
+`tests/executor/test_incidents_of_others.py` has the scenes in virtual time, and `tests/system/test_incidents_after_repairs.py` has a removal and a copy on real processes.
+
 ## Tests
 
 `tests/executor/test_incidents.py` has the property test: delays of up to 280 s, refusals, lost answers, edits, and senders that die with their disks. On 0.9.0, 5 of its 12 seeds fail, and with the repeats taken out, 9. Now all pass, as did 100 further seeds.
@@ -98,7 +137,8 @@ Each incident costs four more events at PagerDuty, and five more records in the 
 `tests/known_bugs/test_incidents_left_wrong.py` has an expected failure and a control for each of 3185 to 3188.
 
 - A trigger that is over an hour late stays open (3188). No wait is long enough for every delay.
-- Only its own machine knows of a trouble, so that incident stays open if the machine never returns (3185). So does one that was opened in history which a recovery lost (3186).
-- A folder that is copied to new addresses without `recover` has no operator's word. A move and a drill give the same input, and a move must resolve what it inherited, so it does once it is resumed (3187).
+- A trouble's incident stays open if its machine never reaches the log again after paging (the rest of 3185). The cluster sees the same as if the machine had died without paging.
+- So does an incident that was opened in history which a recovery lost (3186).
+- A machine that is copied to the same address resolves its original's troubles (the rest of 3187). It sees the same as after a restart. A copy that begins no generation, as from snapshots of whole machines, is in the same position with every incident.
 - An upgraded cluster keeps 538 until its Alertmanager receiver chooses `per_page`, or its route groups by `key` and `number`.
 - A drill tells its original's archive by the address as written. If it is given another path to the same folder, it writes there.

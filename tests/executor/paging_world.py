@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.actuators import credentials, lookups
 from galewatch.actuators.base import Outcome
@@ -40,6 +41,9 @@ class Executor:
         )
         self._settings = SimpleNamespace(pager="", receivers={}, console="https://console")
         self.is_cut_off, self.holds_groups, self.troubles, self._task = False, True, [], None
+
+    def move_to(self, host):
+        self._site.machine = replace(self._site.machine, host=host)
 
     def restart(self):
         self.kill()
@@ -83,6 +87,7 @@ class Executor:
     async def ask(self, _, wanted):
         gate = self._rig().gate
         roster = SimpleNamespace(placements={}, workers={}, groups_on=lambda _: ["g"] * self.holds_groups)
+        roster.machines = self._world.enlisted
         view = SimpleNamespace(memory=gate.memory, clock=gate.clock, live={}, groups=["g"], roster=roster)
         return await asyncio.sleep(0.05, Dispatcher(view).pages(wanted))
 
@@ -91,7 +96,7 @@ class World:
     def __init__(self, folder):
         self.folder, self.rig, self.logged, self._edits = folder, rig_with(protected=True), {}, 0
         self.executors = [Executor(self, zone) for zone in range(3)]
-        self.turns = list(self.executors)
+        self.turns, self.enlisted = list(self.executors), list(self.executors)
         self.open = set()
         """(host, routing key, dedup key) for an incident, and (host, labels as JSON) for an alert."""
         self.touched = set()

@@ -68,3 +68,17 @@ def test_a_member_stands_in_reserve_for_the_pages_of_its_workers():
     member, worker = (rig.dispatcher.pages(PagesWanted(name, 0)) for name in ("n2", "w1"))
     assert "failed drain_host h5" in [page.key for page in member.own]
     assert (member.is_reserve, worker.is_reserve) == (True, False)
+
+
+def test_executors_hear_of_the_incidents_of_a_removed_machine_that_held_no_group():
+    rig = Dispatching()
+    rig.record(records.Enlist([Machine("w0", "localhost", 1, 0, False)]))
+    incident = records.TroubleIncident("w0", "trouble disk_full w0", "receiver.duty", "", 0, 1)
+    rig.record(records.Paged(troubles_opened=[incident]))
+    rig.wait(2)
+    rig.dispatcher = Dispatcher(rig.gate.view)
+    first = rig.dispatcher.work(WorkWanted("n2", 0, []))
+    assert not rig.dispatcher.pages(PagesWanted("n2", 0)).troubles
+    rig.record(records.Enlist(without=["w0"]))
+    assert rig.dispatcher.work(WorkWanted("n2", first.index, [])).paged_index > first.paged_index
+    assert rig.dispatcher.pages(PagesWanted("n2", 0)).troubles == [incident]

@@ -120,7 +120,7 @@ def test_a_drill_touches_nothing_that_its_original_has_open_even_at_the_same_rec
 
 
 @pytest.mark.parametrize("is_receiver_edited", [False, True])
-def test_a_copy_resolves_an_inherited_incident_only_after_a_resume(is_receiver_edited):
+def test_a_take_over_resolves_an_inherited_incident_only_after_a_resume(is_receiver_edited):
     def to_resolve():
         listing = Dispatcher(rig.gate.view).pages(PagesWanted("n1", 0, keys))
         return {left.key.split()[0] for left in listing.leftovers.values() if left.due is not None}
@@ -130,7 +130,7 @@ def test_a_copy_resolves_an_inherited_incident_only_after_a_resume(is_receiver_e
     rig.fail("h5")
     rig.vote("drain_host", "h5")
     take(rig, "duty", [page.number for page in rig.pages.values()])
-    rig.record(records.NewGeneration(int(rig.time), "it was copied"))
+    rig.record(records.NewGeneration(int(rig.time), "it was recovered", purpose="take_over"))
     keys = list(rig.gate.memory.pages.listed)
     if is_receiver_edited:
         put(rig, "duty", type="pagerduty", url="http://copy")

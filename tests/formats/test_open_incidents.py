@@ -85,7 +85,7 @@ def test_a_resolve_that_was_owed_is_sent_once():
 
 def test_0_9_0_resolves_a_trouble_that_was_paged_before_its_machine_went_back(tmp_path):
     page = Page("trouble gate_down n1", "It waits for a hand-over.", 0, episode="7c37da7c/0/42")
-    (unresolved := Unresolved(tmp_path / "troubles", list))._write(
+    (unresolved := Unresolved(tmp_path / "troubles", "localhost:7100", list))._write(
         [saved := Saved("duty", "", page, True, True)]
     )
     assert unresolved.read([]) == [saved]

@@ -9,7 +9,9 @@ import pytest
 from galewatch.gate.state import pages as module
 from galewatch.gate.state.pages import Cause, Pages, PageState
 
-NO_RECEIVERS = SimpleNamespace(matching=lambda *_: set(), settings=dict, generation=int)
+NO_RECEIVERS = SimpleNamespace(
+    matching=lambda *_: set(), settings=dict, generation=int, is_from_before_a_copy=lambda _: False
+)
 
 
 class Book:

@@ -10,17 +10,18 @@ from tests.known_bugs.staging import given, with_control
 world = paging_world.world
 
 
-@with_control("returns", True, False, "3185: only its own machine knows of a trouble's incident")
-def test_3185_a_troubles_incident_ends_after_its_machine_is_replaced(world, returns):
+@with_control("is_cut_off", False, True, "3185: a machine that cannot reach the log tells it of no incident")
+def test_3185_a_troubles_incident_ends_after_its_machine_is_removed(world, is_cut_off):
     async def story():
         set_duty(world)
-        (machine := world.executors[2]).troubles = [Trouble("disk_full", "It is full.")]
+        await stay_faulty(world, [], 10)
+        machine = world.executors[2]
+        machine.is_cut_off, machine.troubles = is_cut_off, [Trouble("disk_full", "It is full.")]
         await stay_faulty(world, [], 30)
         given(world.open)
         machine.kill()
-        machine.troubles = []
-        if returns:
-            machine.restart()
+        world.enlisted.remove(machine)
+        world.executors[0].restart()
         await stay_faulty(world, [], 300)
 
     world.run(story())
@@ -47,14 +48,17 @@ def test_3186_an_incident_from_before_a_recovery_ends_with_its_cause(world, is_l
     assert not [incident for incident in world.incidents if incident[2].startswith("protected")]
 
 
-@with_control("purpose", "drill", None, "3187: nobody says whether a copied folder is a drill or a move")
-def test_3187_a_resumed_copy_leaves_its_originals_incident_open(world, purpose):
+@with_control("host", "copy", "localhost", "3187: a copy at the same address looks like a restart")
+def test_3187_a_copied_machine_leaves_its_originals_trouble_open(world, host):
     async def story():
         set_duty(world)
-        await stay_faulty(world, ["h0"], 30)
+        (machine := world.executors[2]).troubles = [Trouble("disk_full", "It is full.")]
+        await stay_faulty(world, [], 30)
         given(originals := set(world.open))
-        world.begin_drill(records.NewGeneration(paging_world.GENERATION, "copied", purpose=purpose))
-        world.rig.record(records.Stop(False))
+        world.rig.record(records.NewGeneration(paging_world.GENERATION, "copied"))
+        machine.troubles = []
+        machine.move_to(host)
+        machine.restart()
         await stay_faulty(world, [], 90)
         assert originals <= world.open
 

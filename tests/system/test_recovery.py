@@ -32,6 +32,7 @@ def test_two_disks_become_a_stopped_cluster_and_the_lost_majority_stands_down(tm
         assert not (new.folder / "recovered").exists()
         said = succeeds("recover", new.folder, *data, *nodes, "--take-over", typed="y\ny\n")
         assert "The log ends at position" in said and "May be lost" in said and "revoked" in said
+        assert "opened at PagerDuty since then stays open" in said
         try:
             asyncio.run(new.start_all())
             assert not (new.folder / "recovered").exists()

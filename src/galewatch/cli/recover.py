@@ -29,6 +29,8 @@ May be lost: whatever the cluster acknowledged after position {position}, of {wh
   - Evidence and decisions. Their positions and numbers will be used again.
   - The record of actions that ran. The fleet may have drains and throttles that nobody will undo.
   - Holds, modes, settings, policies, inventories, and new or revoked tokens.
+  - The record of pages. An incident that was opened at PagerDuty since then stays open: once you have
+    resumed, resolve by hand each one whose page `galewatch status` does not list.
 These folders do not show that any later entry was committed. Those that they hold are kept, but if
 their members were cut off, the others may have given the same positions to other entries.
 If these are the last disks of three members that were ready, and not backups, they lack nothing."""

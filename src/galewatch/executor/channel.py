@@ -26,7 +26,7 @@ from galewatch.executor.deliveries import UNLISTED_PATIENCE_S, Deliveries, Deliv
 from galewatch.executor.notices import NoticeQueue
 from galewatch.executor.traces import Trace, Traces
 from galewatch.gate import work
-from galewatch.gate.records import Taken, setting_digest
+from galewatch.gate.records import Taken, TroubleIncident, setting_digest
 from galewatch.gate.state.actions import number_of
 from galewatch.gate.state.leftovers import UNRECORDED, Episode
 from galewatch.trouble import Trouble
@@ -74,6 +74,7 @@ class Channel:
         self._unlogged: dict[Deliveries, list[Delivery]] = {}
         """What the gate takes for undelivered."""
         self._edited: int | None = None
+        self._copied_in: int | None = None
         self._standing: Mapping[Identity, Page] = {}
         self._standing_troubles: dict[Identity, Page] = {}
         self._shown_at, self._stale_since = -math.inf, math.inf
@@ -122,6 +123,10 @@ class Channel:
     def _name_of(self, episode: Episode) -> str:
         return "" if episode.generation == UNRECORDED else episode_name(self._site.cluster.id, *episode)
 
+    def _may_be_originals(self, page: Page) -> bool:
+        """A copy may send a page of the gate's that it inherited, but must not take that back."""
+        return self._copied_in is not None and _episode_of(page).generation < self._copied_in
+
     # The gate's pages and notices
 
     @property
@@ -159,6 +164,7 @@ class Channel:
             self._unlogged.setdefault(deliveries, []).append(delivery)
 
         name, standing, self._unlogged, self._leftover_pages = self.name, [], {}, {}
+        self._copied_in = listing.copied_in
         if (edit := listing.edits.get(name)) and edit.position != self._edited:
             self._edited = edit.position  # It may have been edited, and put back, between two listings.
             self._start_afresh(self._of_gate)
@@ -219,6 +225,16 @@ class Channel:
         receiver = parse(self.setting)
         return receiver.gets == "pages" and receiver.matches(_TROUBLE_LABELS)
 
+    def trouble_incidents(self) -> Iterator[TroubleIncident]:
+        """Yields each incident that this machine has opened here, or is opening, until it is resolved."""
+        pages = [trace.page for trace in self.traces if trace.is_trouble and trace.opens]
+        pages += self._standing_troubles.values() if self.gets_troubles else ()
+        for page in pages if self._keeps_incidents else ():
+            if page.episode:
+                yield TroubleIncident(
+                    self._site.machine.name, page.key, self.name, self.place, *_episode_of(page)
+                )
+
     def show_troubles(self, standing: list[Page], console: str, now: float, *, is_all: bool) -> None:
         """Only if that `is_all` of them is any other resolved."""
         pages = [self._labelled(page, _TROUBLE_LABELS, _link(console, 0)) for page in standing]
@@ -253,7 +269,8 @@ class Channel:
 
     async def _deliver(self, deliveries: Deliveries, delivery: Delivery, step: Step) -> None:
         page, call, refusal = self._message(deliveries, delivery), self._call_for(deliveries, step), None
-        if call and self.place:
+        is_originals = call == "resolve" and deliveries is self._of_gate and self._may_be_originals(page)
+        if call and self.place and not is_originals:
             is_trouble = deliveries is self._of_machine
             is_wanted = partial(deliveries.wants, delivery, step)
             refusal = await self._send(call, page, is_trouble, is_wanted)
@@ -279,6 +296,7 @@ class Channel:
         def is_wrong() -> bool:
             return not trace.is_corrected and trace.opens != self._stands(page, trace.is_trouble)
 
+        trace.is_corrected |= trace.opens and not trace.is_trouble and self._may_be_originals(page)
         refusal = await self._send("resolve" if trace.opens else "page", page, trace.is_trouble, is_wrong)
         trace.is_corrected |= bool(refusal and self._gives_up(refusal, trace.failures))
         self.traces.finish(trace, time.monotonic(), failed=bool(refusal))
@@ -357,6 +375,13 @@ class Channel:
             return []
         is_recent = now - self._failed_at <= FAILURE_COUNTS_S
         return [Trouble(self.name, f"The {self.name} takes nothing: {self._failure}")] * is_recent
+
+
+def _episode_of(page: Page) -> Episode:
+    if not page.episode:
+        return Episode(UNRECORDED, page.number)
+    _, generation, number = page.episode.rsplit("/", 2)
+    return Episode(int(generation), int(number))
 
 
 def _link(console: str, decision: int) -> str:

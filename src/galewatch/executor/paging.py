@@ -24,7 +24,7 @@ from galewatch.executor.traces import Trace
 from galewatch.executor.unresolved import Saved, Unresolved
 from galewatch.gate import work
 from galewatch.gate.client import GateClient
-from galewatch.gate.records import Paged
+from galewatch.gate.records import Paged, TroubleIncident
 from galewatch.log.client import LogClient
 from galewatch.trouble import Trouble
 from galewatch.wire.fanout import Fanout
@@ -53,7 +53,10 @@ class Paging:
         self.trouble_pages = troubles.TroublePages(
             site.machine.name, partial(episode_name, site.cluster.id, site.cluster.generation)
         )
-        self._unresolved = Unresolved(site.data / "troubles", self._traces)
+        address = f"{site.machine.host}:{site.machine.port}"
+        self._unresolved = Unresolved(site.data / "troubles", address, self._traces)
+        self._logged_troubles: set[TroubleIncident] = set()
+        self._is_enlisted = False
         self.paged_index = 0
         """When the gate's pages last changed."""
         self._listed_index = 0
@@ -116,9 +119,20 @@ class Paging:
         channels = self._channels()
         taken = {one.receiver: one for one in map(Channel.taken, channels) if one}
         leftovers = [id_ for channel in channels for id_ in channel.resolved_leftovers()]
-        if taken or leftovers:
+        incidents = {incident for channel in channels for incident in channel.trouble_incidents()}
+        # A machine that has yet to be enlisted would be taken for one that has left.
+        opened = sorted(incidents - self._logged_troubles) if self._is_enlisted else []
+        ended = sorted(filter(self._has_ended, self._logged_troubles - incidents))
+        if taken or leftovers or opened or ended:
             by_pager = taken.pop("pager", None)
-            await self._gates.append(Paged(by_pager.pages if by_pager else [], [*taken.values()], leftovers))
+            numbers = by_pager.pages if by_pager else []
+            await self._gates.append(Paged(numbers, [*taken.values()], leftovers, opened, ended))
+            self._logged_troubles = self._logged_troubles.union(opened).difference(ended)
+
+    def _has_ended(self, incident: TroubleIncident) -> bool:
+        """While its trouble stands, a receiver that is set again would get the same episode."""
+        episode = episode_name(self._site.cluster.id, incident.generation, incident.number)
+        return not self.trouble_pages.stands(incident.key, episode)
 
     def _has_settings_of(self, listing: work.Pages) -> bool:
         """Until this machine has heard of an edit, it would send the new place's pages to the old."""
@@ -137,6 +151,7 @@ class Paging:
             standing[destination] |= channel.show(listing, console, turn, asked)
         for channel, destination in destinations.items():
             channel.compare(standing[destination], asked)
+        self._logged_troubles, self._is_enlisted = set(listing.troubles), listing.is_enlisted
         self._listed_index = listing.index
         self._tell()
 

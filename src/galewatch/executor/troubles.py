@@ -46,6 +46,10 @@ class TroublePages:
     def told(self) -> Troubles:
         return Troubles(self._present, {key: w.machines for key, w in self._watched.items() if w.delivered})
 
+    def stands(self, key: str, episode: str) -> bool:
+        pages = (watched.page for watched in self._watched.values())
+        return any(page.identity == (key, episode) for page in pages if page)
+
     def delivered(self, page: Page) -> None:
         for watched in self._watched.values():
             own = watched.page

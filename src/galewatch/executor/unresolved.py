@@ -1,7 +1,8 @@
 """This machine's traces (see `traces.py`), kept on disk for the next executor.
 
 A trace is saved before its message is sent. The file has its room from the start and is written in place,
-since one of a machine's troubles is a full disk.
+since one of a machine's troubles is a full disk. Each trace names its machine's address, so that a copy of
+the folder at another address does not resolve what the original has open.
 """
 
 import asyncio
@@ -20,6 +21,8 @@ from galewatch.bell import Bell
 
 FILE_BYTES = 64 << 10
 SAVE_EVERY_S = 0.5
+_SAVED_AT = "saved at"
+"""The address is among a page's details, where 0.9.0 can read past it."""
 
 
 class Saved(NamedTuple):
@@ -30,19 +33,23 @@ class Saved(NamedTuple):
     is_trouble: bool
 
 
-def _as_written(saved: Saved) -> Saved:
+def _as_written(saved: Saved, address: str) -> Saved:
     """Puts the episode in the key too. If the machine goes back to 0.9.0, which knows no episodes, that then
     resolves the right incident."""
-    return saved._replace(page=replace(saved.page, key=saved.page.key + saved.page.key_suffix))
+    page = saved.page
+    details = page.details | {_SAVED_AT: address}
+    return saved._replace(page=replace(page, key=page.key + page.key_suffix, details=details))
 
 
 def _as_read(saved: Saved) -> Saved:
-    return saved._replace(page=replace(saved.page, key=saved.page.key.removesuffix(saved.page.key_suffix)))
+    page = saved.page
+    details = {name: text for name, text in page.details.items() if name != _SAVED_AT}
+    return saved._replace(page=replace(page, key=page.key.removesuffix(page.key_suffix), details=details))
 
 
 class Unresolved:
-    def __init__(self, path: Path, gather: Callable[[], list[Saved]]) -> None:
-        self._path, self._gather, self._bell = path, gather, Bell()
+    def __init__(self, path: Path, address: str, gather: Callable[[], list[Saved]]) -> None:
+        self._path, self._address, self._gather, self._bell = path, address, gather, Bell()
         self._asked = self._tried = 0
         """How many savings have been asked for, and how many of those a finished try has covered."""
         self._writing_since: float | None = None
@@ -53,7 +60,8 @@ class Unresolved:
         with contextlib.suppress(OSError, msgspec.DecodeError):
             found = msgspec.json.decode(self._path.read_bytes(), type=list[Saved] | dict[str, Page])
         if isinstance(found, list):
-            return list(map(_as_read, found))
+            here = self._address
+            return [_as_read(saved) for saved in found if saved.page.details.get(_SAVED_AT, here) == here]
         return [Saved(*place, page, True, True) for place in trouble_places for page in found.values()]
 
     async def keep_saving(self) -> NoReturn:
@@ -79,7 +87,8 @@ class Unresolved:
 
     def _write(self, traces: list[Saved]) -> None:
         with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-            data = msgspec.json.encode(list(map(_as_written, traces))).ljust(FILE_BYTES)
+            written = [_as_written(saved, self._address) for saved in traces]
+            data = msgspec.json.encode(written).ljust(FILE_BYTES)
             size = file.seek(0, os.SEEK_END)
             file.write(b" " * (len(data) - size))  # If there is no room to grow, what it holds stays whole.
             file.seek(0)

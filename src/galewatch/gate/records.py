@@ -217,12 +217,26 @@ class Taken(msgspec.Struct, frozen=True):
     """The position of its last edit, for a setting that was changed and put back."""
 
 
+class TroubleIncident(msgspec.Struct, frozen=True, order=True):
+    """An incident that a machine has opened at PagerDuty, for a trouble of its own."""
+
+    machine: str
+    key: str
+    receiver: str
+    place: str
+    generation: int
+    number: int
+
+
 class Paged(Tagged, frozen=True):
     numbers: list[int] = []
     """Of the pages that the pager has taken."""
     by_receivers: list[Taken] = []
     leftovers: list[int] = []
     """The ids of those whose resolves have been taken."""
+    troubles_opened: list[TroubleIncident] = []
+    troubles_ended: list[TroubleIncident] = []
+    """Their machine no longer has them, or has left the cluster."""
 
 
 class Warn(Tagged, frozen=True):

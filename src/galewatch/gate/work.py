@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.gate.records import SettingName, role_of
+from galewatch.gate.records import SettingName, TroubleIncident, role_of
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.leftovers import Leftover
 from galewatch.gate.state.page import Page
@@ -73,6 +73,11 @@ class Pages(msgspec.Struct, frozen=True):
     console: str | None = None
     edits: dict[SettingName, Edit] = {}
     leftovers: dict[int, Leftover] = {}
+    copied_in: int | None = None
+    """As in `Controls`."""
+    is_enlisted: bool = False
+    troubles: list[TroubleIncident] = []
+    """The logged incidents of this machine's troubles, and those of machines that have left the cluster."""
 
 
 WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)

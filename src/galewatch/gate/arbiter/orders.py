@@ -240,6 +240,15 @@ class Orders:
         if order.purpose == "drill":
             self._begin_drill()
             cause += ". It is a drill, so its actuators, pager, receivers and archive were unset"
+        elif order.purpose == "take_over":
+            controls.copied_in = None
+        else:
+            controls.copied_in = order.generation
+            if self._pages.has_incidents():
+                cause += (
+                    ". It may be a copy, so it resolves no earlier incident at PagerDuty. If it replaces the"
+                    " original, resolve those by hand, or run `galewatch recover --take-over`"
+                )
         self.stop_unasked(f"generation {order.generation}", cause)
 
     def _begin_drill(self) -> None:

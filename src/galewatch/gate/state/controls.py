@@ -77,6 +77,8 @@ class Controls(msgspec.Struct):
     """How many decisions there were when the generation began."""
     generation_at: int = 0
     """The position at which it began. Whoever saw only an earlier one does not know of the recovery."""
+    copied_in: int | None = None
+    """The latest generation that may have begun a copy, unless an operator has declared a take-over since."""
     former_members: tuple[Machine, ...] = ()
     """`NewGeneration.former_members` of the latest take-over that had any. A drill has none."""
     forgotten_members: tuple[str, ...] = ()
@@ -132,6 +134,10 @@ class Controls(msgspec.Struct):
     def stop(self) -> Stop | None:
         """The newest stop. No action is taken while there is one."""
         return self.stops[-1] if self.stops else None
+
+    def is_from_before_a_copy(self, generation: int) -> bool:
+        """What was opened then may be an original's, which still needs it, so it is never resolved."""
+        return self.copied_in is not None and generation < self.copied_in
 
     def setting(self, name: SettingName) -> str | None:
         return self.settings[name].value if name in self.settings else None

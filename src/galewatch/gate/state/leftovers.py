@@ -10,6 +10,9 @@ may lead to the same incident.
 PagerDuty opens an incident again for a trigger that arrives after its resolve, and the trigger's sender may
 be dead by then. So an incident's resolve is repeated for an hour. That can close no other incident, since an
 episode that has ended never stands again.
+
+A machine pages for its own troubles, and logs those incidents when it can. Each becomes a leftover once the
+machine no longer has it, or has left the cluster.
 """
 
 import heapq
@@ -21,6 +24,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.actuators.receivers.setting import parse
+from galewatch.gate.records import TroubleIncident
 from galewatch.gate.state.clock import Clock
 
 LEFTOVERS_MAX = 20_000
@@ -74,6 +78,21 @@ class Leftover(msgspec.Struct, frozen=True):
     """Its receiver's, at the time."""
     first_resolved: float | None = None
     """The steady time at which its first resolve was logged."""
+    logged_in: int | None = None
+    """For a trouble, the log's generation at the time. Its episode has that of the machine's folder."""
+
+    @property
+    def opened_in(self) -> int:
+        return self.opened.generation if self.logged_in is None else self.logged_in
+
+
+class LoggedTrouble(msgspec.Struct, frozen=True):
+    incident: TroubleIncident
+    generation: int
+
+
+def _name_of(incident: TroubleIncident) -> str:
+    return f"{incident.key}\n{incident.receiver}\n{incident.place}\n{incident.generation}/{incident.number}"
 
 
 class LeftoverState(msgspec.Struct):
@@ -84,6 +103,8 @@ class LeftoverState(msgspec.Struct):
     """The incidents that have been resolved, and whose next resolve is not listed yet."""
     repeated_at: float = 0.0
     """The steady time at which the last of those was listed."""
+    troubles: dict[str, LoggedTrouble] = {}
+    """The incidents that machines have open for their own troubles."""
 
 
 class Leftovers:
@@ -130,7 +151,19 @@ class Leftovers:
                 self._state.to_repeat[id_] = replace(left, due=later[0], first_resolved=first)
         return bool(resolved)
 
+    def note_troubles(
+        self, opened: Iterable[TroubleIncident], ended: Iterable[TroubleIncident], generation: int
+    ) -> None:
+        for incident in opened:
+            self._state.troubles.setdefault(_name_of(incident), LoggedTrouble(incident, generation))
+        for incident in ended:
+            if logged := self._state.troubles.pop(_name_of(incident), None):
+                at = Opened(incident.receiver, incident.place, incident.number, incident.generation)
+                time, due = self._clock.time, self._clock.steady
+                self.add(Leftover(incident.key, at, "", time, {}, due, logged_in=logged.generation))
+
     def forget_all(self) -> None:
+        self._state.troubles.clear()
         self._drop(self._state.by_id)
         self._state.to_repeat.clear()
 

@@ -30,6 +30,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.actuators.receivers.setting import Receiver, parse, place_of
+from galewatch.gate.records import TroubleIncident
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.leftovers import Episode, Leftover, Leftovers, LeftoverState
 from galewatch.gate.state.page import Labels, Page, holds_open, needing_incidents, opened_by
@@ -48,6 +49,7 @@ incident of its own waits no longer than this to be told."""
 
 class Router(Protocol):
     def generation(self) -> int: ...
+    def is_from_before_a_copy(self, generation: int) -> bool: ...
     def settings(self) -> dict[str, str]: ...
     def receivers(self, gets: str) -> dict[str, Receiver]: ...
     def matching(self, gets: str, each: Iterable[Labels]) -> set[str]: ...
@@ -303,6 +305,14 @@ class Pages:
     def resolved_leftovers(self, ids: list[int]) -> None:
         self.changed |= self._leftovers.note_resolved(ids)
 
+    def note_troubles(self, opened: list[TroubleIncident], ended: list[TroubleIncident]) -> None:
+        self._leftovers.note_troubles(opened, ended, self._router.generation())
+        self.changed |= bool(opened or ended)
+
+    def has_incidents(self) -> bool:
+        """Returns whether any receiver keeps incidents open until they are resolved."""
+        return any(receiver.keeps_incidents for receiver in self._router.receivers("pages").values())
+
     def disown(self) -> None:
         """Leaves all that has been sent so far to the cluster of which this one is a drill.
 
@@ -420,11 +430,11 @@ class Pages:
                 listed[key], self.changed = replace(page, summary=summary, details=details), True
             elif steady - page.steady >= _again_after_s(page, news[key]):
                 self._raise(news[key], page.repeats + 1)
-        for page in [page for page in listed.values() if page.delivered and steady - page.steady > KEPT_S]:
+        for page in [page for page in listed.values() if steady - page.steady > KEPT_S]:
             if page.resolved:
-                if not page.owed:
+                if page.is_taken_by_all or self._router.is_from_before_a_copy(page.generation):
                     self._put(page.key, None)
-            elif page.key not in self._givers and page.key not in self._overflowed:
+            elif page.delivered and page.key not in self._givers and page.key not in self._overflowed:
                 self._resolve(page.key)
         if (surplus := len(listed) - len(self._standing) - RESOLVED_MAX) > 0:
             resolved = (page for page in listed.values() if page.resolved)

@@ -15,6 +15,7 @@ from collections.abc import Collection, Iterable
 from itertools import islice
 
 import xxhash
+from msgspec.structs import replace
 
 from galewatch.gate.output import Output
 from galewatch.gate.records import role_of
@@ -36,7 +37,7 @@ class Dispatcher:
         self._view = view
         self._changes: deque[tuple[int, float, str, Act]] = deque()
         """Each after its entry's index and steady time, and its group."""
-        self._placement = view.roster.placements
+        self._placement, self._workers = view.roster.placements, view.roster.workers
         self._changes_from = self._paged_index = self.newest_index = view.clock.index
         self._due_at: dict[str, float] = {}
         """For each action that could be claimed or has been: from when the reserves are to know of it."""
@@ -57,9 +58,11 @@ class Dispatcher:
             len(self._changes) > ACT_CHANGES_KEPT or self._changes[0][1] + ACT_CHANGES_KEPT_S < now
         ):
             self._changes_from = self._changes.popleft()[0]
-        if output.paged:
-            self._paged_index = index
-        if output.acts or lasted or output.paged or output.ordered or self._changes_from == index:
+        # A machine that has left may have had incidents, which the others must now hear of.
+        before, self._workers = self._workers, self._view.roster.workers
+        if output.paged or (before is not self._workers and before.keys() != self._workers.keys()):
+            self._paged_index = self.newest_index = index
+        if output.acts or lasted or output.ordered or self._changes_from == index:
             self.newest_index = index
 
     def _newly_lasted(self, changed: Iterable[Act]) -> list[Act]:
@@ -124,17 +127,24 @@ class Dispatcher:
         def is_own(key: str) -> bool:
             return is_reserve or key in keys or bool(groups and self._group_of(key) in groups)
 
-        may_be_copy = controls.resumed_at < controls.generation_at
+        awaits_resume = controls.resumed_at < controls.generation_at
 
         def may_be_originals(generation: int) -> bool:
-            """Until a person resumes it, a copy must not resolve what its original may still need."""
-            return may_be_copy and generation != controls.generation
+            """A copy never resolves what it inherited, and a take-over does once a person has resumed it."""
+            is_inherited = generation != controls.generation
+            return (awaits_resume and is_inherited) or controls.is_from_before_a_copy(generation)
+
+        enlisted = {machine.name for machine in self._view.roster.machines}
+        pages = replace(pages, copied_in=controls.copied_in, is_enlisted=wanted.machine in enlisted)
+        for incident in (logged.incident for logged in state.leftovers.troubles.values()):
+            if incident.machine == wanted.machine or incident.machine not in enlisted:
+                pages.troubles.append(incident)
 
         for name, setting in controls.settings.items():
             if setting.value and role_of(name) in ("pager", "receiver"):
                 pages.edits[name] = Edit(state.edits.get(name, 0), setting.value)
         for id_, one in state.leftovers.by_id.items():
-            if is_own(one.key) and not may_be_originals(one.opened.generation):
+            if is_own(one.key) and not may_be_originals(one.opened_in):
                 pages.leftovers[id_] = one
         for page in state.listed.values():
             if page.resolved and may_be_originals(page.generation):

@@ -47,6 +47,7 @@ class Notices:
         """An executor's word of what has been delivered, pages too."""
         self._pages.delivered(paged.numbers)
         self._pages.resolved_leftovers(paged.leftovers)
+        self._pages.note_troubles(paged.troubles_opened, paged.troubles_ended)
         for one in paged.by_receivers:
             if one.setting == setting_digest(self._controls.setting(one.receiver)):
                 self._pages.taken(one.receiver, one.pages, one.edited)

@@ -37,6 +37,9 @@ class Routing:
     def generation(self) -> int:
         return self._controls.generation
 
+    def is_from_before_a_copy(self, generation: int) -> bool:
+        return self._controls.is_from_before_a_copy(generation)
+
     def settings(self) -> dict[str, str]:
         """Those of the pager, and of each receiver that gets pages."""
         return {
