@@ -24,7 +24,7 @@ def test_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delive
     async def scenario():
         machine, cluster = (
             Machine("n1", "localhost", 1, 0, True),
-            SimpleNamespace(id="c", name="", generation=0),
+            SimpleNamespace(id="c", name="", alertname=None, generation=0),
         )
         site = SimpleNamespace(machine=machine, folder=tmp_path, data=tmp_path, cluster=cluster)
         pages = paging.Paging(
