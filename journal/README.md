@@ -242,6 +242,9 @@ The families of bugs that 0.10.0 ended, each by one rule:
 | [Leaving alone what is not ours in Kubernetes](leaving-alone-in-kubernetes.md) | Look up what a template needs, and heed cordons, marks, heartbeats and the cluster's UID | Eight wrong or silent actions | More rights, a request for each call, and pools need a label |
 | [Queries, and whose series it is](queries-and-whose-series.md) | The fold keeps each series' clusters, and a host's sum counts its series | No action on another cluster's fault, and no recovery by a vanished disk | 6 to 14 ns a scraped row; a GET-only proxy no longer carries long queries |
 | [Teaching the checker the rules of 0.10.0](teaching-the-checker-the-rules-of-0-10-0.md) | Teach it from written rules, and trace each disagreement before changing either side | Eight disputed histories settled, and three faults of the gate found | 1,094 actions required for 1,099 on 81 histories. A run with a long backlog takes longer to judge |
+| [Files as people write them](files-as-people-write-them.md) | Refuse a repeated key, a padded rack and a respelt number | Nothing in an inventory or order is dropped in silence | 5 µs a patch |
+| [Living within a model's tokens and width](a-models-limits.md) | The default budget follows the fleet, and a machine orders its calls and narrows its window when the server jams | A model acts all hour, and a narrow one recovers from a storm | A higher default bill, and a storm's last needs wait longer |
+| [Plain names, and three packages](plain-names.md) | One script renames about 300 classes to the field's words, and moves the harness and the code for old releases into sibling packages | No two public classes of the product share a name. Digests, stored data and the API are unchanged | Earlier patches no longer apply, and `git blame` must skip one commit |
 
 Redesigns and checks that came of them:
 
