@@ -144,7 +144,24 @@ The review's own first bound on waiting outcomes crashed on nested variants, in 
 
 ### Counts on the final code
 
-The table follows once the gate is final.
+The gate of `c5eae758` made the same 81 histories again, and 32 with the new options. Each cell has the required actions, and then the violations.
+
+| Options | Histories | 0.9.0's checker | Before the review | After it |
+|---|--:|--:|--:|--:|
+| none | 41 | 465, 0 | 465, 0 | 465, 0 |
+| `rivals blinks` | 8 | 244, 1 | 244, 1 | 243, 0 |
+| `rivals instances labels` | 8 | 119, 1 | 119, 0 | 119, 0 |
+| `items instances undos` | 8 | 144, 4 | 141, 3 | 141, 0 |
+| `bare holds` | 8 | 82, 0 | 79, 0 | 79, 0 |
+| `meters` | 8 | 59, 0 | 59, 0 | 59, 0 |
+| Those 81 | 81 | 1,113, 6 | 1,107, 4 | 1,106, 0 |
+| `caps rivals instances labels` | 8 | | 120, 2 | 120, 0 |
+| `caps bare holds people` | 8 | | 69, 1 | 69, 0 |
+| `backlogs ladders` | 8 | | 70, 0 | 71, 0 |
+| `instances undated` | 8 | | 65, 0 | 65, 0 |
+
+The action that the review stopped requiring is blocked by a veto that a retraction restored after its host had been away (`rivals blinks` 0, bug 3242).
+The three that went from `items instances undos` are all in seed 5, where a budget now counts items. They were not traced singly.
 
 ### Slices
 
