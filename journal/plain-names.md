@@ -38,6 +38,7 @@ Entries in this journal from before that commit keep the old words. Only their p
 | Records, such as `Change`, `Request` and `Follow` | Their tags are stored, and a request's receipt holds its class's name |
 | The tags of eight Raft messages, and the stored fields `level` and `trials` | Each is pinned, as in `tag="Canvass"`, since 0.9.0 shares the log in mid-upgrade. Messages among one gate's own processes need no pins |
 | `crew` for a machine's workers, `bulletin` between workers, `portrait` and `upheaval` | Each is a field of a record or of a call between machines. A pin at each would have cost more than the word |
+| `kinship` | Checkpoints store it as a column's name |
 | Look-alike, order, seal, mark, trouble and set aside | The manual and the pages use them |
 | Dealer, commons, shard and decider | The next design is written in these words |
 | `one` and `its` | Only a reader can tell what each of about 1,800 such variables holds |
@@ -50,14 +51,28 @@ Entries in this journal from before that commit keep the old words. Only their p
 - **Replacing words in the text** serves for `Foreman`, and not for `Answer` or `Table`. So LibCST resolves each class through the file's imports. Rope was not tried, since it renames one name at a time and this change has over 300.
 - **Variables cannot be resolved in that way,** because tests have no types. Each word has a pattern of paths instead. The first patterns missed helpers that one test imports from another, and `gate.shard.seen` in an executor's test. Now an imported name follows the module that defines it, and an attribute of `gate` or `shard` follows the gate.
 - **They also reached too far.** A test of 0.4.0 reads `seen` from the frozen release's gate, which keeps its names. And a guard that skipped the frozen release by `0_5_0` also skipped every test with that number in its name.
-- **mypy found those three,** when it was run on the tests before and after, with `--check-untyped-defs`, and the two lists of unknown attributes were compared. That takes a minute, and covers the tests of real processes too.
+- **mypy found those three,** when it was run on the tests before and after, with `--check-untyped-defs`, and the two lists of unknown attributes were compared. That covers the tests of real processes too.
+- **An expected failure hid a fourth.** The checker's `Scene` has a `seen` of its own, which was renamed in one known bug's test, and that test failed as expected. mypy found it too, so the script now makes that comparison itself.
+- **Renaming `kinship` changed stored data, and no test in process noticed.** It is a column of NumPy's and C's records, and I guessed that only the columns' bytes are stored. A checkpoint also stores their names. Digests and decisions stayed the same, and only the comparison of checkpoints' bytes showed it. So the word stays, and the script changes no string that is only a word.
 - **Planted bugs are patches to the source's text,** and the formatter moves line breaks when names grow. So the script plants each bug in a copy, renames the copy with the rest, and takes the patch from the difference. It then checks that each patch gives the same syntax tree as its copy.
 - **`ruff format` does not break docstrings, comments or strings,** so the script refills those that have grown too long.
 - **A word in prose may be a verb.** "A gate that starts outlines its world" became "inventory summaries its world". So words like `fall`, `stay` and `force` change only in code.
 
 ## The proof
 
-The script compares tags and encoded fields before and after.
+The script stops if a table's entry matches nothing, if a new name is taken, or if a test gains a name that mypy cannot find. It also compares the tags and encoded fields of every struct, dataclass and enum, the OpenAPI description and the policy's schema.
+These checks were made on copies of the repository, before and after the script:
+
+| check | result |
+|---|---|
+| 16 stored logs, of 27,680 passes and 532 decisions, each folded whole and in two shards | The same digests, rows, decisions and checkpoint bytes |
+| Seed 0 of the simulator's `log`, `system`, `upgrades` and `restores` | The same fingerprints |
+| 11,771 tests in process, once | Four failed because two discovery tests and the test of page keys hold a class's name in a string. The script now edits those. A fifth failed before the renames too |
+| The folders of 0.5.0 and 0.9.0, on real processes | They open |
+| 78 planted bugs | All fit, and 13 have new text. They were not hunted again |
+| A wheel, installed apart | `galewatch bench ordinary --scale 0.02 --duration 10` keeps its promises |
+
+The script takes about three minutes on four cores, and changes 1,200 files.
 
 ## The cost
 
