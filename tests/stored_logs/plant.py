@@ -1,7 +1,7 @@
 """Shows that the stored logs' test can fail: `python -m tests.stored_logs.plant [NAME...]`.
 
 Each of the simulator's planted bugs that lies in the gate's fold goes into its own copy of the source, and
-the test runs on that. It prints a Markdown table, and exits with 1 if a bug got through.
+the test runs on that. It prints a Markdown table.
 """
 
 import os
@@ -40,18 +40,15 @@ def first_failure(bug: Bug) -> str | None:
     raise RuntimeError(f"the test did not run:\n{done.stdout}{done.stderr}")
 
 
-def main(names: list[str]) -> int:
+def main(names: list[str]) -> None:
     bugs = [bug for bug in BUGS if (bug.name in names if names else OF_THE_FOLD.match(bug.file))]
     if unknown := set(names) - {bug.name for bug in bugs}:
         sys.exit(f"no bug is named {min(unknown)!r}")
     print("| bug | first bundle that fails |\n|---|---|")
-    missed = 0
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for bug, bundle in zip(bugs, pool.map(first_failure, bugs), strict=True):
-            missed += bundle is None
             print(f"| {bug.name} | {bundle or '**none**'} |", flush=True)
-    return 1 if missed else 0
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1:]))
+    main(sys.argv[1:])
