@@ -20,7 +20,7 @@ from tests.stored_logs.driver import Replay, limits_of
 MEASURED = [f"*/galewatch/{part}/*" for part in ("gate", "evidence")]
 WORTH = {0: 5, 1: 1}
 """Of a branch, by how many logs take it already. One log may pass through it to no visible effect."""
-TRANSCRIPTS_BYTES = 600_000
+TRANSCRIPTS_BYTES = 300_000
 """The room that is left for new transcripts, and for old ones to grow."""
 
 

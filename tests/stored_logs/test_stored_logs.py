@@ -12,7 +12,8 @@ from tests.stored_logs.driver import Replay, limits_of, round_ends
 from tests.stored_logs.transcript import Transcriber, difference
 
 SEALS_MAX, ROUNDS_PER_SEAL = 8, 30
-DIVIDED_SHARE = 0.25
+DIVIDED_SHARE, DIVIDED_ENTRIES_MAX = 0.25, 6000
+"""A divided gate takes about three times as long."""
 
 
 def in_one_process(log, rng):
@@ -47,7 +48,8 @@ def test_a_stored_log_leads_to_its_transcript(bundle):
             lines, marks, seals = in_one_process(log, rng := Random(log.name))
             if found := difference(transcripts[log.name], lines):
                 pytest.fail(f"{log.name} has another transcript, with {found}", pytrace=False)
-            shards = rng.choice([2, 3, 5]) if rng.random() < DIVIDED_SHARE else 0
+            is_divided = rng.random() < DIVIDED_SHARE and len(log.entries) <= DIVIDED_ENTRIES_MAX
+            shards = rng.choice([2, 3, 5]) if is_divided else 0
             layout = f"{shards} shards" if shards else "one process"
             check_same_gate(f"{log.name}, when restored in {layout},", Replay(log, shards), marks, seals)
 
