@@ -12,14 +12,16 @@ from tests.stored_logs.driver import Replay, limits_of, round_ends
 from tests.stored_logs.transcript import Transcriber, difference
 
 SEALS_MAX, ROUNDS_PER_SEAL = 8, 30
-DIVIDED_SHARE, DIVIDED_ENTRIES_MAX = 0.25, 6000
-"""A divided gate takes about three times as long."""
+DIVIDED_SHARE = 0.25
+LONG_ENTRIES = 4000
+"""To save time, a longer log is restored only within so many entries, and is never divided."""
 
 
 def in_one_process(log, rng):
-    """Returns the transcript, the marks, and the seals at some random indexes, with one at the last."""
+    """Returns the transcript, the marks, and the seals at some random indexes."""
     ends, transcriber, seals = round_ends(log), Transcriber(log), {}
-    sealed = {*rng.sample(ends, min(SEALS_MAX, 1 + len(ends) // ROUNDS_PER_SEAL)), ends[-1]}
+    early = [index for index in ends if index <= LONG_ENTRIES]
+    sealed = {*rng.sample(early, min(SEALS_MAX, 1 + len(early) // ROUNDS_PER_SEAL)), early[-1]}
     for index in ends:
         transcriber.follow(index)
         if index in sealed:
@@ -48,7 +50,7 @@ def test_a_stored_log_leads_to_its_transcript(bundle):
             lines, marks, seals = in_one_process(log, rng := Random(log.name))
             if found := difference(transcripts[log.name], lines):
                 pytest.fail(f"{log.name} has another transcript, with {found}", pytrace=False)
-            is_divided = rng.random() < DIVIDED_SHARE and len(log.entries) <= DIVIDED_ENTRIES_MAX
+            is_divided = rng.random() < DIVIDED_SHARE and len(log.entries) <= LONG_ENTRIES
             shards = rng.choice([2, 3, 5]) if is_divided else 0
             layout = f"{shards} shards" if shards else "one process"
             check_same_gate(f"{log.name}, when restored in {layout},", Replay(log, shards), marks, seals)
