@@ -9,7 +9,8 @@ from galewatch.evidence.conditions.heirs import condition_of
 from galewatch.gate.gate import Gate
 from galewatch.gate.upgrade.from_0_9.heirs import add_tables_for_heirs
 from galewatch.policy.parse import default_policy_text
-from tests.gate.deploys.test_replaced_in_turn import deleting_pods, on_v2, swap
+from tests.gate.deploys.test_replaced_in_turn import V1, deleting_pods, on_v2, paged, swap
+from tests.gate.pods import Web
 from tests.gate.rig import refolded
 
 
@@ -81,6 +82,23 @@ def test_an_edit_that_brings_the_other_kind_leaves_the_heir_to_the_rollback():
     assert web.proposed == ("v2", "v1")
 
 
+@pytest.mark.parametrize("condition", ["pod_errors", "service_errors"])
+def test_the_heirs_count_in_the_verdict_on_their_version(condition):
+    web = Web(4, old := V1[:3], reading(condition))
+    web.scrape(old)
+    web.wait(1000)
+    web.scrape(bad=old)
+    web.scrape(old, times=2)
+    web.scrape(bad=old, times=1)
+    new = [{"id": f"{name}1", "host": f"h{place}"} for place, name in enumerate(old[:2])]
+    unready = {"id": V1[3], "host": "h3", "ready": False}
+    web.patch(updates=[{"service": "web", "remove": old[:2], "instances": [*new, unready]}])
+    web.scrape(names := [*(one["id"] for one in new), old[2]], times=1)
+    web.deploy("v2")
+    web.scrape(bad=names, times=10)
+    assert (web.proposed, paged(web)) == (None, [])  # It is known to have failed before the deploy.
+
+
 def test_the_upgrade_gives_the_second_table_the_samples_that_0_9_0_stored():
     web, names = on_v2(2, reading("service_errors"))
     web.scrape(bad=names, times=2)
@@ -94,14 +112,17 @@ def test_the_upgrade_gives_the_second_table_the_samples_that_0_9_0_stored():
     assert web.proposed == ("v2", "v1")
 
 
+@pytest.mark.parametrize("redeploys", [False, True])
 @pytest.mark.parametrize("seed", range(30))
-def test_sharing_a_condition_changes_nothing_for_either_kind(seed):
+def test_sharing_a_condition_changes_nothing_for_either_kind(seed, redeploys):
     def play(condition):
         draw, seen = random.Random(seed), []
-        target, has_version = draw.choice(["instance", "host"]), draw.random() < 0.7
+        target, has_version = draw.choice(["instance", "host"]), draw.random() < 0.7 and not redeploys
         web, names = on_v2(draw.choice([2, 3, 6]), reading(condition, target))
         is_bad = [False] * len(names)
-        for _ in range(30):
+        for turn in range(30):
+            if redeploys and draw.random() < 0.15:
+                web.deploy(f"v{turn + 3}")
             is_bad = [draw.random() < (0.9 if was_bad else 0.3) for was_bad in is_bad]
             bad = [name for name, fails in zip(names, is_bad, strict=True) if fails]
             web.scrape([name for name in names if name not in bad], bad, times=1)

@@ -219,7 +219,14 @@ class Tables:
 
     def read_by(self, action: Action, condition: str) -> str:
         """Returns the name under which an action reads a condition, since a rollback must see its heirs."""
-        return self._second_tables.get(condition, condition) if action.reverts_deploy_within_s else condition
+        return self.name_with_heirs(condition) if action.reverts_deploy_within_s else condition
+
+    def name_with_heirs(self, condition: str) -> str:
+        """Returns the name under which rollbacks, and the verdicts on versions, read a condition."""
+        return self._second_tables.get(condition, condition)
+
+    def with_heirs(self, condition: str) -> Table:
+        return self.by_condition[self.name_with_heirs(condition)]
 
     def near(self, condition: str, slots: Integers, state: int, run_min: int) -> Integers:
         """As `Table.near`, of all its members' rows."""

@@ -100,7 +100,7 @@ def has_fired_since(since: Moment, service: str, ledger: Ledger, seen: Readings,
             return True
         tables = seen.tables
         if changed_at > position and _show_firing(
-            ts, traces_of(tables.by_condition[name], tables.slots_of(series)).values()
+            ts, traces_of(tables.with_heirs(name), tables.slots_of(series)).values()
         ):
             return True
     return False

@@ -407,10 +407,11 @@ class Rollouts:
         count, firing_count = rollout.cut_short, rollout.cut_short_firing
         were_bad, were_firing = dict[int, bool](), set[int]()
         for name, table, signal in self._deploys.pasts.judged["instance"] if left else ():
+            readings = self._seen.pods_of_each(
+                self._series(signal, left), self._seen.tables.name_with_heirs(name)
+            )
             fired = []
-            for slot, pods in zip(
-                left, self._seen.pods_of_each(self._series(signal, left), name), strict=True
-            ):
+            for slot, pods in zip(left, readings, strict=True):
                 for pod in filter(_has_spoken, pods):
                     if pod.fired_ts == math.inf or pod.toward is CLEAR:
                         were_bad[slot] = were_bad.get(slot, False) or pod.toward is FIRING

@@ -38,7 +38,7 @@ class Pasts:
         self._others: dict[Subject, list[Table]] = {"instance": [], "service": []}
         for signal, tables in seen.tables.by_signal.items():
             if (of := seen.world.policy.signals[signal].of) in self.judged:
-                its = [(name, table, signal) for name, table in tables.items() if name in symptoms]
+                its = [(name, seen.tables.with_heirs(name), signal) for name in tables if name in symptoms]
                 self.judged[of] += its
                 self._others[of] += () if its else (seen.tables.any_of(signal),)
 

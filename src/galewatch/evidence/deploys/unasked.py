@@ -50,7 +50,7 @@ class Unasked:
             return math.inf
         tables, signal = self._tables, self._new.conditions[name].signal
         slots = tables.slots_of(tables.world.series_about(signal, "service", service)).tolist()
-        traces = (one for its in traces_at(tables.by_condition[name], slots) for one in its)
+        traces = (one for its in traces_at(tables.with_heirs(name), slots) for one in its)
         return min((one.stretches[0].first for one in traces if one.stretches), default=math.inf)
 
     def _blur(self, name: str, labels: Mapping[str, str]) -> Blur:
