@@ -136,8 +136,8 @@ The other looser changes follow from accepted rules: on vetoes, on shadows that 
 | 3242 | 4 `caps rivals instances labels` | The checker forgot an ended veto when its host left, though a retraction restores it |
 | 3243 | 7, the same | The checker. An action whose veto is restored while it runs is aborted, so its outcome may be `unknown`. **Looser** |
 | | 17 `backlogs ladders` | The checker, in its new check of `behind`. A sample with no value that comes in time ends the wait, as the manual says of any sample. **Looser** on actions, which it then requires |
-| 3250 | 4 `items instances undos` | The checker did not know that a rollback now counts successors on a condition that a kind for instances reads. It folds that condition twice. **It allows** those rollbacks, does not require them, and still forbids the other kind |
-| 3252 | 2 `items undos instances`, over 250 s | Not settled, and it has no test. With such successors counted for sure, the old version was failing, and the gate still went back to it, after an edit of the policy. The gate may be wrong. The checker allows either answer, as it did before the review |
+| 3250 | 4 `items instances undos` | The checker did not know that a rollback now counts successors on a condition that a kind for instances reads. It folds that condition twice. **It allows and requires** those rollbacks, and still forbids the other kind |
+| 3252 | 2 `items undos instances`, over 250 s | The gate. With such successors counted for sure, the old version was failing, and the gate still went back to it. [Its verdicts read the table with no heirs](the-true-rollback-or-none.md#heirs-on-a-shared-condition-2570-and-3120). The checker was loosened for a few minutes to allow either answer, which would have hidden a wrong rollback |
 | 3251 | 13 `items instances undos rivals` | Not settled, and 0.9.0's checker objects too. An item's failing instance has left, its successor is well, and a newcomer has had no whole run. The gate's outcome is `unknown`, and the checker wants `helped`. The manual does not say |
 
 All but the last have a scripted test. Nobody else has reviewed the three changes in bold. The checker also learnt the pages `behind` and `two_clusters`, that a host of two clusters gets no action, and discovered intervals.

@@ -86,6 +86,10 @@ A second table was also forced on every rollback, under 3,191 tests of deploys, 
 **Cost.** Only a policy that shares the condition pays. Its signal's samples take 104 to 106 ns to apply, against 66 to 73 ns (15,000 healthy series in one process, three runs each, load average 89). Each series has one more row of 520 bytes.
 A kind for services that is no rollback still sees no heirs on a shared condition.
 
+**Bug 3252.** At first only the rollback's premise read the second table. The verdicts on earlier versions still read the first, so a version whose failing instances had been replaced could pass for well, and be rolled back to.
+A random history showed it once the checker counted such heirs for sure. The test that compares a shared condition with a copy of it had missed it, because it made no second deploy, and so never asked for a verdict.
+Every reader of a rollback's traces now calls `Tables.with_heirs`. With further deploys, 5 of that test's 30 seeds fail without the fix, and 300 seeds pass with it. It was never released, and no independent tester has seen the fix.
+
 ### Narrow services (3121)
 
 A model-run tester asked whether six in a row can leave a bad deploy with no page. It could. Here every pod fails after some minutes, the pods are staggered, and each is replaced a scrape after it fires. Scrapes are 15 s apart.

@@ -321,7 +321,6 @@ class Evidence:
         One that joins with no version of its own runs what the service does after the change.
         It is left open which succeeds, if several join, whether that counts against its new host,
         how long it lasts if a run is not three samples, and whether it is if the version changes too.
-        On a condition that a kind for instances reads, it is always left open.
         """
         policy, running = self.epoch.policy, self.versions(service).latest.version
         (name, condition), kinds = named, policy.actions.values()
@@ -341,7 +340,7 @@ class Evidence:
                     len(heirs) <= len(folds)
                     and condition.samples == 3
                     and condition.is_plain
-                    and not (is_of_hosts or isinstance(condition, _WithHeirs))
+                    and not is_of_hosts
                 )
                 if not (is_plain and keeps_version) or fold.possible != State.FIRING or len(gone[fold]) > 1:
                     heir.doubt(State.CLEAR | State.FIRING, position)
