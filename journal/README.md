@@ -245,6 +245,7 @@ The families of bugs that 0.10.0 ended, each by one rule:
 | [Files as people write them](files-as-people-write-them.md) | Refuse a repeated key, a padded rack and a respelt number | Nothing in an inventory or order is dropped in silence | 5 µs a patch |
 | [Living within a model's tokens and width](a-models-limits.md) | The default budget follows the fleet, and a machine orders its calls and narrows its window when the server jams | A model acts all hour, and a narrow one recovers from a storm | A higher default bill, and a storm's last needs wait longer |
 | [Plain names, and three packages](plain-names.md) | One script renames about 300 classes to the field's words, and moves the harness and the code for old releases into sibling packages | No two public classes of the product share a name. Digests, stored data and the API are unchanged | Earlier patches no longer apply, and `git blame` must skip one commit |
+| [Stored logs](stored-logs.md) | Keep logs' entries, with transcripts of their decisions, actions and pages in the API's terms | A baseline for the gate's redesign: 373 logs take 94% of the arbiter's branches, and expose 36 of 37 planted bugs | 3.5 MB, and 125 CPU-seconds of tests |
 
 Redesigns and checks that came of them:
 
