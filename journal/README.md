@@ -264,6 +264,7 @@ Redesigns and checks that came of them:
 - [Testing the second round of fixes](testing-second-round-of-fixes.md)
 - [Testing the fixes of evictions, scales, rates and corrected clocks](testing-evictions-scales-and-rates.md)
 - [What the fixes of 0.9.0 cost](cost-of-the-fixes-of-0.9.0.md)
+- [What the fixes of 0.10.0 cost, and what they were checked against](cost-of-the-fixes-of-0.10.0.md)
 - [Testing clients, discovery and models](testing-clients-and-connectors.md)
 - [One guard for evictions](one-guard-for-evictions.md)
 - [Testing the fixes of ladders, vetoes and budgets](testing-ladders-vetoes-and-budgets.md)

@@ -75,7 +75,7 @@ If a kind for instances or hosts read the rollback's condition, a successor inhe
 | A second table for the condition | Built. It was first rejected, because about 70 places go through a signal's tables |
 
 That count misled. Nearly all of those places do the same to each table, which is just what a second one needs. Few look a table's name up in the policy, and a rollback reads through its census.
-The first table keeps the condition's name and has no heirs. The other way round, a reader that was overlooked would evict a healthy pod. This way it only behaves as in 0.9.0, as verdicts on earlier versions still do.
+The first table keeps the condition's name and has no heirs. The other way round, a reader that was overlooked would evict a healthy pod. This way it only behaves as in 0.9.0.
 The upgrade starts the second table as a copy of the first.
 
 Its test found 3120, a wrong action. An edit that *brought* the other kind left the heirs that the table already had, so that kind's premise held for a pod, or its host, with no sample of its own. Such an edit now leaves each heir with only its own samples.
@@ -86,9 +86,9 @@ A second table was also forced on every rollback, under 3,191 tests of deploys, 
 **Cost.** Only a policy that shares the condition pays. Its signal's samples take 104 to 106 ns to apply, against 66 to 73 ns (15,000 healthy series in one process, three runs each, load average 89). Each series has one more row of 520 bytes.
 A kind for services that is no rollback still sees no heirs on a shared condition.
 
-**Bug 3252.** At first only the rollback's premise read the second table. The verdicts on earlier versions still read the first, so a version whose failing instances had been replaced could pass for well, and be rolled back to.
+**Bug 3252.** At first only the rollback's premise read the second table. The verdicts on earlier versions were left on the first, as in 0.9.0, so a version whose failing instances had been replaced could pass for well, and be rolled back to.
 A random history showed it once the checker counted such heirs for sure. The test that compares a shared condition with a copy of it had missed it, because it made no second deploy, and so never asked for a verdict.
-Every reader of a rollback's traces now calls `Tables.with_heirs`. With further deploys, 5 of that test's 30 seeds fail without the fix, and 300 seeds pass with it. It was never released, and no independent tester has seen the fix.
+Every reader of a rollback's traces now calls `Tables.with_heirs`. With further deploys, 5 of that test's 30 seeds fail without the fix, and 300 seeds pass with it. No independent tester has seen the fix.
 
 ### Narrow services (3121)
 
