@@ -15,7 +15,20 @@
 | p99 on fast series, s | 2.94, 5.06, 3.29 | 4.08, 2.32, 6.18 |
 | CPU-seconds for a million events | 19.9 to 21.9 | 18.5 to 20.5 |
 
-No difference is larger than that between two runs of one commit. So the fixes gained no speed, and cost none that three runs can show. A machine took about 1.0 GB.
+After the last fix, the same was run with seeds 10301 to 10303.
+
+| | 0.9.0, `7a7ddac6` | with all the fixes, `e06ed8fb` |
+|---|---|---|
+| Promises | Kept | Kept |
+| Missed; look-alikes acted on | 0 of 6,731; 0 of 249 | 0 of 6,756; 0 of 249 |
+| Time to decision, p50, s | 1.21, 1.48, 1.47 | 1.12, 1.14, 1.13 |
+| p99, s | 3.05, 3.57, 3.66 | 3.38, 3.12, 3.29 |
+| p99 on fast series, s | 2.95, 2.80, 3.65 | 2.74, 2.75, 4.35 |
+| Acknowledgement, p99, ms | 109, 88, 131 | 95, 139, 92 |
+| CPU-seconds for a million events | 20.9, 20.4, 21.4 | 20.6, 17.0, 19.4 |
+| Gauge, ms | 55, 55, 96 | 56, 58, 54 |
+
+The median and the CPU are a little lower in most pairs, but the ranges overlap, and 0.9.0's last run had a slow host. So no gain is claimed, and the fixes cost nothing that these runs can show. A machine took about 1.0 GB.
 
 `benchmarks/causes.py` missed 37 of 1,095 both before and after, with as many wrong actions.
 
