@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-BUILT_FROM := pyproject.toml setup.py constraints.txt $(wildcard src/*/native/*.[ch])
+BUILT_FROM := pyproject.toml setup.py constraints.txt $(wildcard src/*/native/*.[ch] src/*/*/native/*.[ch])
 # An editable install has no bytecode. Where Python may not write any, each process would compile its own.
 COMPILE := $(BIN)/python -m compileall -q src
 QUICK_TESTS := $(BIN)/pytest -q --quick --dist worksteal -n logical

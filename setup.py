@@ -8,7 +8,7 @@ from pathlib import Path
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
-PACKAGES = "galewatch", "galewatch_0_5_0"
+PACKAGES = "galewatch", "galewatch_compat.release_0_5_0"
 # Every machine must compute the same bits: no fused arithmetic, and nothing particular to this processor.
 FLAGS = [
     "-std=c11",
@@ -25,7 +25,7 @@ FLAGS = [
 
 
 def library(package: str) -> Extension:
-    folder = Path("src", package, "native")
+    folder = Path("src", *package.split("."), "native")
     checksum = runpy.run_path(str(folder / "sources.py"))["checksum"]()
     sources = sorted(map(str, folder.glob("*.c")))
     return Extension(

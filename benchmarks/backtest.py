@@ -16,7 +16,7 @@ from pathlib import Path
 
 from yarl import URL
 
-from galewatch.lab.replay.backtest import backtest
+from galewatch.backtest.backtest import backtest
 from galewatch.policy.inventory import Host, Inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import World

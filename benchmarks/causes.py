@@ -16,22 +16,22 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from galewatch.backtest.rehearsal import NAME, Rehearsal
+from galewatch.backtest.zone import Zone, fetch_witnesses
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.cluster.workers import worker_name
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
-from galewatch.lab.bench.causes import Score, score
-from galewatch.lab.bench.figures import spread
-from galewatch.lab.fleet.feed import Feed
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Burst, Workload
-from galewatch.lab.replay.rehearsal import NAME, Rehearsal
-from galewatch.lab.replay.zone import Zone, fetch_witnesses
-from galewatch.log.entries import Batch, Kind
+from galewatch.log.entries import FrameBatch, Kind
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.replica.server.worker import FETCH_GAP_S
+from galewatch_lab.bench.causes import Score, score
+from galewatch_lab.bench.figures import spread
+from galewatch_lab.fleet.feed import Feed
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Burst, Workload
 
 START, STEP_S, DURATION_S, UNTIL_S = 1_800_000_000.0, 0.1, 100.0, 190.0
 SIZES = {
@@ -55,7 +55,9 @@ class Counted:
 class Cluster(Rehearsal):
     def send_lines(self, body):
         count = body.count(b"\n")
-        self._append(Kind.EVENTS, pack_frame([self.series.rows_of_lines(body)]), count, [Batch(count)], [])
+        self._append(
+            Kind.EVENTS, pack_frame([self.series.rows_of_lines(body)]), count, [FrameBatch(count)], []
+        )
 
 
 class Divided(Cluster):

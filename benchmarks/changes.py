@@ -17,10 +17,10 @@ import msgspec
 import numpy as np
 
 from galewatch.client import Client, Producer
-from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.usage import measure
-from galewatch.lab.fleet.inventory import Fleet
 from galewatch.policy.inventory import Service
+from galewatch_lab.bench.local import LocalCluster
+from galewatch_lab.bench.usage import measure
+from galewatch_lab.fleet.inventory import Fleet
 
 EVENTS_PER_S, BATCH = 60_000, 2000
 WARM_UP_S = 3

@@ -25,9 +25,9 @@ import msgspec
 from telemetry import BATCH, FORMATS, fleet, samples
 
 from galewatch.client.access import Access
-from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.ports import free_ports
 from galewatch.node.children import _ENVIRONMENT
+from galewatch_lab.bench.local import LocalCluster
+from galewatch_lab.bench.ports import free_ports
 
 GATEWAY = """
 import runpy, sys

@@ -20,12 +20,12 @@ from statistics import NormalDist
 import msgspec
 import numpy as np
 
-from galewatch.lab.bench.run import Timing
-from galewatch.lab.bench.scenarios import REASONER
-from galewatch.lab.check.api import machine_of
-from galewatch.lab.check.record import DecisionsRead, load_observations, read_page
-from galewatch.lab.check.verdict import Verdict
 from galewatch.policy.world import Need
+from galewatch_lab.bench.run import Timing
+from galewatch_lab.bench.scenarios import REASONER
+from galewatch_lab.check.api import machine_of
+from galewatch_lab.check.record import DecisionsRead, load_observations, read_page
+from galewatch_lab.check.verdict import Verdict
 
 WHOLE = "the whole"
 Hops = dict[str, dict[tuple[str, str], float]]

@@ -17,10 +17,10 @@ from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Roster
-from galewatch.lab.fleet.inventory import Fleet
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy import inventory as schema
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch_lab.fleet.inventory import Fleet
 
 WIDE = 10_000
 

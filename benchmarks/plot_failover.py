@@ -11,8 +11,8 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 import numpy as np
 
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.record import Fault, Record
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.record import Fault, Record
 
 WINDOW_S = 5
 

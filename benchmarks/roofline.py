@@ -19,8 +19,8 @@ import skeleton
 import xxhash
 
 from galewatch.gate.records import pack_patch, unpack_patch
-from galewatch.lab.bench.figures import Figures
 from galewatch.policy.inventory import Patch, Service
+from galewatch_lab.bench.figures import Figures
 
 EVENTS_PER_S = 60_000
 STILL = "--churn", "0", "--spikes", "0"

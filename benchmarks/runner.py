@@ -16,12 +16,12 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from galewatch.runner.store import Key, Record, Store
+from galewatch.runner.store import AttemptStore, Key, Record
 
 
 async def fill(data, count):
     """The worst case for size: each has the longest note, and one in ten a target of its own."""
-    store = Store(data)
+    store = AttemptStore(data)
 
     def add(first):
         for number in range(first, first + 1000):

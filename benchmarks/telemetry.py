@@ -29,12 +29,12 @@ from galewatch.ingest.otlp import decode_metrics
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import WriteRequest, decode_remote_write
 from galewatch.ingest.series import SeriesReader
-from galewatch.lab.bench.local import LocalCluster, statuses
-from galewatch.lab.bench.usage import measure
-from galewatch.lab.fleet.inventory import Fleet
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
+from galewatch_lab.bench.local import LocalCluster, statuses
+from galewatch_lab.bench.usage import measure
+from galewatch_lab.fleet.inventory import Fleet
 
 BATCH = 2000  # Prometheus's default.
 WARM_UP_S = 3

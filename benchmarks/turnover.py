@@ -18,9 +18,9 @@ import psutil
 from galewatch.client import Client
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.snapshot import Sealed
-from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.usage import ROLES
-from galewatch.lab.fleet.inventory import Fleet
+from galewatch_lab.bench.local import LocalCluster
+from galewatch_lab.bench.usage import ROLES
+from galewatch_lab.fleet.inventory import Fleet
 
 SERVICES_AT_ONCE = 200
 SEALED_WITHIN_S = 35

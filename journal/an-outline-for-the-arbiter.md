@@ -3,7 +3,7 @@
 **The problem.** The arbiter read the whole `World`. In a process of its own it would have had to hold that and apply every patch, which took 240 µs of a live gate's time.
 At ten times the fleet there are 1,000 patches a second and more.
 
-**The choice.** The dealer sends the *present facts* of each target that a patch touched (`dealer/outlining.py`), and the arbiter stores them (`arbiter/outline.py`).
+**The choice.** The dealer sends the *present facts* of each target that a patch touched (`dealer/summarize_inventory.py`), and the arbiter stores them (`arbiter/inventory_summary.py`).
 It never works out what a patch means, so the rules of patching are written once.
 
 | option | why, or why not |

@@ -1,7 +1,7 @@
 # Testing a policy on Prometheus's history
 
 A new cluster's log holds nothing to try a policy on, and no log holds the answers to a query that the cluster does not send.
-`policy test --prometheus` fetches history (`lab/replay/prometheus.py`) and plays it to two rehearsals (`backtest.py`).
+`policy test --prometheus` fetches history (`backtest/prometheus.py`) and plays it to two rehearsals (`backtest.py`).
 
 ## Choices
 

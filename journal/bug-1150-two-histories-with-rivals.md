@@ -9,7 +9,7 @@
 **In seed 7109 the gate was right.** The host left under a veto at 182 s, came back at 330 s, and sent six healthy samples, where one is a run.
 A series that returns starts clear, so those changed no state, and the checker never looked. In bug 1141 it erred the other way: it took the removal of a failing instance for a recovery.
 
-**Fix.** The checker keeps the series that left unwell (`lab/check/evidence/absences.py`).
+**Fix.** The checker keeps the series that left unwell (`galewatch_lab/check/evidence/absences.py`).
 
 - After such a departure, a veto surely ends only by a later run of the others.
 - Once the series is back, the veto surely stands until it has had a healthy run. For 12 s after that either is allowed, since the gate looks every ten.

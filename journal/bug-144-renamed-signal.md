@@ -5,7 +5,7 @@ drained, a drain was aborted, and a faulty host was undrained.
 
 **Cause.** The new signal got an empty table, and a series starts clear. The old signal's facts, and its dates of last hearing, were dropped.
 
-**Fix.** `evidence/conditions/forerunners.py`. A condition takes on the [debts](a-debt-of-a-healthy-run.md) and the last signs of life of the one that had its
+**Fix.** `evidence/conditions/signal_changes.py`. A condition takes on the [debts](a-debt-of-a-healthy-run.md) and the last signs of life of the one that had its
 name or its place in an action. A fact that held an action back is in doubt under its new name until that speaks.
 
 **Tests.** The renames in `tests/evidence/test_debts.py` and `tests/gate/test_recoveries.py`. The five cases that showed it pass.

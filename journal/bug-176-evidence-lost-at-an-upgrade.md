@@ -8,7 +8,7 @@ rolled back, and a rollback went to a version that had never run.
 **Cause.** The conversion read only the old snapshot. That merges a fact's labelled series and does not say whether a version
 reported. 0.4.0's also has just two notices of a service, and no earlier value of a fact.
 
-**The fix.** The log has all of it. `gate/upgrade/from_0_5/recall.py` reads its newest 20 million events, and the entries of the facts that
+**The fix.** The log has all of it. `galewatch_compat/from_0_5/recall.py` reads its newest 20 million events, and the entries of the facts that
 hold. A version of which those do not tell is unknown, and pages.
 
 | Option | Why not |

@@ -11,7 +11,7 @@ A model-run tester saw workers grow 41%, a feeder 58% and a gate's history 45% i
 | The arbiter's plans | Each held a timeline, even of a service that had left | 16,384 needs | A minute |
 | Timelines, in shards and workers | 1 to 2 KB a deploy | 16 versions a service, after many hours | Compressed while idle: 1.1 KB for 30 KB |
 
-`node/memory.py` now runs a full collection in every process that holds the fleet, so no cycle has to be found by hand. `evidence/deploys/shelf.py` compresses the timelines.
+`node/memory.py` now runs a full collection in every process that holds the fleet, so no cycle has to be found by hand. `evidence/deploys/timeline_store.py` compresses the timelines.
 
 ## Real runs
 

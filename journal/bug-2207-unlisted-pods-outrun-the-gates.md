@@ -9,7 +9,7 @@ Profiles after a larger flood also show the gate catching up slowly, since expir
 
 **Runs.** In 2 runs of 2, 47 and 90 of 90 drains took over 15 s, and the slowest 47 s and 108 s, at load averages of 46 and 80 on 32 cores. Over 94% of requests got 200. With each pod's name kept, none did (12 s at most, at a load of 59). It was not run on a quiet host.
 
-**Fix.** A series' first sample from an unlisted pod weighs 200 samples (`gateway/intake/novelty.py`). Later ones weigh 1, since a fleet that lists only hosts may name a pod in every sample.
+**Fix.** A series' first sample from an unlisted pod weighs 200 samples (`gateway/intake/new_pods.py`). Later ones weigh 1, since a fleet that lists only hosts may name a pod in every sample.
 With the weight alone, drains were prompt, but 105 of 1,080 requests waited over 30 s, since only bytes bounded the queue. So such a request gets 503 once the queue has waited for a second.
 
 | | Drains over 15 s, of 90 | Slowest | Refused or timed out, of 1,080 | Load |
@@ -21,6 +21,6 @@ With the weight alone, drains were prompt, but 105 of 1,080 requests waited over
 
 Each is one run. Ever new values of an ordinary label delayed no drain beyond 2 s at this rate, and have no weight.
 
-**Test.** `tests/gateway/intake/test_novelty.py`.
+**Test.** `tests/gateway/intake/test_new_pods.py`.
 
 **Cost.** 4 MB in a gateway, and those refusals. A large fleet's first scrape of unlisted pods may have to be sent again. Small requests were not timed.

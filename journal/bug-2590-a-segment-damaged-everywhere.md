@@ -6,7 +6,7 @@
 
 **Fix.** All copies have the same bytes at the same offsets. `segment.mend` takes each record from a copy in which it is whole, or else from the sectors on which most copies agree, makes the footer anew, and checks the result like any copy.
 
-A member that has discarded a segment, and is in touch with nobody who offers it, asks each peer for its damaged copy (`log/raft/gleaner.py`). No message is new. The copy comes under a name that is no segment's, which a fetcher of 0.8.0 takes for "none to give". A try that fails changes nothing, and is repeated after 10 s, and then ever more rarely, up to every ten minutes.
+A member that has discarded a segment, and is in touch with nobody who offers it, asks each peer for its damaged copy (`log/raft/segment_repair.py`). No message is new. The copy comes under a name that is no segment's, which a fetcher of 0.8.0 takes for "none to give". A try that fails changes nothing, and is repeated after 10 s, and then ever more rarely, up to every ten minutes.
 
 `recover` mends sealed segments in the same way. It also reads past damage in an open segment, but members' open ends may be of different leaders. So it joins two entries only if one copy has both or they are of one term. Where damage ends the log, it says so.
 

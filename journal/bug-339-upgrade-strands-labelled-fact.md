@@ -6,7 +6,7 @@
 
 **Fix.** A fact with no labels now has the variant `BARE`, so `PLAIN` means that an earlier release stored it. That holds in a seal, in the entries after it and
 in those that were never confirmed, which a mark on the seal would miss. The hand-over reads from the log the labels under which each pooled fact that holds
-was stated (`gate/upgrade/from_0_6/pooled_facts.py`), and each of those label sets takes its share as it speaks.
+was stated (`galewatch_compat/from_0_6/pooled_facts.py`), and each of those label sets takes its share as it speaks.
 
 The first attempt gave the pooled fact to whichever plain labels spoke first. Then the end of a disk test ended a memory test, as in 0.6.0. That remains only where
 the labels are not read: beyond 2,000 entries, for an entry that the log no longer has, or one that 0.6.0's gates had not confirmed (bug 382, open: a run on a quiet cluster showed it, with a fact three seconds old). A statement with no labels also ends a pooled fact.

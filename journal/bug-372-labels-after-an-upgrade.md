@@ -18,7 +18,7 @@ The tester's script passes with the real 0.6.0.
 While the first to report still owes the row's debt, each other that may have shared the row starts unknown, and must show a healthy run of its own
 (`test_a_healthy_disk_does_not_pay_for_one_that_shared_its_row_under_0_6_0`). 
 One that stayed silent until the first had paid was not waited for. Now the hand-over reads the labels of a pooled row's bad samples, and gives each of those series a copy of the row that only it
-can take (`gate/upgrade/from_0_6/pooled_debts.py`, `tests/formats/state/test_pooled_debts.py`). If the log does not tell, no labelled series can pay, and a person is paged. That costs up to 2,000 more reads of the log.
+can take (`galewatch_compat/from_0_6/pooled_debts.py`, `tests/formats/state/test_pooled_debts.py`). If the log does not tell, no labelled series can pay, and a person is paged. That costs up to 2,000 more reads of the log.
 
 ## OTLP scopes
 

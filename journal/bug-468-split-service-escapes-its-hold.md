@@ -6,7 +6,7 @@
 
 **Cause.** With two namespaces in the inventory, neither keeps the plain id, and holds go by id. The new ids cannot be held before the upgrade.
 
-**Fix.** Where the inventory is followed from a URL, the hand-over notes the holds on services (`note_merged_holds` in `gate/upgrade/steps.py`). While such a hold on `NAME` stands, a new service `NAMESPACE/NAME`
+**Fix.** Where the inventory is followed from a URL, the hand-over notes the holds on services (`note_merged_holds` in `galewatch_compat/steps.py`). While such a hold on `NAME` stands, a new service `NAMESPACE/NAME`
 gets a copy of it, once, in the step that lists it (`Vetoes._hold_parts`). A veto of one deploy is not copied, since a part has no deploys yet.
 
 **Tests.** `tests/formats/state/test_merged_holds.py`. It replaces the expected failure, which asked that one part keep the plain id: the other would still have escaped. The tester's script passes with the real 0.6.0.

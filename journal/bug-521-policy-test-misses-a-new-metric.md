@@ -4,7 +4,7 @@
 
 **Cause.** The test replayed the gate, but not the gateway, which finds a series' signal, subject and variant under the policy in force. An undeclared metric had only its plain `host` label read, and all its disks were one series.
 
-**Fix.** `lab/replay/reread.py` reads every row that kept its labels again, with the gateway's own reader. Gateways now store what else that needs, in spare bits of a column (`ingest/provenance.py`):
+**Fix.** `backtest/reread.py` reads every row that kept its labels again, with the gateway's own reader. Gateways now store what else that needs, in spare bits of a column (`ingest/provenance.py`):
 whether an OTLP metric is a running total, which labels were the point's, its scope, and whether the sender evaluates rules. Rows that were placed follow their metric to a new signal.
 They have lost their labels, so if the candidate would read those otherwise, the test says so, and never that both policies act alike.
 

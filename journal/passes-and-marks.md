@@ -12,7 +12,7 @@ The five gates of one cluster were given different rules, so each row compares g
 | Likewise 80 ms | 13 | 0.73 | No. A stop, a claim and a waiting sender would each wait for sleeping gates' marks, and a decision would wait twice |
 | Likewise 120 ms | 13 | 0.70 | No |
 | Read at once, and fold every 80 ms unless a record is more than a report or a patch | 27 | 0.94 | No. At ten times nearly every round has a claim |
-| **Likewise, unless it is an order or a join, its round was ended early, or a caller waits** | 22 | About 0.9 | Taken (`gate/server/lull.py`) |
+| **Likewise, unless it is an order or a join, its round was ended early, or a caller waits** | 22 | About 0.9 | Taken (`gate/server/round_batcher.py`) |
 
 The last run measured 0.85, but its two controls also seem to have been the gates that marked. Half of all routine rounds now wait 40 ms. A gate took 0.17 to 0.18 of a core at a load average above 100,
 so the budget is not shown to be met. Patches are a quarter of what is left.

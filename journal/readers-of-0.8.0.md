@@ -48,7 +48,7 @@ Another model-run reader, the auditor, guessed from the source alone where a new
 |---|---|---|
 | Declare it in `policy/schema.py`, and validate it in `policy/parse.py` | Yes | Yes |
 | Enforce it in `gate/arbiter/rules.py`, or in `commons/` if it spans targets | Yes | Yes |
-| Word it in `gateway/api/why.py`, and add it to `lab/check/policy.py` | Yes | Yes |
-| Feed it through `outline.py` or a shard, and judge it in `lab/check/replay/rules.py` | No | Yes |
+| Word it in `gateway/api/why.py`, and add it to `galewatch_lab/check/policy.py` | Yes | Yes |
+| Feed it through `inventory_summary.py` or a shard, and judge it in `galewatch_lab/check/replay/rules.py` | No | Yes |
 | Check it in both `at_commit` and `at_claim`, and extend `bears_on` | Yes | No |
 | If it looks back, have `aftermath/aftercare.py` and `expiry.py` keep the past for long enough | Yes | No |

@@ -93,6 +93,6 @@ because its state comes from each member's own checkpoint.
 
 A release that decides differently raises `RULES` in `gate/records.py`. Workers do not check that, so it also raises `VERSION` in `wire/frames.py`.
 It leaves `LOG_VERSION` alone if it can, so that [both releases share the log](two-releases-one-log.md), and [shuts out the release before those](one-release-back.md).
-If the snapshot's layout changes, it raises `FORMAT` in `gate/checkpoint.py`, and adds a step to `gate/upgrade/steps.py`.
+If the snapshot's layout changes, it raises `FORMAT` in `gate/checkpoint.py`, and adds a step to `galewatch_compat/steps.py`.
 It must decode every earlier frame and record, and write none in a new format before it has taken over. An acknowledged stop or patch stands, even if the new rules would refuse it.
 `gate/server/handover.py` has the steps of taking over.

@@ -40,7 +40,7 @@ A model-run reviewer that wrote none of them read these changes against the hist
 | A routine record stands in for an order | Stands: a majority first is still asserted, and orders have their own test |
 | `== index` became `>= index` | Stands: a tick follows, and exactly two followers must still hold the entry |
 | "No heartbeat" became "no heartbeat reply" | Stands: only a reply could confirm the read |
-| `test_haste.py` is rewritten | Stands: it has exact counts for the new rule, and overlapping requests still wait |
+| `test_serial_senders.py` is rewritten | Stands: it has exact counts for the new rule, and overlapping requests still wait |
 | The feeder's fixture is gone, and fakes follow new arguments | Stand: no assertion changed |
 | The simulator's `lull_s` is 0.1, and rounds are drawn | Stands: no fault or limit was eased, and one invariant and two required branches were added. Old seeds tell other stories, so their bugs rest on the scripted tests |
 

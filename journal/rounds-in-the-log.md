@@ -7,7 +7,7 @@ Every figure is from four cores of a shared virtual machine, at a load average o
 
 ## The rule
 
-It is in `log/raft/door.py`, inside the core, so the simulator drives it and checks that no round stays open. The old door was in the server, where the log's own simulation never saw it.
+It is in `log/raft/write_batcher.py`, inside the core, so the simulator drives it and checks that no round stays open. The old door was in the server, where the log's own simulation never saw it.
 
 ## What each change gains by itself
 
@@ -53,7 +53,7 @@ It is not built. The gain over 0.7.0 includes the other changes to the gate and 
 
 ## A client that waits for each answer
 
-Rounds would hold it to 40 requests a second, and to 20 patches. The leader cannot tell it from a busy gateway, so the gateway tells the leader (`gateway/intake/haste.py`).
+Rounds would hold it to 40 requests a second, and to 20 patches. The leader cannot tell it from a busy gateway, so the gateway tells the leader (`gateway/intake/serial_senders.py`).
 A sender on a schedule may come just after each answer by chance, so a wrong guess doubles the proof that is needed.
 Hurried events are synced at once but leave their round open, or one such client would make every gate and worker run 250 passes a second. I did not measure that alternative.
 

@@ -95,7 +95,7 @@ Most are from reading only, and later fixes may have removed some.
 
 - An early fact in the waiting room is keyed by its signal, so a rename before its host joins loses it (early.py, follow_policy).
 - An early deploy under a service's short name is lost (the journal admits it).
-- A rename that changes `of` (instance to host) with no rows yet keeps only `heard`: a healthy disk then clears the host while the bad one rests between the thresholds (forerunners.py, the else branch).
+- A rename that changes `of` (instance to host) with no rows yet keeps only `heard`: a healthy disk then clears the host while the bad one rests between the thresholds (signal_changes.py, the else branch).
 - Two facts merged into one: `found |= dict.fromkeys` overwrites the first one's doubts.
 - retraction.py: `owes &= bool(base_proof_first)` runs for empty places and unrelated samples. After a retune has zeroed the proof, any retraction drops the debt.
 - A debt that was carried through a silence may not be lifted by retracting only its firing range: `restart` re-dates the machine past `last_time`.

@@ -12,7 +12,7 @@ A model-run tester read these fixes and tried them on real processes. It found b
 
 | changed check | verdict |
 |---|---|
-| `lab/chaos/disasters.py`, "lose majority" | Weaker, and rightly: a leader that is cut off gives positions to entries that never commit. The head before the fault is a floor that `recover` cannot lower. Read, not run |
+| `galewatch_lab/chaos/disasters.py`, "lose majority" | Weaker, and rightly: a leader that is cut off gives positions to entries that never commit. The head before the fault is a floor that `recover` cannot lower. Read, not run |
 | `test_start_check.py` | As strict. The extra count is the second sighting |
 | `test_former_members.py` | The same assertions, on a scene that is now a real recovery |
 | `test_paging.py` | No longer orders two resolves to different keys, which nothing promises. Stricter on their number |

@@ -35,9 +35,9 @@ The tutorial, walk-through, cookbook, chart's page and guarantees were only touc
 | `telemetry`, `discovery` | The same | `ingest/subjects.py`, `ingest/disputes.py`, `discovery/`, [partial lists](partial-target-lists.md), [costs](pods-and-templates.md) |
 | `policy`, `ladders`, `api`, `client` | The same | [Rates](meters-and-queries.md), [backtests](backtest.md), [items](items.md), `gateway/http/` |
 | `upgrading` | The same, with every step | `gate/upgrade/` |
-| `chaos`, `simulation`, `field-failures` | `testing` | `lab/chaos/`, `lab/simulation/`, `lab/check/promises.py`, [the checker's leeway](checking-any-policy.md#where-the-rules-leave-room) |
+| `chaos`, `simulation`, `field-failures` | `testing` | `galewatch_lab/chaos/`, `galewatch_lab/simulation/`, `galewatch_lab/check/promises.py`, [the checker's leeway](checking-any-policy.md#where-the-rules-leave-room) |
 | `replays` | `testing` | The scripts' docstrings, and [their results](policy-replay.md#results-on-public-data) |
-| `benchmark` | The same | `lab/fleet/` |
+| `benchmark` | The same | `galewatch_lab/fleet/` |
 
 ## What was dropped
 

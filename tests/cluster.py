@@ -14,8 +14,8 @@ from pathlib import Path
 import psutil
 
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.lab.bench.local import LocalCluster
 from galewatch.watchdog.pulse import BEAT_EVERY_S, Pulse
+from galewatch_lab.bench.local import LocalCluster
 from tests.programs import eventually
 
 QUICK = ReasonerSettings(median_s=0.05, p99_s=0.2, error=0)

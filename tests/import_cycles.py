@@ -7,11 +7,11 @@ import graphlib
 
 import grimp
 
-PACKAGES = "galewatch.evidence.", "galewatch.gate."
+PACKAGES = "galewatch.evidence.", "galewatch.gate.", "galewatch_compat."
 
 if __name__ == "__main__":
-    graph = grimp.build_graph("galewatch")
-    modules = [name for name in graph.modules if name.startswith(PACKAGES)]
+    graph = grimp.build_graph("galewatch", "galewatch_compat")
+    modules = [name for name in graph.modules if name.startswith(PACKAGES) and "release_0_5_0" not in name]
     try:
         graphlib.TopologicalSorter(
             {name: graph.find_modules_directly_imported_by(name) for name in modules}

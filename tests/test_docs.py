@@ -42,7 +42,8 @@ def test_the_rest_of_the_repository_names_only_pages_and_headings_that_exist():
 def test_the_architecture_names_only_source_files_that_exist():
     paths = re.findall(r"`(\w+/[\w/]+\.(?:py|c))`", (ROOT / "docs/architecture.md").read_text())
     assert paths
-    assert [path for path in paths if not (ROOT / "src/galewatch" / path).exists()] == []
+    folders = ROOT / "src/galewatch", ROOT / "src"
+    assert [path for path in paths if not any((at / path).exists() for at in folders)] == []
 
 
 def test_the_readme_lists_every_page_and_the_journal_every_entry():

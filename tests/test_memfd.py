@@ -3,7 +3,7 @@ import os
 
 import pytest
 
-from galewatch.gate.crew.board import Board
+from galewatch.gate.children.board import ProgressBoard
 from galewatch.runner.process import Process
 
 
@@ -13,9 +13,9 @@ def python_without_memfd_create(monkeypatch):
 
 
 def test_a_gates_processes_share_a_board():
-    descriptor = Board.create(2)
-    Board(descriptor).reach(1, 7, 2.5)
-    assert Board(descriptor).place(1) == (7, 2.5)
+    descriptor = ProgressBoard.create(2)
+    ProgressBoard(descriptor).reach(1, 7, 2.5)
+    assert ProgressBoard(descriptor).place(1) == (7, 2.5)
     assert not os.get_inheritable(descriptor)
     os.close(descriptor)
 

@@ -5,23 +5,23 @@ from msgspec.structs import replace
 from benchmarks.beliefs.stage import Replica, Stage
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.facts.facts import Fact
-from galewatch.lab.fleet.workload import Workload
 from galewatch.replica.server.worker import COMPARE_EVERY_S
+from galewatch_lab.fleet.workload import Workload
 
 WARM_UP_S, ROUNDS = 900, 4
 
 
 def falsify_a_fact(replica: Replica) -> None:
     beliefs = replica.stances.beliefs
-    series, (fact,) = next(iter(beliefs.seen.facts.items()))
-    beliefs.seen.facts[series] = (Fact((replace(fact.statements[-1], value=7.0),)),)
+    series, (fact,) = next(iter(beliefs.observations.facts.items()))
+    beliefs.observations.facts[series] = (Fact((replace(fact.statements[-1], value=7.0),)),)
     beliefs.revised.add(series)
 
 
 def lose_every_fact(replica: Replica) -> None:
     beliefs = replica.stances.beliefs
-    beliefs.revised.update(beliefs.seen.facts)
-    beliefs.seen.facts.clear()
+    beliefs.revised.update(beliefs.observations.facts)
+    beliefs.observations.facts.clear()
 
 
 def main() -> None:
@@ -38,8 +38,8 @@ def main() -> None:
             if grafting:
                 stage.round(replica, whole)
         stage.run_until(stage.now + COMPARE_EVERY_S, grafting=False)
-    seen = whole.stances.beliefs.seen
-    print(f"{len(seen.facts) + len(seen.histories.by_series)} series have lasting beliefs")
+    observations = whole.stances.beliefs.observations
+    print(f"{len(observations.facts) + len(observations.histories.by_series)} series have lasting beliefs")
     for (damage, grafting), row in zip(cases, distances, strict=True):
         print(f"{damage.__name__}, grafting {'on' if grafting else 'off'}: {row}")
 

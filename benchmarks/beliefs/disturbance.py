@@ -13,12 +13,12 @@ from unittest.mock import patch
 import typer
 
 from benchmarks.beliefs.restarts import seconds_to_ready
-from galewatch.cli.lab.bench import bench_report
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.run import run_local
-from galewatch.lab.bench.scenarios import Plan, Scenario, kill_for_good, make_plan
-from galewatch.lab.bench.target_process import TargetMode
+from galewatch_lab.bench.local import LocalCluster
+from galewatch_lab.bench.run import run_local
+from galewatch_lab.bench.scenarios import Plan, Scenario, kill_for_good, make_plan
+from galewatch_lab.bench.target_process import TargetMode
+from galewatch_lab.cli.bench import bench_report
 
 
 def main(folder: Path, rebuilding: bool = False, seed: int = 1, duration: float = 240) -> None:
@@ -35,7 +35,7 @@ def main(folder: Path, rebuilding: bool = False, seed: int = 1, duration: float 
     plan = make_plan(
         Scenario.ORDINARY, seed=seed, scale=1, reasoner=ReasonerSettings(error=0.05), duration_s=duration
     )
-    with patch("galewatch.lab.bench.run.inject_faults", disturb):
+    with patch("galewatch_lab.bench.run.inject_faults", disturb):
         asyncio.run(run_local(plan, folder, TargetMode(), 1, print))
     bench_report(folder / "record")
 

@@ -11,7 +11,7 @@ import typer
 from benchmarks.beliefs.census import census
 from benchmarks.beliefs.stage import Stage
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, Workload
+from galewatch_lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, Workload
 
 STEP_S = 1.0
 MINUTES = 1, 5, 15, 30, 45, 60, 90, 120, 180, 240, 480, 960, 1440, 1920, 2880

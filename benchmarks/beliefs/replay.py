@@ -32,22 +32,22 @@ import msgspec
 import numpy as np
 
 from benchmarks.replay.race import Turns, run_in_turns
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import api, records
 from galewatch.gate.dealer.opening import opening
-from galewatch.lab.fleet.churn import Churn
-from galewatch.lab.fleet.feed import Feed
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, Burst, Workload
-from galewatch.lab.replay.rehearsal import Rehearsal
-from galewatch.log.entries import Batch, Kind
+from galewatch.log.entries import FrameBatch, Kind
 from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.voting.stances import Stances
+from galewatch_lab.fleet.churn import Churn
+from galewatch_lab.fleet.feed import Feed
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, Burst, Workload
 
 START, ROUND_S, BATCHES_PER_ROUND = 1_800_000_000.0, 0.025, 5
 PARTS = {"ordinary": (20, 30), "storm": (30, 40)}
@@ -114,7 +114,7 @@ def record(options):
             if len(rows):
                 lines = feed.render(rows, endings, START + pace.seconds(beats))
                 frame = pack_frame([names.index.rows_of_lines(lines)])
-                cluster._append(Kind.EVENTS, frame, len(rows), [Batch(len(rows))], [])
+                cluster._append(Kind.EVENTS, frame, len(rows), [FrameBatch(len(rows))], [])
             if step % BATCHES_PER_ROUND == 0:
                 cluster._step()
     print(Counter(decision.outcome for decision in cluster.decisions))
@@ -160,7 +160,7 @@ class Player:
 
 
 def play(options):
-    tape, decode = options.tape.open("rb"), msgspec.msgpack.Decoder(api.Update).decode
+    tape, decode = options.tape.open("rb"), msgspec.msgpack.Decoder(api.FeedUpdate).decode
     player = Player.of(msgspec.msgpack.decode(pickle.load(tape), type=api.Opening))
     spent, profile = Counter(), cProfile.Profile()
     wait_for_turn = Turns()

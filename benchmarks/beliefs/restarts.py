@@ -14,13 +14,13 @@ import numpy as np
 import typer
 
 from galewatch.client import Client, Producer
-from galewatch.lab.bench.load import Load
-from galewatch.lab.bench.local import LocalCluster, not_ready
-from galewatch.lab.check.api import Host
-from galewatch.lab.check.record import Run, start_record
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.target import MockTarget
-from galewatch.lab.fleet.workload import Workload
+from galewatch_lab.bench.load import Load
+from galewatch_lab.bench.local import LocalCluster, not_ready
+from galewatch_lab.check.api import Host
+from galewatch_lab.check.record import Run, start_record
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.target import MockTarget
+from galewatch_lab.fleet.workload import Workload
 
 FILL_BATCH, FILLERS = 4000, 3
 SETTLE_S = 12

@@ -13,12 +13,12 @@ from statistics import mean
 import psutil
 import typer
 
-from galewatch.lab.bench.load import Load
-from galewatch.lab.bench.local import LocalCluster, statuses
-from galewatch.lab.check.record import Run, start_record
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.target import MockTarget
-from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, Workload
+from galewatch_lab.bench.load import Load
+from galewatch_lab.bench.local import LocalCluster, statuses
+from galewatch_lab.check.record import Run, start_record
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.target import MockTarget
+from galewatch_lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, Workload
 
 ROLES = {"log", "gate", "replicas", "executor", "gateway"}
 SAMPLES_PER_MINUTE = 12

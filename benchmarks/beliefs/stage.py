@@ -21,18 +21,18 @@ from galewatch.gate import records
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.feed import Feeds
-from galewatch.lab.fleet.churn import Churn
-from galewatch.lab.fleet.feed import Feed as Traffic
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Workload
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.policy.inventory import Patch
 from galewatch.policy.parse import parse_policy
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.repair.deltas import Delta, Excerpt
-from galewatch.replica.repair.divergence import Comparison, Fingerprints, View, settle
+from galewatch.replica.repair.divergence import BeliefView, Comparison, Fingerprints, settle
 from galewatch.replica.server.worker import COMPARE_EVERY_S
 from galewatch.replica.voting.stances import Stances
+from galewatch_lab.fleet.churn import Churn
+from galewatch_lab.fleet.feed import Feed as Traffic
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Workload
 
 START = 1_800_000_000.0
 ACTION_S = 2.0
@@ -52,10 +52,10 @@ class Replica:
         self.stances.start_from(opening(stage.gate, self.feed))
         self._fingerprints = Fingerprints(self.stances.beliefs)
 
-    def view(self) -> View:
+    def view(self) -> BeliefView:
         return self._fingerprints.view(self.stances.prefix)
 
-    def compare(self, view: View) -> Comparison | None:
+    def compare(self, view: BeliefView) -> Comparison | None:
         return self._fingerprints.compare(view, self.stances.prefix)
 
 
@@ -101,7 +101,7 @@ class Stage:
         self._apply(Kind.RECORD, 1, records.pack_record(record))
 
     def _apply(self, kind: Kind, count: int, payload: bytes) -> None:
-        clock, batches = self.gate.clock, [Batch(count)] if kind is Kind.EVENTS else []
+        clock, batches = self.gate.clock, [FrameBatch(count)] if kind is Kind.EVENTS else []
         place = clock.index + 1, 1, clock.position + 1, count
         entry = Entry(*place, START + self.now, self.now, kind, batches, [], payload)
         if self._keeps_log:

@@ -12,7 +12,7 @@ import zstandard
 from benchmarks.beliefs.census import census
 from benchmarks.beliefs.stage import Stage
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.lab.fleet.workload import Workload
+from galewatch_lab.fleet.workload import Workload
 
 DAYS, DAY_S = 7, 86_400
 STEP_S = 1.4

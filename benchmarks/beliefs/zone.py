@@ -24,13 +24,13 @@ from msgspec.structs import replace
 
 from benchmarks.beliefs.replay import Player
 from benchmarks.replay import logs
+from galewatch.backtest import zone as zones
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.gate import Gate
 from galewatch.gate.state import roster
 from galewatch.gate.view.feed import Feed, Feeds
-from galewatch.lab.replay import zone as zones
 from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.server.feeder import PASS_GAP_S
 from galewatch.replica.server.worker import FETCH_GAP_S
@@ -68,8 +68,8 @@ def seats(world, entries, count):
     weights = roster.Roster(loads=dict(zip(world.groups, map(int, loads), strict=True)))._weights(
         world.groups
     )
-    placed = roster._balance([roster.Worker(None) for _ in range(count)], weights)
-    return {f"w{number}": api.Seat("s", list(groups)) for number, groups in enumerate(placed)}
+    placed = roster._balance([roster.RosterWorker(None) for _ in range(count)], weights)
+    return {f"w{number}": api.WorkerSeat("s", list(groups)) for number, groups in enumerate(placed)}
 
 
 def passes(rounds, gap_s):
@@ -110,7 +110,7 @@ def play(options):
                 found += offers([peer], wanted)
         return found
 
-    zones._offers, decode = charged_offers, msgspec.msgpack.Decoder(api.Update).decode
+    zones._offers, decode = charged_offers, msgspec.msgpack.Decoder(api.FeedUpdate).decode
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)
     for some in passes(rounds, options.gap):

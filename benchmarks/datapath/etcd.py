@@ -23,10 +23,10 @@ import numpy as np
 import psutil
 import uvloop
 
-from galewatch.lab.bench.ports import free_ports
-from galewatch.lab.fleet.feed import Feed
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Workload
+from galewatch_lab.bench.ports import free_ports
+from galewatch_lab.fleet.feed import Feed
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Workload
 
 MEMBERS = 5
 EVENTS_PER_VALUE = 500

@@ -25,7 +25,7 @@ from galewatch.cluster.config import INSTANCE, Site
 from galewatch.cluster.folder import prepare_certificates
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Batch, Kind
+from galewatch.log.entries import FrameBatch, Kind
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.orders import FORMAT
 from galewatch.node.children import _ENVIRONMENT, _ROLE_ENVIRONMENTS
@@ -61,7 +61,7 @@ async def write(client, start, options):
             if rng.random() < PATCHES_PER_S / per_s:
                 tasks.create_task(send(due, Kind.RECORD, PATCH))
             else:
-                batch = Batch(FRAME_EVENTS, str(os.getpid()), seq := seq + 1, seq)
+                batch = FrameBatch(FRAME_EVENTS, str(os.getpid()), seq := seq + 1, seq)
                 tasks.create_task(send(due, Kind.EVENTS, frame, [batch]))
     return waits_s
 

@@ -27,9 +27,9 @@ import uvloop
 from traffic import Traffic, check, follow, send
 
 from galewatch.client import Client
-from galewatch.lab.bench.local import LocalCluster, not_ready
-from galewatch.lab.bench.usage import measure
-from galewatch.lab.fleet.inventory import Fleet
+from galewatch_lab.bench.local import LocalCluster, not_ready
+from galewatch_lab.bench.usage import measure
+from galewatch_lab.fleet.inventory import Fleet
 
 PROCESSES = 4
 LEAD_IN_S = 2.0

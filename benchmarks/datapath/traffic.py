@@ -15,8 +15,8 @@ import uvloop
 
 from galewatch.client import Client
 from galewatch.client.access import Access
-from galewatch.lab.bench.courier import Courier
-from galewatch.lab.fleet.inventory import Fleet
+from galewatch_lab.bench.courier import Courier
+from galewatch_lab.fleet.inventory import Fleet
 
 BATCHES_READ_BACK = 200
 EVENTS_RENDERED = 50_000

@@ -14,11 +14,11 @@ from pathlib import Path
 
 from benchmarks.faults.under_load import options, recorded, run
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES
-from galewatch.lab.bench.limits import within
-from galewatch.lab.bench.local import READY_WITHIN_S, LocalCluster
-from galewatch.lab.bench.ports import free_ports
-from galewatch.lab.bench.run import Layout
-from galewatch.lab.bench.scenarios import Plan
+from galewatch_lab.bench.limits import within
+from galewatch_lab.bench.local import READY_WITHIN_S, LocalCluster
+from galewatch_lab.bench.ports import free_ports
+from galewatch_lab.bench.run import Layout
+from galewatch_lab.bench.scenarios import Plan
 
 BEFORE_S, GROWN_S = 20.0, 10.0
 

@@ -20,16 +20,16 @@ from msgspec.structs import replace
 from benchmarks.faults.under_load import options, recorded, run
 from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES
-from galewatch.lab.bench.courier import PatchCourier
-from galewatch.lab.bench.limits import within
-from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.run import Layout
-from galewatch.lab.bench.scenarios import Plan
-from galewatch.lab.bench.usage import of_machines
-from galewatch.lab.check.api import Inventory, Patch, Removed
-from galewatch.lab.check.client import TIMEOUT_S
-from galewatch.lab.check.record import Patched, write_seen
-from galewatch.lab.fleet.inventory import Fleet
+from galewatch_lab.bench.courier import PatchCourier
+from galewatch_lab.bench.limits import within
+from galewatch_lab.bench.local import LocalCluster
+from galewatch_lab.bench.run import Layout
+from galewatch_lab.bench.scenarios import Plan
+from galewatch_lab.bench.usage import of_machines
+from galewatch_lab.check.api import Inventory, Patch, Removed
+from galewatch_lab.check.client import TIMEOUT_S
+from galewatch_lab.check.record import Patched, write_seen
+from galewatch_lab.fleet.inventory import Fleet
 
 BEFORE_S, GROWN_S = 35.0, 15.0
 """In a cluster's first 30 s, its gates do not take turns."""

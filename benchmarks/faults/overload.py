@@ -20,18 +20,18 @@ from unittest import mock
 from msgspec.structs import replace
 from rich.console import Console
 
-from galewatch.cli.lab.bench import check_run, run_until_signalled, workspace
 from galewatch.client.access import Access
-from galewatch.lab.bench import figures, report, run
-from galewatch.lab.bench.assignment import processes_needed
-from galewatch.lab.bench.limits import within
-from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.scenarios import REASONER, Plan, Scenario, make_plan
-from galewatch.lab.bench.target_process import TargetMode
-from galewatch.lab.check.api import Stop
-from galewatch.lab.check.client import TIMEOUT_S, RecordingClient
-from galewatch.lab.check.record import Batch, Execute, OrderSent, Patched, Record, StatusRead, write_seen
-from galewatch.lab.check.report import render
+from galewatch_lab.bench import figures, report, run
+from galewatch_lab.bench.assignment import processes_needed
+from galewatch_lab.bench.limits import within
+from galewatch_lab.bench.local import LocalCluster
+from galewatch_lab.bench.scenarios import REASONER, Plan, Scenario, make_plan
+from galewatch_lab.bench.target_process import TargetMode
+from galewatch_lab.check.api import Stop
+from galewatch_lab.check.client import TIMEOUT_S, RecordingClient
+from galewatch_lab.check.record import Batch, Execute, OrderSent, Patched, Record, StatusRead, write_seen
+from galewatch_lab.check.report import render
+from galewatch_lab.cli.bench import check_run, run_until_signalled, workspace
 
 DURATION_S, AFTERWARDS_S = 60.0, 35.0
 STOPS_AT_S, STOPPED_S = (25.0, 50.0), 3.0

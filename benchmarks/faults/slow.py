@@ -30,14 +30,14 @@ from unittest import mock
 import psutil
 from rich.console import Console
 
-from galewatch.cli.lab import bench
 from galewatch.cli.main import main
-from galewatch.lab.bench import figures, report, run
-from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.scenarios import Plan, kill_for_good
-from galewatch.lab.bench.usage import of_machines
-from galewatch.lab.check.record import ActionRead, Batch, DecisionsRead, Fault, Patched, Record, write_seen
-from galewatch.lab.check.report import render
+from galewatch_lab.bench import figures, report, run
+from galewatch_lab.bench.local import LocalCluster
+from galewatch_lab.bench.scenarios import Plan, kill_for_good
+from galewatch_lab.bench.usage import of_machines
+from galewatch_lab.check.record import ActionRead, Batch, DecisionsRead, Fault, Patched, Record, write_seen
+from galewatch_lab.check.report import render
+from galewatch_lab.cli import bench
 
 AHEAD_S, QUEUE_S = 12, 0.1
 PERIOD_S, RUNNING_S = 0.25, {"starved": 0.025, "crawling": 0.005}

@@ -10,14 +10,14 @@ from pathlib import Path
 
 import msgspec
 
-from galewatch.cli.lab.bench import check_run, run_until_signalled, workspace
-from galewatch.lab.bench.assignment import processes_needed
-from galewatch.lab.bench.figures import LATE_S
-from galewatch.lab.bench.report import summary_line
-from galewatch.lab.bench.run import Faults, Layout, Timing, run_local
-from galewatch.lab.bench.scenarios import REASONER, Scenario, make_plan
-from galewatch.lab.bench.target_process import TargetMode
-from galewatch.lab.check.record import DecisionsRead, Fault, Record, write_seen
+from galewatch_lab.bench.assignment import processes_needed
+from galewatch_lab.bench.figures import LATE_S
+from galewatch_lab.bench.report import summary_line
+from galewatch_lab.bench.run import Faults, Layout, Timing, run_local
+from galewatch_lab.bench.scenarios import REASONER, Scenario, make_plan
+from galewatch_lab.bench.target_process import TargetMode
+from galewatch_lab.check.record import DecisionsRead, Fault, Record, write_seen
+from galewatch_lab.cli.bench import check_run, run_until_signalled, workspace
 
 
 def options(description: str | None, duration_s: float) -> argparse.ArgumentParser:

@@ -22,9 +22,9 @@ from pathlib import Path
 
 from benchmarks.faults.under_load import options, recorded, run
 from galewatch.cluster.config import ZONES
-from galewatch.lab.bench.local import READY_WITHIN_S, LocalCluster, statuses
-from galewatch.lab.bench.run import Layout
-from galewatch.lab.bench.scenarios import Plan
+from galewatch_lab.bench.local import READY_WITHIN_S, LocalCluster, statuses
+from galewatch_lab.bench.run import Layout
+from galewatch_lab.bench.scenarios import Plan
 
 WAYS = (
     "straight",

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from benchmarks.replay import logs
 from galewatch.evidence.frames.frame import Frame, Rows, pack_frame
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 
 
 def interleave(entries: list[Entry], rows_max: int) -> Iterator[Entry]:
@@ -37,4 +37,4 @@ def _pieces(entry: Entry, rows_max: int) -> Iterator[Entry]:
         its = {name: one[part] for name, one in optional.items() if one is not None and one[part].any()}
         rows = Rows(*(one[part] for one in frame.columns), details[number], frame.catalog_version, **its)
         count = len(rows.series)
-        yield replace(entry, count=count, batches=[Batch(count)], skipped=[], payload=pack_frame([rows]))
+        yield replace(entry, count=count, batches=[FrameBatch(count)], skipped=[], payload=pack_frame([rows]))

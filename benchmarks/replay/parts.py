@@ -23,7 +23,7 @@ from galewatch.gate import api, records
 from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.opening import opening
-from galewatch.gate.dealer.post import shares_of
+from galewatch.gate.dealer.transport import shares_of
 from galewatch.gate.gate import Gate, _Line
 from galewatch.gate.messages import ToShard
 from galewatch.gate.output import Output
@@ -117,7 +117,7 @@ class WorkerAlone(WholeGate):
         self._join = min({join.worker: join for join in joins}.values(), key=joins.index)
         self._feeds = Feeds(self.gate.view)
         self._player: Player | None = None
-        self._decode = msgspec.msgpack.Decoder(api.Update).decode
+        self._decode = msgspec.msgpack.Decoder(api.FeedUpdate).decode
 
     def round(self, entries: list[Entry]) -> Output:
         self._feeds.publish(output := self.gate.apply(entries))

@@ -21,7 +21,7 @@ from galewatch.evidence.frames.frame import Frame, Rows, pack_frame
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.log.ledger.rounds import ends_round
 from galewatch.policy.inventory import Patch, Removed, Service
 from galewatch.policy.world import Edit, Need, World
@@ -199,7 +199,7 @@ class _Tiler:
                 for one in details
             ]
             batches.append(Rows(self._numbers.series[copy][series], ts, value, own, version, **optional))
-        counts = [Batch(entry.count)] * len(batches)
+        counts = [FrameBatch(entry.count)] * len(batches)
         self._add(
             entry, count=entry.count * len(batches), payload=pack_frame(batches), batches=counts, skipped=[]
         )

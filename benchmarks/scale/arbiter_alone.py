@@ -21,18 +21,18 @@ import numpy as np
 from msgspec.msgpack import Decoder, encode
 
 from benchmarks.replay import logs
-from galewatch.gate import lasting
+from galewatch.gate import state_diff
 from galewatch.gate.gate import Gate, blank_checkpoint
 from galewatch.gate.history.rows import History
 from galewatch.gate.messages import ToArbiter
-from galewatch.gate.output import Outcome
+from galewatch.gate.output import PassOutcome
 from galewatch.gate.parts import ArbiterPart
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.feed import Feeds
-from galewatch.gate.view.view import View
+from galewatch.gate.view.view import GateView
 from galewatch.gate.work import WorkWanted
-from galewatch.lab.bench.usage import gauge
 from galewatch.native.arenas import use_huge_pages
+from galewatch_lab.bench.usage import gauge
 
 SHARDS = 4
 EXECUTORS = 3
@@ -101,15 +101,15 @@ def play_arbiter(tape: list[Round]) -> list[tuple[float, bytes]]:
 
 
 def play_history(outcomes: list[tuple[float, bytes]]) -> None:
-    decode = Decoder(Outcome).decode
-    view, history = View(decode(outcomes[0][1])), History()
+    decode = Decoder(PassOutcome).decode
+    view, history = GateView(decode(outcomes[0][1])), History()
     feeds, dispatcher = Feeds(view), Dispatcher(view)
 
     def take(outcome: bytes) -> None:
         before, output = view.clock.index, view.take(decode(outcome))
         for publish in history.record, feeds.publish, dispatcher.publish:
             publish(output)
-        lasting.pack_steps({step.index: step.rows for step in output.steps})
+        state_diff.pack_steps({step.index: step.rows for step in output.steps})
         for machine in view.roster.machines[:EXECUTORS]:
             encode(dispatcher.work(WorkWanted(machine.name, before, [])))
         for name, worker in list(view.roster.workers.items())[:1]:

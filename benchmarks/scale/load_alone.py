@@ -20,13 +20,13 @@ import uvloop
 
 from galewatch.cluster.config import ZONES, Cluster, Machine, Site
 from galewatch.cluster.folder import write_cluster
-from galewatch.lab.bench import figures
-from galewatch.lab.bench.assignment import Share, processes_needed
-from galewatch.lab.bench.load import Load
-from galewatch.lab.bench.scenarios import Scenario, make_plan
-from galewatch.lab.bench.usage import gauge, measure_processes, timer_delays
-from galewatch.lab.check.api import Inventory
-from galewatch.lab.check.record import Batch, Patched, Record, Run, start_record
+from galewatch_lab.bench import figures
+from galewatch_lab.bench.assignment import Share, processes_needed
+from galewatch_lab.bench.load import Load
+from galewatch_lab.bench.scenarios import Scenario, make_plan
+from galewatch_lab.bench.usage import gauge, measure_processes, timer_delays
+from galewatch_lab.check.api import Inventory
+from galewatch_lab.check.record import Batch, Patched, Record, Run, start_record
 
 _LENGTH = re.compile(rb"Content-Length: (\d+)")
 _BODY = b'{"first":1,"count":1,"position":1}'

@@ -15,9 +15,9 @@ from pathlib import Path
 
 import psutil
 
-from galewatch.cli.lab.bench import parse_address
-from galewatch.lab.bench.meeting import Meeting
-from galewatch.lab.bench.usage import gauge, of_machines
+from galewatch_lab.bench.meeting import Meeting
+from galewatch_lab.bench.usage import gauge, of_machines
+from galewatch_lab.cli.bench import parse_address
 
 
 def read(pid):

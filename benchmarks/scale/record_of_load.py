@@ -16,13 +16,13 @@ import msgspec
 import numpy as np
 import zstandard
 
-from galewatch.lab.bench.assignment import Assignment, Share
-from galewatch.lab.bench.producer import TICK_S
-from galewatch.lab.bench.scenarios import Scenario, make_plan
-from galewatch.lab.check import record
-from galewatch.lab.check.api import batch_digest
-from galewatch.lab.check.observe import PAGE_ENTRIES
-from galewatch.lab.fleet.workload import Pace
+from galewatch_lab.bench.assignment import Assignment, Share
+from galewatch_lab.bench.producer import TICK_S
+from galewatch_lab.bench.scenarios import Scenario, make_plan
+from galewatch_lab.check import record
+from galewatch_lab.check.api import batch_digest
+from galewatch_lab.check.observe import PAGE_ENTRIES
+from galewatch_lab.fleet.workload import Pace
 
 START = 1_799_100_000.0
 

@@ -24,17 +24,17 @@ from typing import Any
 import msgspec
 import psutil
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.evidence.event import Event
 from galewatch.gate import api
 from galewatch.gate.history import index
 from galewatch.gate.history.files import Files
-from galewatch.gate.history.reader import Reader
-from galewatch.gate.history.rows import CHUNK_ROWS, History, Row
-from galewatch.gate.state.actions import Act
+from galewatch.gate.history.reader import HistoryReader
+from galewatch.gate.history.rows import CHUNK_ROWS, History, HistoryRow
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gateway.api import why_target
 from galewatch.gateway.api.decisions import read_page
 from galewatch.gateway.backend.polls import DecisionPolls
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.log.passes import SWITCH_INTERVAL_S
 from galewatch.policy.inventory import Host, Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
@@ -69,10 +69,12 @@ def write(files: Files, count: int, hosts: int) -> History:
             "prefix": at - 9,
         }
         one |= {"subject": host, "action": action, "outcome": "act" if action else "blocked"}
-        history.decisions.recent.append(Row(number, now, msgspec.json.encode(one)))
+        history.decisions.recent.append(HistoryRow(number, now, msgspec.json.encode(one)))
         if action:
-            act = Act(**action, number=number, of="host", by="agent", fence=at, position=at, state="done")
-            history.actions.recent.append(Row(number, now, msgspec.json.encode(act)))
+            act = ActionRecord(
+                **action, number=number, of="host", by="agent", fence=at, position=at, state="done"
+            )
+            history.actions.recent.append(HistoryRow(number, now, msgspec.json.encode(act)))
             history.record_outcomes([(number, "helped" if draw.random() < 0.9999 else "unknown")])
         if number % CHUNK_ROWS == 0:
             began = time.process_time()
@@ -108,11 +110,14 @@ async def report(name: str, work: Callable[[], Awaitable[object]], repeats: int 
 async def measure(folder: Path, history: History, hosts: int) -> None:
     content = partial(asyncio.to_thread, Files(folder).content)
     shutil.rmtree(folder / index.FOLDER, ignore_errors=True)
-    reader, rss = Reader(history, content, Files(folder, index.FOLDER)), psutil.Process().memory_info().rss
+    reader, rss = (
+        HistoryReader(history, content, Files(folder, index.FOLDER)),
+        psutil.Process().memory_info().rss,
+    )
     await report("indexing every chunk", reader.index.catch_up)
     on_disk = sum(path.stat().st_size for path in (folder / index.FOLDER).glob("*"))
     print(f"index: {psutil.Process().memory_info().rss - rss >> 20} MiB of memory, {on_disk >> 20} of disk")
-    reader = Reader(history, content, Files(folder, index.FOLDER))
+    reader = HistoryReader(history, content, Files(folder, index.FOLDER))
     await report("loading it after a restart", reader.index.load)
     await reader.index.catch_up()
 
@@ -131,7 +136,7 @@ async def measure(folder: Path, history: History, hosts: int) -> None:
         return f"h{random.randrange(hosts)}"
 
     def page(wanted: api.Filter, limit: int) -> Awaitable[object]:
-        return read_page(backend, api.Read(1, 0, limit, 0, wanted, api.NEWEST, with_actions=True))
+        return read_page(backend, api.ReadDecisions(1, 0, limit, 0, wanted, api.NEWEST, with_actions=True))
 
     questions: dict[str, Callable[[], Awaitable[object]]] = {
         "a target with none": lambda: page(api.Filter("nobody"), 1000),

@@ -17,7 +17,7 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.policy.inventory import parse_inventory, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
@@ -48,7 +48,7 @@ class Wide:
     def append(self, kind, payload=b"", count=1):
         clock = self.gate.clock
         place = clock.index + 1, 1, clock.position + 1, count, self.now, self.now
-        entry = Entry(*place, kind, [Batch(count)] * (kind is Kind.EVENTS), [], payload)
+        entry = Entry(*place, kind, [FrameBatch(count)] * (kind is Kind.EVENTS), [], payload)
         began = time.thread_time()
         self.gate.apply([entry])
         self.spent_s += time.thread_time() - began

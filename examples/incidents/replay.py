@@ -26,8 +26,8 @@ from pathlib import Path
 
 import numpy as np
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.evidence.event import Event
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import parse_policy
 

@@ -22,9 +22,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 

@@ -13,9 +13,9 @@ from collections import defaultdict
 from datetime import UTC, datetime
 from pathlib import Path
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Host, Inventory
 from galewatch.policy.parse import parse_policy
 

@@ -9,10 +9,9 @@ import sys
 from pathlib import Path
 
 from checker import report
-from recorder import Recorder
-
 from galewatch.lab.check.api import batch_digest
 from galewatch.lab.check.record import Answer, Batch, write_seen
+from recorder import Recorder
 
 
 def declare(rows, theirs):

@@ -13,14 +13,14 @@ from itertools import product
 
 import msgspec
 import numpy as np
-
-from galewatch.cluster.config import ReasonerSettings
-from galewatch.evidence.event import parse_lines
-from galewatch.gate import support
 from galewatch.lab.fleet.feed import Feed
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Burst, Workload
 from galewatch.lab.replay.rehearsal import Rehearsal
+
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.evidence.event import parse_lines
+from galewatch.gate import support
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.replica.voting import stances, turns

@@ -11,9 +11,9 @@ from pathlib import Path
 
 import msgspec
 import zstandard
+from galewatch.gate.lasting import Rows
 
 from galewatch.gate.gate import Gate
-from galewatch.gate.lasting import Rows
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.attestations import Mark
 from galewatch.recovery.remains import Remains

@@ -31,9 +31,9 @@ from galewatch.check.api import Inventory, batch_digest
 from galewatch.check.judge import judge
 from galewatch.check.observe import Observer
 from galewatch.check.record import Answer, Batch, Fault, Record, write_seen
+from galewatch.cli.lab.check import conclude
 from galewatch.fleet.workload import Workload
 
-from galewatch.cli.lab.check import conclude
 from galewatch.client.access import Access
 from galewatch.cluster.config import ReasonerSettings
 

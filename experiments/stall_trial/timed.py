@@ -6,6 +6,7 @@ import time
 from contextlib import contextmanager
 
 import msgspec
+from galewatch.lab.replay.rehearsal import Rehearsal
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
@@ -13,7 +14,6 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.log.entries import Batch, Kind
 from galewatch.policy.inventory import parse_inventory, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy

@@ -14,11 +14,11 @@ from yarl import URL
 
 from galewatch.actuators import http
 from galewatch.actuators.receivers.alertmanager import Alertmanager
-from galewatch.actuators.receivers.messages import Page
-from galewatch.actuators.receivers.webhook import Webhook
+from galewatch.actuators.receivers.messages import PageMessage
+from galewatch.actuators.receivers.webhook import WebhookSender
 from tests.executor.receiver import running_receiver, why_not_taken
 
-PAGE = Page("key", "look", 0)
+PAGE = PageMessage("key", "look", 0)
 
 
 @pytest.fixture
@@ -60,10 +60,13 @@ def at(receiver, host):
     return lambda: [URL(receiver.url).with_host(host)]
 
 
-@pytest.mark.parametrize("sort", [Alertmanager, Webhook])
+@pytest.mark.parametrize("sort", [Alertmanager, WebhookSender])
 def test_names_that_hang_delay_no_other(dns, sort):
     async def scenario():
-        slow, sound = [sort(at(receiver, host)) for host in dns.hung], Webhook(at(receiver, "sound.test"))
+        slow, sound = (
+            [sort(at(receiver, host)) for host in dns.hung],
+            WebhookSender(at(receiver, "sound.test")),
+        )
         waiting = asyncio.gather(*(why_not_taken(one.page(PAGE)) for one in slow for _ in range(16)))
         while dns.asked.total() < 2:
             await asyncio.sleep(0.01)

@@ -11,15 +11,15 @@ from aiohttp import web
 from yarl import URL
 
 from galewatch.actuators.receivers.alertmanager import Alertmanager
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import PageMessage
 from galewatch.actuators.receivers.open import open_sender
-from galewatch.actuators.receivers.webhook import Webhook
+from galewatch.actuators.receivers.webhook import WebhookSender
 from tests.actuators.test_webhook import respond, serving
 from tests.executor.receiver import running_receiver, why_not_taken
 from tests.monitoring import alertmanager, fetch
 from tests.programs import eventually, free_port
 
-PAGE = Page("failed drain_host h1", "look", time.time(), {"the host": "h1"}, 7)
+PAGE = PageMessage("failed drain_host h1", "look", time.time(), {"the host": "h1"}, 7)
 
 
 def send(url, page, step="page"):
@@ -35,7 +35,7 @@ def send(url, page, step="page"):
 def to_webhook(answer, page):
     async def scenario():
         async with serving(answer) as (url, received):
-            pager = Webhook(lambda: [URL(url)])
+            pager = WebhookSender(lambda: [URL(url)])
             why_not = await why_not_taken(pager.page(page))
             await pager.repeat(page)
             await pager.resolve(page)
@@ -57,12 +57,12 @@ def test_long_texts_are_cut_and_a_refused_page_is_offered_in_brief():
 
     host = "h" * 100_000
     why_not, (whole, brief) = to_webhook(
-        terse, Page(f"failed {host}", f"drain of {host} failed", 0, {"a": host})
+        terse, PageMessage(f"failed {host}", f"drain of {host} failed", 0, {"a": host})
     )
     assert why_not is None
     assert len(json.dumps(whole)) < 3000
     assert brief["summary"].startswith("drain of hh") and brief["summary"].endswith("hh failed")
-    assert brief["key"] != to_webhook(terse, Page(f"failed {host}2", "", 0))[1][-1]["key"]
+    assert brief["key"] != to_webhook(terse, PageMessage(f"failed {host}2", "", 0))[1][-1]["key"]
 
 
 def test_alertmanager_notifies_of_each_failure_and_its_end_and_recovers_from_a_restart(tmp_path):
@@ -85,7 +85,7 @@ def test_alertmanager_notifies_of_each_failure_and_its_end_and_recovers_from_a_r
             (alert,) = json.loads(fetch(url))
             assert alert["annotations"] == {"summary": "look", "the_host": "h1"}
 
-            assert send(url, Page(PAGE.key, "again", time.time(), {}, 8)) is None
+            assert send(url, PageMessage(PAGE.key, "again", time.time(), {}, 8)) is None
             eventually(lambda: notified("8", "firing"), "the second failure under the same key")
             assert send(url, PAGE, "resolve") is None
             eventually(lambda: notified("7", "resolved"), "the resolution")

@@ -10,7 +10,7 @@ from aiohttp.test_utils import TestServer
 from galewatch.actuators import credentials
 from galewatch.actuators.base import Attempt
 from galewatch.actuators.receivers import webhook as paging
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import PageMessage
 from galewatch.actuators.webhook import Webhook
 from tests.actuators.test_secret_paths import logged
 from tests.executor.receiver import why_not_taken
@@ -38,9 +38,9 @@ def test_a_login_is_sent_in_utf_8_and_never_quoted(tmp_path, written, sent):
         app.router.add_post("/{path:.*}", echo)
         async with TestServer(app) as server:
             url = credentials.resolve(tmp_path, logged(tmp_path, f"http://{written}@127.0.0.1:{server.port}"))
-            webhook, pager = Webhook(lambda: url), paging.Webhook(lambda: [url])
+            webhook, pager = Webhook(lambda: url), paging.WebhookSender(lambda: [url])
             reply = await webhook.execute(Attempt("a", 1, 1, "drain_host", "h1", {}))
-            told = reply.note, await why_not_taken(pager.page(Page("k", "s", 0)))
+            told = reply.note, await why_not_taken(pager.page(PageMessage("k", "s", 0)))
             await webhook.close()
             await pager.close()
         return told

@@ -11,7 +11,7 @@ from galewatch.actuators import credentials
 from galewatch.actuators.base import Attempt
 from galewatch.actuators.receivers import webhook as paging
 from galewatch.actuators.receivers.alertmanager import Alertmanager
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import PageMessage
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import InvalidInput
 from galewatch.gateway.backend import settings
@@ -56,13 +56,13 @@ def test_an_error_page_that_repeats_the_path_is_quoted_without_it():
             hook, peer = server.make_url("/hunter2"), server.make_url("/hunter2/api/v2/alerts?k=swordfish")
             webhook, pager, peers = (
                 Webhook(lambda: hook),
-                paging.Webhook(lambda: [hook]),
+                paging.WebhookSender(lambda: [hook]),
                 Alertmanager(lambda: [peer] * 2),
             )
             reply = await webhook.execute(Attempt("a", 1, 1, "drain_host", "h1", {}))
             told = [
                 reply.note,
-                await why_not_taken(pager.page(Page("k", "s", 0))),
+                await why_not_taken(pager.page(PageMessage("k", "s", 0))),
                 *await peers.failing_peers(),
             ]
             for one in webhook, pager, peers:

@@ -18,7 +18,7 @@ from yarl import URL
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.http import ANSWER_BYTES_MAX
 from galewatch.actuators.receivers import webhook as paging
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import PageMessage
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import InvalidInput
 from tests.executor.receiver import why_not_taken
@@ -198,9 +198,12 @@ def test_no_part_of_a_urls_credentials_is_quoted_however_the_answer_escapes_them
             )
             actuator, pager = (
                 Webhook(lambda: URL(url, encoded=True)),
-                paging.Webhook(lambda: [URL(url, encoded=True)]),
+                paging.WebhookSender(lambda: [URL(url, encoded=True)]),
             )
-            said = (await actuator.settle(ATTEMPT)).note, await why_not_taken(pager.page(Page("key", "", 0)))
+            said = (
+                (await actuator.settle(ATTEMPT)).note,
+                await why_not_taken(pager.page(PageMessage("key", "", 0))),
+            )
             await actuator.close()
             await pager.close()
             return said

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from galewatch.lab.check.record import load_faults
+from galewatch_lab.check.record import load_faults
 
 GALEWATCH = (sys.executable, "-m", "galewatch")
 FLEET = ("--scale", "0.02", "--seed", "2")

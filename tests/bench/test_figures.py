@@ -5,17 +5,17 @@ import math
 import msgspec
 import pytest
 
-from galewatch.lab.bench import report
-from galewatch.lab.bench.figures import compute, spread
-from galewatch.lab.bench.run import Timing
-from galewatch.lab.bench.scenarios import Plan, Scenario
-from galewatch.lab.bench.usage import Usage
-from galewatch.lab.check.api import Action, Decision, Inventory, Status
-from galewatch.lab.check.record import Answer, Batch, DecisionsRead, Record, Run, StatusRead
-from galewatch.lab.check.verdict import Need, Verdict
-from galewatch.lab.fleet.intent import scripted
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Burst, Workload
+from galewatch_lab.bench import report
+from galewatch_lab.bench.figures import compute, spread
+from galewatch_lab.bench.run import Timing
+from galewatch_lab.bench.scenarios import Plan, Scenario
+from galewatch_lab.bench.usage import Usage
+from galewatch_lab.check.api import Action, Decision, Inventory, Status
+from galewatch_lab.check.record import Answer, Batch, DecisionsRead, Record, Run, StatusRead
+from galewatch_lab.check.verdict import Need, Verdict
+from galewatch_lab.fleet.intent import scripted
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Burst, Workload
 
 START = 1_000.0
 WORKLOAD = Workload(scale=0.001, duration_s=20, incidents_per_s=0, bursts=(Burst(5),))

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.lab.bench.limits import within
+from galewatch_lab.bench.limits import within
 
 
 def test_a_wait_that_never_ends_is_given_up():
@@ -22,7 +22,7 @@ def test_a_wait_that_never_ends_is_given_up():
 def test_a_loop_that_never_ends_is_interrupted():
     """In a process of its own, since pytest's own time limit uses the same signal."""
     program = """
-from galewatch.lab.bench.limits import interrupted_after
+from galewatch_lab.bench.limits import interrupted_after
 with interrupted_after(0.01, "checking"):
     while True:
         pass

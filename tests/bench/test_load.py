@@ -13,15 +13,15 @@ import pytest
 from aiohttp import web
 
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.lab.bench.assignment import Share
-from galewatch.lab.bench.courier import Courier
-from galewatch.lab.bench.load import Load
-from galewatch.lab.bench.producer import Producer
-from galewatch.lab.check.api import batch_digest
-from galewatch.lab.check.record import Batch
-from galewatch.lab.fleet.feed import Feed
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Workload
+from galewatch_lab.bench.assignment import Share
+from galewatch_lab.bench.courier import Courier
+from galewatch_lab.bench.load import Load
+from galewatch_lab.bench.producer import Producer
+from galewatch_lab.check.api import batch_digest
+from galewatch_lab.check.record import Batch
+from galewatch_lab.fleet.feed import Feed
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Workload
 
 WORKLOAD = Workload(scale=0.01, duration_s=2, incidents_per_s=5)
 

@@ -1,7 +1,7 @@
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.lab.bench import ports
+from galewatch_lab.bench import ports
 
 
 def test_ports_that_are_claimed_but_not_yet_bound_are_not_given_out_again(monkeypatch):

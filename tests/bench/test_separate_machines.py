@@ -11,12 +11,12 @@ import pytest
 import zstandard
 
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.ports import free_ports
-from galewatch.lab.check import sent
-from galewatch.lab.check.api import Inventory
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.record import Batch, DecisionsRead, Execute, Record, read_page
+from galewatch_lab.bench.local import LocalCluster
+from galewatch_lab.bench.ports import free_ports
+from galewatch_lab.check import sent
+from galewatch_lab.check.api import Inventory
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.record import Batch, DecisionsRead, Execute, Record, read_page
 from tests.bench.test_commands import FLEET, galewatch, last_line
 
 ALL_PAGES = 0.999999

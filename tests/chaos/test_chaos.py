@@ -6,9 +6,9 @@ import sys
 from pathlib import Path
 
 import galewatch
-from galewatch.lab.chaos.disasters import DISASTERS
-from galewatch.lab.chaos.repairs import REPAIRS
-from galewatch.lab.check.record import LogRead, Record, load_faults, read_page
+from galewatch_lab.chaos.disasters import DISASTERS
+from galewatch_lab.chaos.repairs import REPAIRS
+from galewatch_lab.check.record import LogRead, Record, load_faults, read_page
 from tests.chaos.planted_bugs import BUGS, PACKAGE
 from tests.chaos.verdicts import kept
 

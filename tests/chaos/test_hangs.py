@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 
-from galewatch.lab.check.record import Fault, Record
+from galewatch_lab.check.record import Fault, Record
 from tests.chaos.test_chaos import kept
 
 SOONER = """

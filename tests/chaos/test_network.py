@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from galewatch.lab.chaos.network import Network
+from galewatch_lab.chaos.network import Network
 
 
 @contextlib.asynccontextmanager

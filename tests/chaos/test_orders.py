@@ -1,6 +1,6 @@
 """A short run on real processes, in which a person uses every control."""
 
-from galewatch.lab.check.record import Reconfigured, Record
+from galewatch_lab.check.record import Reconfigured, Record
 from tests.chaos.test_chaos import galewatch_command, kept
 
 

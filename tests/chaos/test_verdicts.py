@@ -5,8 +5,8 @@ from subprocess import CompletedProcess
 
 import pytest
 
-from galewatch.lab.check.promises import Check
-from galewatch.lab.check.record import Fault
+from galewatch_lab.check.promises import Check
+from galewatch_lab.check.record import Fault
 from tests.chaos.verdicts import kept
 from tests.check.scene import MACHINES, Scene
 

@@ -3,10 +3,10 @@
 import json
 from dataclasses import replace
 
-from galewatch.lab.check.checks.live import DECIDE_S
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.reading.history import acknowledgements
-from galewatch.lab.check.record import Batch, Fault
+from galewatch_lab.check.checks.live import DECIDE_S
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.reading.history import acknowledgements
+from galewatch_lab.check.record import Batch, Fault
 
 
 def kept(run, restarted=None):

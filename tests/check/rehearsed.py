@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from galewatch.backtest.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import Frame
@@ -20,12 +21,14 @@ from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.provenance import UNDATED
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
-from galewatch.lab.check import api, record
-from galewatch.lab.check.fleet import Fleet
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Threshold
-from galewatch.lab.fleet.random_events import Arrival, random_events, with_holes
-from galewatch.lab.fleet.random_policy import (
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import parse_policy
+from galewatch_lab.check import api, record
+from galewatch_lab.check.fleet import Fleet
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Threshold
+from galewatch_lab.fleet.random_events import Arrival, random_events, with_holes
+from galewatch_lab.fleet.random_policy import (
     LEVELS,
     part_of,
     random_inventory,
@@ -34,10 +37,7 @@ from galewatch.lab.fleet.random_policy import (
     with_redundant_services,
     with_rival_causes,
 )
-from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
-from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
-from galewatch.policy.inventory import parse_inventory
-from galewatch.policy.parse import parse_policy
+from galewatch_lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
 from tests.check import runbooks
 
 START = 1_799_100_000.0

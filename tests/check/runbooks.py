@@ -6,9 +6,9 @@ from zoneinfo import ZoneInfo
 
 from msgspec.structs import replace
 
-from galewatch.lab.check import api
-from galewatch.lab.check.caps import with_caps
-from galewatch.lab.check.policy import (
+from galewatch_lab.check import api
+from galewatch_lab.check.caps import with_caps
+from galewatch_lab.check.policy import (
     DAYS,
     Brake,
     Budget,
@@ -22,9 +22,9 @@ from galewatch.lab.check.policy import (
     Threshold,
     Window,
 )
-from galewatch.lab.fleet import random_policy
-from galewatch.lab.fleet.random_events import Arrival
-from galewatch.lab.fleet.random_policy import LEVELS
+from galewatch_lab.fleet import random_policy
+from galewatch_lab.fleet.random_events import Arrival
+from galewatch_lab.fleet.random_policy import LEVELS
 
 SELECTS = (
     ["role=db"],

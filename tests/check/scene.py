@@ -3,7 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import (
+from galewatch_lab.check.api import (
     Action,
     ActionState,
     Approve,
@@ -18,9 +18,9 @@ from galewatch.lab.check.api import (
     digest,
     line_hashes,
 )
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Threshold
-from galewatch.lab.check.record import (
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Threshold
+from galewatch_lab.check.record import (
     ActionRead,
     Answer,
     Batch,

@@ -14,15 +14,15 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.backtest.reread import directory_of
 from galewatch.evidence.frames.frame import Frame
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
-from galewatch.lab.check import api, record
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Condition, Kind, Policy, Premise, Signal, Threshold
-from galewatch.lab.replay.reread import directory_of
+from galewatch_lab.check import api, record
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Condition, Kind, Policy, Premise, Signal, Threshold
 from tests.check.rehearsed import Recorded
 from tests.check.runbooks import without_caps
 from tests.check.scene import INVENTORY

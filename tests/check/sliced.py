@@ -10,10 +10,10 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.lab.check import sent
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.reading.history import acknowledgements
-from galewatch.lab.check.record import Batch, Record, read_page, start_record
+from galewatch_lab.check import sent
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.reading.history import acknowledgements
+from galewatch_lab.check.record import Batch, Record, read_page, start_record
 
 SETS = 3
 
@@ -49,5 +49,5 @@ def sliced(record, folder):
 def judge_here(record):
     """Replays the slices in this process, which is quicker for small ones."""
     pool = ThreadPoolExecutor(1)
-    with mock.patch("galewatch.lab.check.slices.replaying.ProcessPoolExecutor", return_value=pool):
+    with mock.patch("galewatch_lab.check.slices.replaying.ProcessPoolExecutor", return_value=pool):
         return judge(record)

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.gate import records
-from galewatch.lab.check import api
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Kind
+from galewatch_lab.check import api
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Kind
 from tests.check.rehearsed import rehearse
 from tests.check.scene import INVENTORY, Scene
 from tests.check.test_stories import Story

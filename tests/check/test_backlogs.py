@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Event
-from galewatch.lab.check.judge import judge
+from galewatch_lab.check.api import Event
+from galewatch_lab.check.judge import judge
 from tests.check.scene import Scene
 from tests.check.test_stories import Story
 

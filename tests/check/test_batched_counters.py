@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.policy import REFERENCE
-from galewatch.lab.check.record import Telemetry
+from galewatch_lab.check.policy import REFERENCE
+from galewatch_lab.check.record import Telemetry
 from tests.check.scene import Scene
 
 

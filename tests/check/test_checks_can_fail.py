@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import (
+from galewatch_lab.check.api import (
     ActionState,
     Approve,
     ControlsView,
@@ -18,7 +18,7 @@ from galewatch.lab.check.api import (
     Status,
     Stop,
 )
-from galewatch.lab.check.policy import (
+from galewatch_lab.check.policy import (
     REFERENCE,
     Budget,
     Condition,
@@ -31,8 +31,8 @@ from galewatch.lab.check.policy import (
     Threshold,
     Window,
 )
-from galewatch.lab.check.promises import Check
-from galewatch.lab.check.record import (
+from galewatch_lab.check.promises import Check
+from galewatch_lab.check.record import (
     ActionRead,
     Answer,
     Batch,

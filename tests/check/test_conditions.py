@@ -8,8 +8,8 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.reading.log import Log
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.reading.log import Log
 from tests.check.scene import Scene
 
 HOSTS = ["h0", "h5"]
@@ -53,7 +53,7 @@ def without_backlogs():
     """The definition knows nothing of senders that are catching up. `test_backlogs.py` covers those."""
     with ExitStack() as stack:
         for module in "reading.sieve", "replay.replay", "evidence.series":
-            stack.enter_context(mock.patch(f"galewatch.lab.check.{module}.LATE_S", math.inf))
+            stack.enter_context(mock.patch(f"galewatch_lab.check.{module}.LATE_S", math.inf))
         yield
 
 

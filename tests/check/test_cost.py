@@ -4,7 +4,7 @@ import cProfile
 
 import pytest
 
-from galewatch.lab.check.judge import judge
+from galewatch_lab.check.judge import judge
 from tests.check.scene import Scene, edited
 
 WEB = "h0", "h1", "h2"

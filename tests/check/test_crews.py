@@ -2,9 +2,9 @@
 
 import pytest
 
-from galewatch.lab.check.api import Culprit
-from galewatch.lab.check.promises import Findings
-from galewatch.lab.check.reading.log import Log
+from galewatch_lab.check.api import Culprit
+from galewatch_lab.check.promises import Findings
+from galewatch_lab.check.reading.log import Log
 from tests.check.scene import MACHINES, Scene
 
 

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check import api
-from galewatch.lab.check.policy import REFERENCE, Param
-from galewatch.lab.check.record import ActionRead, Undated
+from galewatch_lab.check import api
+from galewatch_lab.check.policy import REFERENCE, Param
+from galewatch_lab.check.record import ActionRead, Undated
 from tests.check.scene import INVENTORY, MACHINES, Scene, edited
 from tests.check.test_stories import Story
 

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.evidence.conditions import Fold, Happened, Reset
-from galewatch.lab.check.policy import REFERENCE
+from galewatch_lab.check.evidence.conditions import Fold, Happened, Reset
+from galewatch_lab.check.policy import REFERENCE
 from tests.check.scene import Scene
 
 

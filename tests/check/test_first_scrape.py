@@ -4,9 +4,9 @@ from random import Random
 
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Event, Instance, Patch
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE
+from galewatch_lab.check.api import Event, Instance, Patch
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE
 from tests.check.rehearsed import START, Recorded
 from tests.check.scene import INVENTORY
 

@@ -5,9 +5,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check import api
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Budget, Kind, Premise, Signal
+from galewatch_lab.check import api
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Budget, Kind, Premise, Signal
 from tests.check.scene import Scene
 from tests.check.test_absences import ON_ERRORS, errors_of_pair, place
 from tests.check.test_stories import Story

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.policy import REFERENCE, Budget, Threshold
+from galewatch_lab.check.policy import REFERENCE, Budget, Threshold
 from tests.check.scene import Scene, edited
 
 

@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.gate import records
-from galewatch.lab.check import api
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import Budget, Condition, Kind, Policy, Premise, Signal, Threshold
+from galewatch_lab.check import api
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import Budget, Condition, Kind, Policy, Premise, Signal, Threshold
 from tests.check.rehearsed import Recorded
 from tests.check.scene import INVENTORY
 from tests.check.test_runbooks import replaced

@@ -5,9 +5,9 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Event, Instance, Patch
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE
+from galewatch_lab.check.api import Event, Instance, Patch
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE
 from tests.check.rehearsed import Recorded
 from tests.check.scene import INVENTORY
 

@@ -3,8 +3,8 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.lab.check import api
-from galewatch.lab.check.judge import judge
+from galewatch_lab.check import api
+from galewatch_lab.check.judge import judge
 from tests.check.scene import INVENTORY
 from tests.check.test_stories import Story
 

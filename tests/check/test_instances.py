@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import Host, Instance, Removed, Resolve, Rollout, Tenant
-from galewatch.lab.check.policy import REFERENCE, Kind, Premise
+from galewatch_lab.check.api import Host, Instance, Removed, Resolve, Rollout, Tenant
+from galewatch_lab.check.policy import REFERENCE, Kind, Premise
 from tests.check.scene import INVENTORY, Scene
 
 WEB, PAIR = INVENTORY.services

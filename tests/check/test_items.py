@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from galewatch.evidence.items import Items
 from galewatch.evidence.ownership import Ownership
-from galewatch.lab.check import api
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Condition, Kind, Param, Premise, Signal, Threshold
+from galewatch_lab.check import api
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Condition, Kind, Param, Premise, Signal, Threshold
 from tests.check.scene import INVENTORY
 from tests.check.test_stories import Story
 

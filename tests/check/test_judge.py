@@ -5,9 +5,9 @@ import zstandard
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import ActionState, Approve, Hold, Host, Removed, Resolve, SetMode, Stop
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.record import (
+from galewatch_lab.check.api import ActionState, Approve, Hold, Host, Removed, Resolve, SetMode, Stop
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.record import (
     ActionRead,
     Answer,
     Batch,

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Host, Instance, Inventory, Service
-from galewatch.lab.check.caps import with_caps
-from galewatch.lab.check.policy import REFERENCE, Brake, Budget, Keep, Kind, Param, Premise
-from galewatch.lab.check.record import OperatorRequest
+from galewatch_lab.check.api import Host, Instance, Inventory, Service
+from galewatch_lab.check.caps import with_caps
+from galewatch_lab.check.policy import REFERENCE, Brake, Budget, Keep, Kind, Param, Premise
+from galewatch_lab.check.record import OperatorRequest
 from tests.check.scene import INVENTORY, Scene
 
 FAULTY = [Premise("host_faulty", "firing")]

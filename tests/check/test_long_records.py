@@ -4,8 +4,8 @@ import tracemalloc
 
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Decision, Voter
-from galewatch.lab.check.record import DecisionsRead, Record, Run, start_record, write_seen
+from galewatch_lab.check.api import Decision, Voter
+from galewatch_lab.check.record import DecisionsRead, Record, Run, start_record, write_seen
 from tests.check.scene import INVENTORY, MACHINES
 
 VOTERS = [Voter(machine, 1, "a call", 1) for machine in MACHINES]

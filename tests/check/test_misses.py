@@ -5,10 +5,10 @@ from random import Random
 
 import pytest
 
-from galewatch.lab.check.api import Event, Stop
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE
-from galewatch.lab.check.record import Fault
+from galewatch_lab.check.api import Event, Stop
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE
+from galewatch_lab.check.record import Fault
 from tests.check.rehearsed import Recorded
 from tests.check.scene import INVENTORY, MACHINES, Scene
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.lab.check.api import Service
+from galewatch_lab.check.api import Service
 from tests.check.scene import Scene
 
 OLD = ["h0", "h1", "h2", "h3", "h4"]

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import ActionState, Approve, Hold, Host, Removed, SetMode, Stop
-from galewatch.lab.check.policy import REFERENCE
-from galewatch.lab.check.promises import Findings
-from galewatch.lab.check.reading.log import Log
+from galewatch_lab.check.api import ActionState, Approve, Hold, Host, Removed, SetMode, Stop
+from galewatch_lab.check.policy import REFERENCE
+from galewatch_lab.check.promises import Findings
+from galewatch_lab.check.reading.log import Log
 from tests.check.scene import INVENTORY, Scene
 
 

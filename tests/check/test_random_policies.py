@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from galewatch.lab.check.judge import judge
+from galewatch_lab.check.judge import judge
 from tests.check.rehearsed import rehearse
 
 

@@ -4,8 +4,8 @@ import shutil
 from pathlib import Path
 from unittest import mock
 
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.record import Record
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.record import Record
 
 
 def violations_in(name, folder):
@@ -14,7 +14,7 @@ def violations_in(name, folder):
     The gate that made it had no implied caps, so those are lifted.
     """
     shutil.unpack_archive(Path(__file__).parent / "records" / f"{name}.zip", folder)
-    with mock.patch("galewatch.lab.check.reading.edits.with_caps", lambda policy: policy):
+    with mock.patch("galewatch_lab.check.reading.edits.with_caps", lambda policy: policy):
         return judge(Record.load(folder)).violations
 
 

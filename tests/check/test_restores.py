@@ -2,8 +2,8 @@
 
 import pytest
 
-from galewatch.lab.check.api import ActionState
-from galewatch.lab.check.record import Execute, Restore
+from galewatch_lab.check.api import ActionState
+from galewatch_lab.check.record import Execute, Restore
 from tests.check.scene import Scene
 
 

@@ -14,9 +14,9 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.gate.arbiter.holds import Holds
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import DAYS
 from galewatch.policy.parse import parse_policy
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import DAYS
 from tests.check.rehearsed import rehearse
 
 SECONDS = 250
@@ -179,8 +179,16 @@ BUGS = {
     "settling ends late": ("ladders", "NEED_MET", misread("actions", "settles_s", lambda s: s + 40)),
     "steps are skipped": ("ladders", "IN_TURN", ignored("actions", "after")),
     "steps are repeated": ("ladders", "IN_TURN", replaced("aftermath.ladders.Ladders.is_in_episode", False)),
-    "all actions help": ("ladders", "OUTCOME", replaced("aftermath.trials.Trials._outcome", "helped")),
-    "no last step pages": ("ladders", "NO_BETTER_PAGES", replaced("aftermath.trials.Trials._page", None)),
+    "all actions help": (
+        "ladders",
+        "OUTCOME",
+        replaced("aftermath.outcome_checks.OutcomeChecks._outcome", "helped"),
+    ),
+    "no last step pages": (
+        "ladders",
+        "NO_BETTER_PAGES",
+        replaced("aftermath.outcome_checks.OutcomeChecks._page", None),
+    ),
     "a hold expires early": ("holds", "HELD", misheard(expires_s=lambda s: s / 2)),
     "a hold expires late": ("holds", "NEED_MET", misheard(expires_s=lambda s: s + 40)),
     "a hold spares a host": ("holds", "HELD", misheard(select=lambda its: (*its, "id!=h2"))),
@@ -192,7 +200,7 @@ BUGS = {
     "an item is judged by its whole target": (
         "items",
         "OUTCOME",
-        mock.patch("galewatch.gate.levels.Level.after", lambda level, *_: level),
+        mock.patch("galewatch.gate.need_status.NeedStatus.after", lambda level, *_: level),
     ),
     "an instance's action goes to its whole service": (
         "items instances",

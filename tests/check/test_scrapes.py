@@ -11,11 +11,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.record import Record, Telemetry
-from galewatch.lab.replay.rehearsal import UNERRING
+from galewatch.backtest.rehearsal import UNERRING
 from galewatch.policy.parse import parse_policy
 from galewatch.replica.reasoner import SeededReasoner
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.record import Record, Telemetry
 from tests.check.scraped import INTERVAL_S, POLICY, Scraped, rehearse_scrapes
 
 SEEDS = range(8)

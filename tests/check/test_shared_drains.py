@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from galewatch.gate import records
 from galewatch.gate.arbiter import rules
 from galewatch.gate.arbiter.effects import Effects
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Condition, Kind, Premise, Signal, Threshold
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Condition, Kind, Premise, Signal, Threshold
 from tests.check.test_stories import Story
 
 POLICY = replace(

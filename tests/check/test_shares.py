@@ -5,15 +5,15 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Stop
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE
-from galewatch.lab.check.promises import Findings
-from galewatch.lab.check.reading.log import Log
-from galewatch.lab.check.replay import shares
-from galewatch.lab.check.replay.replay import Share
-from galewatch.lab.fleet.random_events import random_events
-from galewatch.lab.fleet.random_policy import random_inventory, random_patch
+from galewatch_lab.check.api import Stop
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE
+from galewatch_lab.check.promises import Findings
+from galewatch_lab.check.reading.log import Log
+from galewatch_lab.check.replay import shares
+from galewatch_lab.check.replay.replay import Share
+from galewatch_lab.fleet.random_events import random_events
+from galewatch_lab.fleet.random_policy import random_inventory, random_patch
 from tests.check.rehearsed import START, Recorded, with_short_windows
 from tests.check.scene import Scene, edited
 from tests.check.test_checks_can_fail import CASES, honest
@@ -26,7 +26,7 @@ def in_shares(monkeypatch):
 
     def verdict(record):
         with monkeypatch.context() as patched:
-            patched.setattr("galewatch.lab.check.judge.replayed_in_shares", lambda *it: divide(*it[:2], 3))
+            patched.setattr("galewatch_lab.check.judge.replayed_in_shares", lambda *it: divide(*it[:2], 3))
             return judge(record)
 
     return verdict

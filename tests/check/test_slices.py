@@ -11,13 +11,13 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.bench.producer import BACKLOG_BATCH_EVENTS
-from galewatch.lab.check import api, sent
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.observe import SAMPLE_PAGE_ENTRIES, drawn_pages
-from galewatch.lab.check.policy import REFERENCE
-from galewatch.lab.check.record import Answer, Batch, Undated
 from galewatch.policy.parse import parse_policy
+from galewatch_lab.bench.producer import BACKLOG_BATCH_EVENTS
+from galewatch_lab.check import api, sent
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.observe import SAMPLE_PAGE_ENTRIES, drawn_pages
+from galewatch_lab.check.policy import REFERENCE
+from galewatch_lab.check.record import Answer, Batch, Undated
 from tests.check import rehearsed, runbooks
 from tests.check.scene import Scene
 from tests.check.sliced import judge_here, sliced

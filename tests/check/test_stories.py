@@ -5,12 +5,12 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from galewatch.backtest.rehearsal import UNERRING
 from galewatch.gate import records
-from galewatch.lab.check import api
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Threshold
-from galewatch.lab.replay.rehearsal import UNERRING
 from galewatch.replica.reasoner import SeededReasoner
+from galewatch_lab.check import api
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Threshold
 from tests.check.rehearsed import Recorded, rehearse
 from tests.check.scene import INVENTORY, edited, threshold
 

@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.lab.check.policy import REFERENCE
+from galewatch_lab.check.policy import REFERENCE
 from tests.check.scene import edited
 from tests.check.test_stories import WEB, Story
 

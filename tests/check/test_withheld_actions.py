@@ -3,9 +3,9 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.lab.check import api
-from galewatch.lab.check.judge import judge
 from galewatch.replica.reasoner import Conclusion
+from galewatch_lab.check import api
+from galewatch_lab.check.judge import judge
 from tests.check.test_stories import Story
 
 

@@ -12,7 +12,7 @@ from aiohttp.test_utils import TestServer
 
 from galewatch.client import BatchRejected, Client, HistoryChanged, Producer
 from galewatch.errors import Unavailable
-from galewatch.log.entries import Batch, Refused
+from galewatch.log.entries import BatchRefused, FrameBatch
 from galewatch.log.ledger import ledger
 
 
@@ -36,9 +36,9 @@ class Gateway:
         if "refused" in texts:
             return web.json_response({"error": "too_large", "message": "too large"}, status=413)
         name = request.query["producer"]
-        batch = Batch(len(texts), name, int(request.query["seq"]), hash(tuple(texts)))
+        batch = FrameBatch(len(texts), name, int(request.query["seq"]), hash(tuple(texts)))
         verdict = ledger.judge(self.producers.get(name), batch, self.forgets)
-        if isinstance(verdict, Refused):
+        if isinstance(verdict, BatchRefused):
             return web.json_response({"error": verdict.code, "message": verdict.message}, status=409)
         first = verdict.first if verdict else len(self.texts) + 1
         if verdict is None:

@@ -3,7 +3,7 @@ from unittest import mock
 
 from rich.console import Console
 
-from galewatch.lab.demo.summary import summary
+from galewatch_lab.demo.summary import summary
 from tests.check.scene import Scene
 
 

@@ -3,12 +3,12 @@ import io
 import pytest
 from rich.console import Console
 
-from galewatch.lab.check.api import Action, Decision, Status
-from galewatch.lab.check.record import Execute
-from galewatch.lab.demo import view
-from galewatch.lab.demo.scene import Scene, Vote, Why
-from galewatch.lab.demo.show import demo_workload
-from galewatch.lab.fleet.script import Script
+from galewatch_lab.check.api import Action, Decision, Status
+from galewatch_lab.check.record import Execute
+from galewatch_lab.demo import view
+from galewatch_lab.demo.scene import Scene, Vote, Why
+from galewatch_lab.demo.show import demo_workload
+from galewatch_lab.fleet.script import Script
 
 START = 1_000.0
 MACHINES = ["n1", "n2", "n3", "n4", "n5"]

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from galewatch.discovery.kubernetes.fleet import Fleet
+from galewatch.discovery.kubernetes.fleet import KubernetesFleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.source import UNLISTED_S
 from galewatch.policy.source_labels import is_unsure, own_labels
@@ -173,7 +173,7 @@ def test_successors_that_never_answer_a_scrape_are_never_ready(following):
 
 def test_a_namespace_that_says_nothing_of_its_tenants_label_does_not_take_it_away():
     scene = Scene()
-    scene.fleet = Fleet(LabelKeys(tenant=["customer"]))
+    scene.fleet = KubernetesFleet(LabelKeys(tenant=["customer"]))
 
     def tier_after(name, **labels):
         scene.put("Namespace", {"metadata": {"name": name, "labels": {"customer": "acme", **labels}}})

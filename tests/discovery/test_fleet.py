@@ -7,17 +7,23 @@ import msgspec
 import pytest
 
 from galewatch.actuators.kubernetes.rollback import LAST_ROLLBACK_LABEL, rollback_label
-from galewatch.discovery.guard import Guard
-from galewatch.discovery.kubernetes.fleet import REINSTALLED_WITHIN_S, Fleet
+from galewatch.discovery.guard import LossGuard
+from galewatch.discovery.kubernetes.fleet import REINSTALLED_WITHIN_S, KubernetesFleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
-from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Revision, Workload
+from galewatch.discovery.kubernetes.objects import Node, Object, PodObject, RevisionObject, WorkloadObject
 from galewatch.discovery.kubernetes.pods import SUCCESSOR_WAIT_S
 from galewatch.discovery.source import Deploy
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.policy.inventory import Instance, Patch, Rollout, Update, parse_inventory, parse_patch
 from tests.kubelet import workload
 
-SHAPES = {"Node": Node, "Namespace": Object, "Pod": Pod, "Deployment": Workload, "StatefulSet": Workload}
+SHAPES = {
+    "Node": Node,
+    "Namespace": Object,
+    "Pod": PodObject,
+    "Deployment": WorkloadObject,
+    "StatefulSet": WorkloadObject,
+}
 WEB = "shop/web"
 START = 1000.0
 
@@ -41,8 +47,8 @@ class Scene:
     """`shop/web` has pods a, b and c of revision 1, each on the node of its name."""
 
     def __init__(self, first=None, kind="Deployment"):
-        self.kind, self.now, self.logged = kind, START, Table()
-        self.fleet, self.objects, self.revisions = Fleet(LabelKeys()), {}, itertools.count(1)
+        self.kind, self.now, self.logged = kind, START, InventoryTable()
+        self.fleet, self.objects, self.revisions = KubernetesFleet(LabelKeys()), {}, itertools.count(1)
         self.spec, self.metadata, self.status = {"replicas": 3}, {}, {}
         self.put("Namespace", {"metadata": {"name": "shop"}})
         for name in "abcdef":
@@ -53,7 +59,7 @@ class Scene:
         self.find()
 
     def put(self, kind, body, is_news=True):
-        found = msgspec.json.decode(msgspec.json.encode(body), type=SHAPES.get(kind, Revision))
+        found = msgspec.json.decode(msgspec.json.encode(body), type=SHAPES.get(kind, RevisionObject))
         self.objects[kind, found.key] = body
         self.fleet.put(kind, found, self.now, is_news)
 
@@ -62,7 +68,7 @@ class Scene:
         self.fleet.remove(kind, key)
 
     def fail_over(self):
-        self.fleet = Fleet(LabelKeys())
+        self.fleet = KubernetesFleet(LabelKeys())
         for (kind, _), body in reversed(list(self.objects.items())):
             self.put(kind, body, is_news=False)
 
@@ -249,7 +255,7 @@ def test_a_list_without_pods_is_doubted_unless_their_workload_says_that_it_has_n
     scene.edit(replicas=replicas)
     scene.fail_over()
 
-    guard = Guard()
+    guard = LossGuard()
     guard.admit(scene.fleet.find(scene.logged, scene.now).fleet, scene.logged, (), scene.now)
     assert guard.held == held
 
@@ -345,7 +351,7 @@ def test_the_version_that_0_5_0_logged_keeps_its_name_although_older_templates_s
     scene = Scene(template("web:v1", FIXED))
     scene.deploy(template("web:v2", FIXED))
     scene.pod("c", 2)
-    scene.logged = Table(scene.logged.inventory())
+    scene.logged = InventoryTable(scene.logged.inventory())
     scene.logged.instances.clear()
     scene.logged.services[WEB] = msgspec.structs.replace(
         scene.logged.services[WEB], hosts=tuple("abc"), instances=None, templates={}

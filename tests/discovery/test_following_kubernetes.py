@@ -8,9 +8,9 @@ import pytest
 
 from galewatch.actuators.base import Outcome
 from galewatch.actuators.kubernetes.api import Api, ApiError
-from galewatch.actuators.kubernetes.mark import Mark
+from galewatch.actuators.kubernetes.mark import AttemptMark
 from galewatch.discovery.open import open_source, read_once
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.policy.inventory import Host, Instance, Tenant
 from tests.cluster import running_cluster, samples
 from tests.discovery.scene import (
@@ -111,7 +111,8 @@ def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_di
     assert [each for each in cluster.decisions() if each["outcome"] == "act"] == [rollback]
     # If the killed machine had claimed the rollback, another first voids that attempt, and changes no image.
     writes = [
-        (Mark.on(each).state, images_of(each["spec"]["template"])) for each in plane.agent_writes("web")
+        (AttemptMark.on(each).state, images_of(each["spec"]["template"]))
+        for each in plane.agent_writes("web")
     ]
     rest = itertools.dropwhile(lambda write: write == (Outcome.VOID, "web:bad"), writes)
     assert {image for _, image in rest} == {"web:v1"}
@@ -242,7 +243,7 @@ def test_what_happened_while_a_watch_expired_is_found(plane, monkeypatch):
         source, hosts = open_source(plane.actuator_url, None), set()
         async with asyncio.timeout(60):
             while "unseen" not in hosts:
-                hosts = set((await source.read(Table(), None)).fleet.hosts)
+                hosts = set((await source.read(InventoryTable(), None)).fleet.hosts)
         await source.close()
         return hosts
 

@@ -15,7 +15,7 @@ from galewatch.discovery import follower, process
 from galewatch.discovery.kubernetes import source
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.source import Found, SourceFailed
-from galewatch.discovery.table import Changed, Table
+from galewatch.discovery.table import Changed, InventoryTable
 from galewatch.executor.troubles import GRACE_S
 from galewatch.gate.records import Follow
 from tests.runbooks.site import policy_of
@@ -46,7 +46,7 @@ def test_a_watch_that_hangs_is_no_sign_of_life_and_its_failure_is_dated_back(tmp
             frozen, answers = source.KubernetesSource(tmp_path / "kubeconfig", LabelKeys()), set()
             with pytest.raises(SourceFailed) as failure:
                 while True:
-                    answers.add((await frozen.read(Table(), None)).answered_at)
+                    answers.add((await frozen.read(InventoryTable(), None)).answered_at)
             await frozen.close()
         return answers, failure.value
 
@@ -59,13 +59,13 @@ def test_the_log_is_told_of_a_reading_only_if_the_source_has_answered_since_the_
 
     async def reports():
         gates, counts = AsyncMock(), []
-        one = follower.Follower("session", b"", AsyncMock(), gates)
+        one = follower.SourceFollower("session", b"", AsyncMock(), gates)
         one._logged = SimpleNamespace(
-            fleet=Table(), policy=None, version=0, read_at=time.monotonic(), is_compared=True
+            fleet=InventoryTable(), policy=None, version=0, read_at=time.monotonic(), is_compared=True
         )
         for has_answered in True, False, True:
             if has_answered:
-                found = Found(Table(), Changed(), {}, time.monotonic())
+                found = Found(InventoryTable(), Changed(), {}, time.monotonic())
             await one._step(AsyncMock(read=AsyncMock(return_value=found)), 0)
             counts.append(gates.append.await_count)
         return counts
@@ -80,7 +80,7 @@ def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
     hung.failure, now = (unnoticed_s, "timed out"), PROMISED_S - GRACE_S - 1
     monkeypatch.setattr(process, "time", clock)
     monkeypatch.setattr(process, "LogClient", MagicMock())
-    for name, stand_in in ("Follower", hung), ("GateClient", None), ("Fanout", None):
+    for name, stand_in in ("SourceFollower", hung), ("GateClient", None), ("Fanout", None):
         monkeypatch.setattr(process, name, MagicMock(return_value=stand_in))
 
     async def troubles():
@@ -97,12 +97,14 @@ def test_node_conditions_are_repeated_only_when_the_source_has_confirmed_them(mo
     now = 0
     monkeypatch.setattr(follower, "time", SimpleNamespace(monotonic=lambda: now))
     policy = policy_of("signals: {kubernetes_node_condition: {of: host}}\nconditions: {}")
-    one = follower.Follower("session", b"", AsyncMock(), AsyncMock(), lambda: now)
-    one._logged = SimpleNamespace(fleet=Table(), policy=policy, version=0, read_at=0, is_compared=True)
+    one = follower.SourceFollower("session", b"", AsyncMock(), AsyncMock(), lambda: now)
+    one._logged = SimpleNamespace(
+        fleet=InventoryTable(), policy=policy, version=0, read_at=0, is_compared=True
+    )
     one._send = AsyncMock()
     for now in range(60):  # The node fails at 25 s, and the server freezes a second later.
         statuses = {"h1": {"Ready": str(now < 25)}}
-        found = Found(Table(), Changed(), {}, 0, statuses, min(now - now % 10, 20))
+        found = Found(InventoryTable(), Changed(), {}, 0, statuses, min(now - now % 10, 20))
         asyncio.run(one._step(AsyncMock(read=AsyncMock(return_value=found)), 0))
 
     sent = [(event.ts, event.value) for call in one._send.await_args_list for event in call.args[1]]

@@ -9,11 +9,11 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.json import encode
 
-from galewatch.discovery.api import Acceptance
-from galewatch.discovery.follower import Follower
-from galewatch.discovery.guard import Guard
+from galewatch.discovery.api import LossAcceptance
+from galewatch.discovery.follower import SourceFollower
+from galewatch.discovery.guard import LossGuard
 from galewatch.discovery.source import Found
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.policy.inventory import parse_inventory
 from tests.discovery.test_guard import admit, fleet
 from tests.discovery.test_partial_targets import Following, nodes, target
@@ -26,8 +26,8 @@ class Accepting:
     """A follower, whose gate takes every patch."""
 
     def __init__(self, monkeypatch, acted_on=()):
-        self.source, self.logged = Following(monkeypatch).source, Table()
-        self.follower = Follower("session", b"", AsyncMock(), gates := AsyncMock())
+        self.source, self.logged = Following(monkeypatch).source, InventoryTable()
+        self.follower = SourceFollower("session", b"", AsyncMock(), gates := AsyncMock())
         self.reports = gates.append
         self.follower._acted_on = AsyncMock(return_value=acted_on)
         self.follower._logged = SimpleNamespace(
@@ -40,7 +40,7 @@ class Accepting:
         self.follower.is_current = True
 
     def accept(self):
-        acceptance = Acceptance(author="admin", key="once", loss=self.follower.guard.loss_name)
+        acceptance = LossAcceptance(author="admin", key="once", loss=self.follower.guard.loss_name)
         said = asyncio.run(self.follower.accept(acceptance))
         parse_inventory(encode(self.logged.inventory()))
         return said
@@ -74,7 +74,7 @@ def test_the_next_follower_is_told_at_once_of_a_job_that_has_grown(monkeypatch):
     rig = Accepting(monkeypatch)
     rig.read(nodes(12))
     rig.read(nodes())
-    assert Guard(rig.reports.await_args.args[0].notes).handover.job_sizes == {"node": 20}
+    assert LossGuard(rig.reports.await_args.args[0].notes).handover.job_sizes == {"node": 20}
 
 
 def test_a_service_that_is_lost_with_many_others_is_unconfirmed_until_it_returns(monkeypatch):
@@ -84,5 +84,5 @@ def test_a_service_that_is_lost_with_many_others_is_unconfirmed_until_it_returns
 
 
 def test_that_holds_for_a_source_that_lists_an_inventory():
-    services = admit(Guard(), fleet(range(2)), fleet(range(8))).services
+    services = admit(LossGuard(), fleet(range(2)), fleet(range(8))).services
     assert [one.unconfirmed for one in services.values()] == [False] * 2 + [True] * 6

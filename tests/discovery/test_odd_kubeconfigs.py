@@ -13,7 +13,7 @@ from galewatch.actuators.kubernetes.plugin import Plugin
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.source import KubernetesSource
 from galewatch.discovery.source import SourceFailed
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 
 
 def api_server(node, version, watches):
@@ -49,13 +49,13 @@ def test_the_inventory_follows_a_kubeconfig_to_another_cluster(tmp_path, monkeyp
         async with api_server("old", "900", []) as old, api_server("new", "100", watches) as new:
             use(old)
             source = KubernetesSource(path, LabelKeys())
-            hosts = set((await source.read(Table(), None)).fleet.hosts)
+            hosts = set((await source.read(InventoryTable(), None)).fleet.hosts)
             if hosts != {"old"}:
                 pytest.fail("the first cluster was not read")
             use(new)
             while hosts != {"new"} and watches.count("/api/v1/nodes") < 5:
                 with contextlib.suppress(SourceFailed):
-                    hosts = set((await source.read(Table(), None)).fleet.hosts)
+                    hosts = set((await source.read(InventoryTable(), None)).fleet.hosts)
             await source.close()
             return hosts
 

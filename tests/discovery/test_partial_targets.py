@@ -8,10 +8,10 @@ from msgspec.json import encode
 from msgspec.structs import replace
 from yarl import URL
 
-from galewatch.discovery.guard import Guard
+from galewatch.discovery.guard import LossGuard
 from galewatch.discovery.polled import UrlSource
 from galewatch.discovery.source import UNLISTED_S
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.ingest.subjects import Directory, Subjects
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.schema import Labels
@@ -40,7 +40,7 @@ class Following:
     """The source and the guard, as a follower puts them together."""
 
     def __init__(self, monkeypatch):
-        self.logged, self.now, self.acted_on = Table(), 0.0, set()
+        self.logged, self.now, self.acted_on = InventoryTable(), 0.0, set()
         monkeypatch.setattr("galewatch.discovery.polled.time", self)
         self.fail_over()
 
@@ -49,14 +49,14 @@ class Following:
 
     def fail_over(self, has_notes=False):
         """The notes are lost when the source is set again."""
-        self.guard = Guard(self.guard.notes if has_notes else b"")
+        self.guard = LossGuard(self.guard.notes if has_notes else b"")
         self.source = UrlSource(lambda: URL("http://prometheus/api/v1/targets"), self.guard.handover)
 
     def read(self, targets, after_s=5):
         self.now += after_s
         found = self.source._parse(encode({"data": {"activeTargets": targets}}), self.logged, POLICY)
         admitted = self.guard.admit(found, self.logged, self.acted_on, self.now)
-        self.logged = Table(parse_inventory(encode(admitted.inventory())))
+        self.logged = InventoryTable(parse_inventory(encode(admitted.inventory())))
         return self.logged
 
     def ready(self, name):
@@ -229,7 +229,7 @@ def test_a_service_outlasts_a_gap_between_its_old_targets_and_its_new(following)
 def test_services_that_come_and_go_do_not_add_up_to_a_large_loss(following, fails_over):
     for minute in range(30):
         if fails_over:
-            following.guard = Guard(following.guard.notes)
+            following.guard = LossGuard(following.guard.notes)
         following.read([*apps(), pod(f"report-{minute}-x2k4q", "shop", "box0")], 60)
         assert following.guard.held is None
     assert len(following.logged.services) == 10 + 1 + UNLISTED_S // 60
@@ -244,7 +244,7 @@ def test_a_large_loss_of_targets_is_held_even_if_it_comes_in_small_steps(followi
 
 
 def test_the_notes_of_0_6_0_are_read():
-    assert Guard(msgpack.encode({7: [4, 3, 2, 1]})).peak == (4, 3, 2, 1)
+    assert LossGuard(msgpack.encode({7: [4, 3, 2, 1]})).peak == (4, 3, 2, 1)
 
 
 def instances_of(table, name):

@@ -12,7 +12,7 @@ from aiohttp.test_utils import TestServer
 from galewatch.discovery import polled, reading
 from galewatch.discovery.open import read_once
 from galewatch.discovery.source import SourceFailed
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.errors import InvalidInput
 
 
@@ -87,7 +87,7 @@ def test_a_busy_server_is_left_alone_for_as_long_as_it_asks(status, monkeypatch)
             source = polled.UrlSource(lambda: server.make_url("/fleet"))
             for clock.now in 0, 10, 29, 40:
                 with pytest.raises(SourceFailed) as failure:
-                    await source.read(Table(), None)
+                    await source.read(InventoryTable(), None)
                 assert failure.value.is_busy
             await source.close()
 

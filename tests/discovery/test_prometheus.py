@@ -4,7 +4,7 @@ import pytest
 from msgspec.json import encode
 
 from galewatch.discovery.prometheus import inventory_of
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.errors import InvalidInput
 from galewatch.ingest.subjects import Directory, Subjects
 from galewatch.policy.inventory import Host, Instance, parse_inventory
@@ -21,7 +21,7 @@ TARGETS = [
 def read(targets):
     active = [one if "labels" in one else {"labels": one} for one in targets]
     answer = {"status": "success", "data": {"activeTargets": active}}
-    return parse_inventory(encode(inventory_of(encode(answer), Table(), Labels())))
+    return parse_inventory(encode(inventory_of(encode(answer), InventoryTable(), Labels())))
 
 
 def pod(name, health="up", node="a", **labels):
@@ -93,7 +93,7 @@ def test_the_systems_namespaces_and_whatever_says_so_are_protected():
 def test_deep_json_is_refused():
     text = b'{"data": {"activeTargets": [], "more": ' + b"[" * 100_000 + b"]" * 100_000 + b"}}"
     with pytest.raises(InvalidInput, match="not a list of Prometheus's targets"):
-        inventory_of(text, Table(), Labels())
+        inventory_of(text, InventoryTable(), Labels())
 
 
 def test_their_order_changes_nothing():
@@ -102,4 +102,4 @@ def test_their_order_changes_nothing():
 
 def test_an_error_is_not_an_empty_list():
     with pytest.raises(InvalidInput, match="not a list of Prometheus's targets"):
-        inventory_of(b'{"status": "error", "error": "starting"}', Table(), Labels())
+        inventory_of(b'{"status": "error", "error": "starting"}', InventoryTable(), Labels())

@@ -7,7 +7,7 @@ import yaml
 from yarl import URL
 
 from galewatch.discovery.polled import UrlSource
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.source_labels import other_values
@@ -109,7 +109,9 @@ def test_3165_the_labels_of_a_young_victoria_metrics_are_in_doubt(tmp_path):
     async def first_hosts():
         source = UrlSource(lambda: URL(f"http://{address}/api/v1/targets"))
         try:
-            found = await source.read(Table(Inventory([], [], [])), parse_policy(default_policy_text()))
+            found = await source.read(
+                InventoryTable(Inventory([], [], [])), parse_policy(default_policy_text())
+            )
             return found.fleet.hosts
         finally:
             await source.close()

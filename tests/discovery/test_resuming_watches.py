@@ -13,11 +13,11 @@ from galewatch.actuators.kubernetes import api
 from galewatch.actuators.kubernetes.api import Api
 from galewatch.discovery import process
 from galewatch.discovery.kubernetes import source as following
-from galewatch.discovery.kubernetes.cursor import Cursor, Rewound
+from galewatch.discovery.kubernetes.cursor import Rewound, WatchCursor
 from galewatch.discovery.kubernetes.objects import Metadata, Object
 from galewatch.discovery.open import open_source, read_once
 from galewatch.discovery.source import SourceFailed
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.gate.records import Follow
 from tests.actuators.kubernetes.scene import drained
 from tests.kubernetes import control_plane
@@ -38,7 +38,7 @@ async def followed(plane):
         async with asyncio.timeout(PATIENCE_S):
             while True:
                 try:
-                    if host in (hosts := (await source.read(Table(), None)).fleet.hosts):
+                    if host in (hosts := (await source.read(InventoryTable(), None)).fleet.hosts):
                         return set(hosts), failures
                 except SourceFailed as failure:
                     failures.append(failure)
@@ -93,7 +93,7 @@ def at(version, name="a"):
 @pytest.mark.parametrize("witness", [[], [at(15)]], ids=["gone", "changed"])
 @pytest.mark.parametrize("is_told", [False, True])
 def test_a_change_to_the_witness_must_be_told_by_the_next_watch(witness, is_told):
-    cursor = Cursor("server")
+    cursor = WatchCursor("server")
     cursor.hear_listed([at(3, "b"), at(7)], "10")
     cursor.check(witness, "20")
     cursor.hear("MODIFIED", at(12, "b"))
@@ -156,7 +156,7 @@ def test_a_follower_whose_source_is_busy_keeps_its_turn(monkeypatch, is_busy, ke
     monkeypatch.setattr(process, "time", clock)
     monkeypatch.setattr(process, "asyncio", SimpleNamespace(sleep=ten_seconds_pass))
     monkeypatch.setattr(process, "LogClient", MagicMock())
-    for name, stand_in in ("Follower", follower), ("GateClient", None), ("Fanout", None):
+    for name, stand_in in ("SourceFollower", follower), ("GateClient", None), ("Fanout", None):
         monkeypatch.setattr(process, name, MagicMock(return_value=stand_in))
 
     async def take_a_turn():

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.discovery.prometheus import inventory_of
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.inventory import Tenant
@@ -55,6 +55,6 @@ def test_no_such_tenant_can_join_while_it_is_the_actuator():
 def test_a_prometheus_targets_tenant_is_one_if_its_namespace_has_another_name():
     labels = [{"tenant": "acme", "namespace": "shop"}, {"tenant": "db", "namespace": "db"}, {"tenant": "vm"}]
     text = json.dumps({"data": {"activeTargets": [{"labels": each} for each in labels]}}).encode()
-    tenants = inventory_of(text, Table(), Labels()).tenants
+    tenants = inventory_of(text, InventoryTable(), Labels()).tenants
     assert [replace(one, labels={}) for one in tenants] == [Tenant("acme", True), Tenant("db"), Tenant("vm")]
     assert tenants[0].labels == {"namespace": "shop", "tenant": "acme"}

@@ -1,7 +1,7 @@
 """Who follows: when members ask for a turn, and how the gate fences the turns before."""
 
 from galewatch.discovery.api import Heard
-from galewatch.discovery.turns import SILENT_S, Turns
+from galewatch.discovery.turns import SILENT_S, FollowerTurns
 from galewatch.gate.records import Change, Follow, Setting, pack_patch
 from galewatch.policy.inventory import Host, Patch
 from tests.gate.rig import WORKERS, Rig
@@ -10,7 +10,7 @@ SOURCE = "/fleet.json"
 
 
 def standing_by(follower):
-    members = {name: Turns(name, 0) for name in WORKERS}
+    members = {name: FollowerTurns(name, 0) for name in WORKERS}
     for turns in members.values():
         turns.see(Follow(follower, "s", SOURCE, None), 0)
     return members

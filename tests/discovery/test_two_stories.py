@@ -6,7 +6,7 @@ import msgspec
 import pytest
 import yaml
 
-from galewatch.discovery.guard import Guard
+from galewatch.discovery.guard import LossGuard
 from galewatch.discovery.source import UNLISTED_S
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
@@ -188,7 +188,7 @@ def test_a_host_whose_targets_fail_or_leave_in_any_order_is_not_relied_on(monkey
 
 def test_the_notes_of_0_9_0_are_read():
     notes = msgspec.msgpack.encode([{}, {}, [], [{"node": 3}, {"host role": ["box1"]}]])
-    assert Guard(notes).handover.job_sizes == {"node": 3}
+    assert LossGuard(notes).handover.job_sizes == {"node": 3}
 
 
 @pytest.mark.parametrize("returns", [False, True])

@@ -225,7 +225,7 @@ class Fold:
         self.service |= {"instances": instances} if self.is_listed else {"hosts": self.hosts}
         fleet = {"hosts": [{"id": h, "rack": "r"} for h in self.hosts], "tenants": [{"id": "t"}]}
         inventory = msgspec.convert(fleet | {"services": [self.service]}, Inventory)
-        self.seen = Observations(World.of(POLICIES[self.by_alert, 0.05], inventory), self)
+        self.observations = Observations(World.of(POLICIES[self.by_alert, 0.05], inventory), self)
         self.position, self.rollbacks, self.waiting, self.bad, self.numbers = 0, (), [], {}, {}
         self.strays = {}, {}
 
@@ -242,7 +242,7 @@ class Fold:
         key = signal, turn * self.is_listed, host
         if not self.numbers.get(key):
             id_ = f"p{turn}-{host}" if self.is_listed else None
-            self.numbers[key] = self.seen.world.series_named(signal, "s", self.hosts[host], None, id_)
+            self.numbers[key] = self.observations.world.series_named(signal, "s", self.hosts[host], None, id_)
         return self.numbers[key]
 
     def step(self, now):
@@ -254,9 +254,9 @@ class Fold:
             texts = {at: text for at, text in zip(positions.tolist(), texts, strict=True) if text}
             spans, self.waiting, self.position = [(self.position + 1, now)], [], self.position + len(series)
             more = {"pods": np.array(pods), "strays": strays, "stray_instances": ids}
-            self.seen.fold(Samples(*columns, spans, texts, np.array(variants), **more))
+            self.observations.fold(Samples(*columns, spans, texts, np.array(variants), **more))
         self.position += 1
-        self.seen.expire(now, self.position)
+        self.observations.expire(now, self.position)
 
     def sample(self, now, signal, turn, host, ts, value):
         series = self._series("error_rate" if signal == "alert" else signal, turn, host)
@@ -270,7 +270,7 @@ class Fold:
             self.bad.setdefault((turn, host), []).append((position, now))
 
     def notice(self, now, ts, version):
-        self.waiting.append((self.seen.histories.series_of("s"), ts, math.nan, 0, 0, version))
+        self.waiting.append((self.observations.histories.series_of("s"), ts, math.nan, 0, 0, version))
 
     repeat = notice
 
@@ -284,15 +284,19 @@ class Fold:
             patch = {"updates": [update | {"instances": [self._instance(turn, host)]}]}
         else:
             patch = {"services": [self.service | {"version": version}]}
-        self.seen.follow(self.seen.world.apply(msgspec.convert(patch, Patch), now), self.position, now)
+        self.observations.follow(
+            self.observations.world.apply(msgspec.convert(patch, Patch), now), self.position, now
+        )
 
     def edit(self, now):
         self.step(now)
-        self.seen.follow_policy(self.seen.world.with_policy(POLICIES[self.by_alert, 0.06]), self.position)
+        self.observations.follow_policy(
+            self.observations.world.with_policy(POLICIES[self.by_alert, 0.06]), self.position
+        )
 
     def rollback(self, now, to):
         self.step(now)
-        release = current_release(self.seen.notices("s"), self.rollbacks, WINDOW_S)
+        release = current_release(self.observations.notices("s"), self.rollbacks, WINDOW_S)
         self.rollbacks += (Rollback(release.position, now, to),)
 
     def retract(self, now, turn):
@@ -306,11 +310,11 @@ class Fold:
                     names = "error_rate", "s", self.hosts[host]
                     orders = [Retraction([], at, at, time + 1, names=names) for at, time in bad]
                 for order in orders:
-                    self.seen.retract(order, self.position)
+                    self.observations.retract(order, self.position)
 
     def answer(self, now):
         """The rollback that is admissible, as (from, to), and whether the failure would lead to a page."""
-        found, standing = Premises(NEED, self.seen, now), Standing(rollbacks=self.rollbacks)
+        found, standing = Premises(NEED, self.observations, now), Standing(rollbacks=self.rollbacks)
         planned, symptoms = plan(NEED.kind, found.action, standing, found.notices, now), found.symptoms()
         if planned and symptoms and planned.is_shown_by(symptoms) and not planned.look_alike:
             return (planned.params["from"], planned.params["to"]), False

@@ -10,7 +10,7 @@ from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.retraction import Retraction
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
@@ -58,20 +58,22 @@ class Stage:
     def __init__(self, policy=None, inventory=None):
         policy, inventory = policy or edited(), inventory or fleet()
         self.time, self.head, self.notes, self.entries = START, 0, Notes(), []
-        self.seen = Observations(World.of(policy, inventory), self.notes)
+        self.observations = Observations(World.of(policy, inventory), self.notes)
         self._read_catalog()
 
     @property
     def world(self):
-        return self.seen.world
+        return self.observations.world
 
     def append(self, events, variants=()):
         """Returns the position of the first."""
         first, payload = self.head + 1, pack_frame([self._index.rows(events, None, variants)])
         count, self.head = len(events), self.head + len(events)
-        entry = Entry(first, 1, first, count, self.time, self.time, Kind.EVENTS, [Batch(count)], [], payload)
+        entry = Entry(
+            first, 1, first, count, self.time, self.time, Kind.EVENTS, [FrameBatch(count)], [], payload
+        )
         self.entries.append(entry)
-        self.seen.fold(Samples.read([entry]))
+        self.observations.fold(Samples.read([entry]))
         return first
 
     def send(self, signal, *values, gap_s=1.0, ago_s=0.0, variant=0, text=None, **subject):
@@ -100,34 +102,34 @@ class Stage:
 
     def reading(self, host="h0", condition="host_faulty"):
         signal = self.world.policy.conditions[condition].signal
-        return self.seen.reading(self.series(signal, host), condition, self.time)
+        return self.observations.reading(self.series(signal, host), condition, self.time)
 
     def state(self, host="h0", condition="host_faulty"):
         return self.reading(host, condition).state
 
     def rows(self, condition="host_faulty"):
         """How many its table has in use."""
-        table = self.seen.tables.by_condition[condition]
+        table = self.observations.tables.by_condition[condition]
         return table.count_rows(np.arange(len(table.first)))
 
     def expire(self, after_s=0.0):
         self.time += after_s
         self.head += 1
-        self.seen.expire(self.time, self.head)
+        self.observations.expire(self.time, self.head)
 
     def release(self, *rollbacks, service="cart"):
-        self.seen.expire(self.time, self.head)  # As a step does, at which versions are judged.
-        return current_release(self.seen.notices(service), rollbacks, 900)
+        self.observations.expire(self.time, self.head)  # As a step does, at which versions are judged.
+        return current_release(self.observations.notices(service), rollbacks, 900)
 
     def edit(self, policy=None, inventory=None, lagging=False):
         """A gateway that is `lagging` goes on with the catalog from before."""
         self.head += 1
         if policy:
             self.world.free_dropped_signals(policy, self.time)
-            self.seen.follow_policy(self.world.with_policy(policy), self.head)
+            self.observations.follow_policy(self.world.with_policy(policy), self.head)
         if inventory:
             touched = self.world.apply(Patch.between(self.world.topology.inventory(), inventory), self.time)
-            self.seen.follow(touched, self.head, self.time)
+            self.observations.follow(touched, self.head, self.time)
         if not lagging:
             self._read_catalog()
 
@@ -137,11 +139,11 @@ class Stage:
     def retract(self, series, first, last):
         last_time = max((entry.time for entry in self.entries if entry.first <= last), default=START)
         self.head += 1
-        self.seen.retract(Retraction(series, first, last, last_time), self.head)
+        self.observations.retract(Retraction(series, first, last, last_time), self.head)
 
     def saved(self):
-        return msgspec.msgpack.encode(self.seen.save())
+        return msgspec.msgpack.encode(self.observations.save())
 
     def restart(self):
-        saved, self.seen = self.saved(), Observations(World.unpack(self.world.pack()), self.notes)
-        self.seen.restore(msgspec.msgpack.decode(saved, type=Observed))
+        saved, self.observations = self.saved(), Observations(World.unpack(self.world.pack()), self.notes)
+        self.observations.restore(msgspec.msgpack.decode(saved, type=Observed))

@@ -19,7 +19,7 @@ def is_paid(old_until_s, new_from_s, order=sorted):
         scrape(stage, {variant: value}, gap_s=0, ago_s=600 - at_s)
     stage.restart()
     is_clear = scrape(stage, {GOOD: 0}, times=15, gap_s=10) == "clear"
-    assert stage.seen.lost_firing(stage.time) == ([] if is_clear else [stage.series()])
+    assert stage.observations.lost_firing(stage.time) == ([] if is_clear else [stage.series()])
     return is_clear
 
 

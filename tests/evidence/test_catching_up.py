@@ -86,10 +86,15 @@ def test_a_replay_that_stalls_never_shows_a_state_that_has_passed(seed):
 
 def test_a_person_is_told_of_a_fault_whose_replay_never_goes_on():
     arrivals = [(second, -40 + 5 * second, 50) for second in range(5)]
-    seen = [(stage.state(), bool(behind(stage.seen.tables, stage.time))) for _, stage in play(arrivals, 200)]
-    assert {state for state, _ in seen[3:]} == {"unknown"} and seen[70][1]
+    observations = [
+        (stage.state(), bool(behind(stage.observations.tables, stage.time)))
+        for _, stage in play(arrivals, 200)
+    ]
+    assert {state for state, _ in observations[3:]} == {"unknown"} and observations[70][1]
     stage = next(stage for second, stage in play(arrivals, 200) if second == 150)
-    assert lost_firing(stage.seen.tables, stage.time) and not behind(stage.seen.tables, stage.time)
+    assert lost_firing(stage.observations.tables, stage.time) and not behind(
+        stage.observations.tables, stage.time
+    )
 
 
 def test_a_sender_that_stops_gaining_and_stays_late_is_acted_on():
@@ -146,8 +151,11 @@ def test_late_samples_that_nothing_follows_count_once_the_next_is_overdue():
 
 def test_a_person_is_told_while_a_slow_replay_holds_an_action_back():
     arrivals = replayed(lambda dated_s: 50 * (dated_s >= 100), 5, 100, 200, 1.5)
-    seen = [(stage.state(), bool(behind(stage.seen.tables, stage.time))) for _, stage in play(arrivals, 500)]
-    stages = list(dict.fromkeys(seen))
+    observations = [
+        (stage.state(), bool(behind(stage.observations.tables, stage.time)))
+        for _, stage in play(arrivals, 500)
+    ]
+    stages = list(dict.fromkeys(observations))
     assert stages == [("clear", False), ("unknown", False), ("unknown", True), ("firing", False)]
 
 

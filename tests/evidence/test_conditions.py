@@ -76,15 +76,15 @@ def test_samples_with_no_value_keep_nothing_firing():
     stage.hardware(50, 50, 50)
     stage.hardware(*[None] * 13, gap_s=10)
     assert stage.state() == "unknown"
-    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    assert stage.observations.lost_firing(stage.time) == [stage.series()]
 
 
 def test_after_silence_a_series_is_unknown_until_a_whole_run():
     stage = Stage()
     stage.hardware(50, 50)
-    assert stage.seen.next_silence(stage.series(), stage.time) == stage.time + 120
+    assert stage.observations.next_silence(stage.series(), stage.time) == stage.time + 120
     (woke,) = stage.hardware(50, gap_s=121)
-    assert (stage.state(), stage.seen.changed_at(stage.series())) == ("unknown", woke)
+    assert (stage.state(), stage.observations.changed_at(stage.series())) == ("unknown", woke)
     stage.hardware(50, 50)
     assert stage.state() == "firing"
 
@@ -95,7 +95,7 @@ def test_silence_and_its_end_are_told_once_each_and_a_silent_row_is_dropped():
     stage.expire(after_s=120)
     stage.expire(after_s=0.5)
     assert (stage.notes.moves, stage.rows()) == ([(stage.series(), stage.head)], 0)
-    assert (stage.state(), stage.seen.newest(stage.series())) == ("unknown", START + 1)
+    assert (stage.state(), stage.observations.newest(stage.series())) == ("unknown", START + 1)
     stage.expire(after_s=500)
     woke, _, cleared, _ = stage.hardware(0, 0, 0, 0)
     assert [position for _, position in stage.notes.moves[1:]] == [woke, cleared]
@@ -122,25 +122,25 @@ def test_backfill_neither_fires_nor_clears():
 @pytest.mark.parametrize("length", [1, 3, 4, 7])
 def test_the_newest_whole_run_advances_with_samples_that_agree_and_with_no_others(length):
     stage = Stage(edited(("clears: {below: 1}}", f"clears: {{below: 1}}, samples: {length}}}")))
-    assert stage.seen.run_dated(stage.series(), "host_faulty") == -math.inf
+    assert stage.observations.run_dated(stage.series(), "host_faulty") == -math.inf
     stage.hardware(*[50] * 30)
     dated = stage.time - length + 1
-    assert stage.seen.run_dated(stage.series(), "host_faulty") == dated
+    assert stage.observations.run_dated(stage.series(), "host_faulty") == dated
     stage.hardware(*[5] * 30)
-    assert (stage.state(), stage.seen.run_dated(stage.series(), "host_faulty")) == ("firing", dated)
+    assert (stage.state(), stage.observations.run_dated(stage.series(), "host_faulty")) == ("firing", dated)
     stage.hardware(*[0] * 30)
     # Healthy runs that are longer than the buffer are counted end to end.
-    behind = stage.time - length + 1 - stage.seen.run_dated(stage.series(), "host_faulty")
+    behind = stage.time - length + 1 - stage.observations.run_dated(stage.series(), "host_faulty")
     assert 0 <= behind < (length if length > 4 else 1)
 
 
 def test_a_long_healthy_run_is_dated_only_if_it_was_whole():
     stage = Stage(edited(("clears: {below: 1}}", "clears: {below: 1}, samples: 6}")))
     stage.hardware(*[0, 0, 0, 0, 0, 5] * 5, 0, 0, 0)
-    assert stage.seen.run_dated(stage.series(), "host_faulty") == -math.inf
+    assert stage.observations.run_dated(stage.series(), "host_faulty") == -math.inf
     stage.restart()
     stage.hardware(0, 0, 0)
-    assert stage.seen.run_dated(stage.series(), "host_faulty") == stage.time - 5
+    assert stage.observations.run_dated(stage.series(), "host_faulty") == stage.time - 5
 
 
 def test_silence_is_counted_by_signal_and_only_in_the_inventory():
@@ -148,11 +148,14 @@ def test_silence_is_counted_by_signal_and_only_in_the_inventory():
     for host in "h0", "h1", "h3":
         stage.hardware(0, host=host)
     stage.errors(0, 0, gap_s=100, hosts=["h0"])
-    silence = stage.seen.silence(stage.time)
+    silence = stage.observations.silence(stage.time)
     assert (silence["hw_errors"], silence["error_rate"], silence["quota_used"]) == ((3, 3), (0, 1), (0, 0))
-    assert stage.seen.silent_hosts(stage.time) == {"h1", "h3"}
+    assert stage.observations.silent_hosts(stage.time) == {"h1", "h3"}
     stage.edit(inventory=fleet(hosts=3))
-    assert (stage.seen.silence(stage.time)["hw_errors"], stage.seen.silent_hosts(stage.time)) == (
+    assert (
+        stage.observations.silence(stage.time)["hw_errors"],
+        stage.observations.silent_hosts(stage.time),
+    ) == (
         (2, 2),
         {"h1"},
     )
@@ -162,4 +165,6 @@ def test_silence_is_counted_by_signal_and_only_in_the_inventory():
 def test_a_series_beyond_the_catalog_is_refused(series):
     zeros = np.zeros(50)
     with pytest.raises(Malformed, match="beyond the catalog"):
-        Stage().seen.fold(Samples(np.arange(50), np.array([0] * 49 + [series]), zeros, zeros, [(0, 0.0)], {}))
+        Stage().observations.fold(
+            Samples(np.arange(50), np.array([0] * 49 + [series]), zeros, zeros, [(0, 0.0)], {})
+        )

@@ -11,9 +11,9 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.unlabelled import await_labels
-from galewatch.gate.upgrade.from_0_6.debts import debts_from_0_6_0
 from galewatch.native.layouts import OWES
 from galewatch.policy.world import Need
+from galewatch_compat.from_0_6.debts import debts_from_0_6_0
 from tests.evidence.stage import Stage, edited
 
 
@@ -66,7 +66,7 @@ def test_only_a_healthy_run_ends_a_symptom(seed):
         assert stage.state(condition=condition) != "clear", (turn, what)
     stage.expire(after_s=130)
     state = scrape(stage, {sda: 0, sdb: 0}, times=5, signal=signal)
-    assert state == "clear" or stage.seen.lost_firing(stage.time)
+    assert state == "clear" or stage.observations.lost_firing(stage.time)
 
 
 def test_a_variant_that_came_back_from_silence_is_not_forgotten():
@@ -76,7 +76,7 @@ def test_a_variant_that_came_back_from_silence_is_not_forgotten():
     scrape(stage, {SDA: 50, SDB: 0}, times=2)
     scrape(stage, {SDA | ENDED: None})
     assert scrape(stage, {SDB: 0}, times=40, gap_s=10) == "unknown"
-    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    assert stage.observations.lost_firing(stage.time) == [stage.series()]
     stage.retract([stage.series()], 1, stage.head)
     stage.expire()
     assert scrape(stage, {SDB: 0}, times=3) == "clear"
@@ -100,7 +100,7 @@ def test_a_recovery_is_not_owed_again_if_its_firing_is_retracted_too(spared, owe
         heads.append(stage.head)
     stage.retract([stage.series()], heads[spared] + 1, stage.head)
     stage.expire(after_s=200)
-    assert bool(stage.seen.lost_firing(stage.time)) == owes
+    assert bool(stage.observations.lost_firing(stage.time)) == owes
 
 
 def test_a_new_server_must_show_a_healthy_run():
@@ -122,7 +122,7 @@ def test_a_renamed_signal_is_unknown_until_its_own_run(was_sent_before):
     assert [stage.state(host) for host in ("h0", "h1", "h2")] == ["unknown", "unknown", "clear"]
     assert scrape(stage, {SDB: 0, SDA: 5}, times=4, signal="errors") == "unknown"
     assert scrape(stage, {SDB: 0, SDA: 0}, times=3, signal="errors") == "clear"
-    assert stage.seen.silent_hosts(stage.time + 115) == {"h1"}
+    assert stage.observations.silent_hosts(stage.time + 115) == {"h1"}
 
 
 def test_a_condition_that_moves_from_a_host_to_its_instances_brings_its_debts():
@@ -156,7 +156,7 @@ def test_a_host_whose_series_have_ended_stays_silent_through_a_rename():
     scrape(stage, {SDA: 0}, times=3)
     scrape(stage, {SDA | ENDED: None})
     stage.edit(edited(("hw_errors", "errors")))
-    assert stage.seen.silent_hosts(stage.time) == {"h0"}
+    assert stage.observations.silent_hosts(stage.time) == {"h0"}
 
 
 def test_a_renamed_and_retuned_condition_takes_no_value_for_healthy():
@@ -242,14 +242,14 @@ def test_labels_tell_the_series_of_plain_events_apart():
     assert labelled(stage, sda=11, sdb=12, sdc=13) == "clear"
     assert [labelled(stage, sda=50, sdb=0, sdc=0.1, sdd=0.2) for _ in range(4)] == ["clear"] + ["firing"] * 3
     labelled(stage, "burn_in", sda=1, sdb=0)
-    assert stage.seen.fact_says(stage.series("burn_in"), 1)
+    assert stage.observations.fact_says(stage.series("burn_in"), 1)
 
 
 def test_plain_events_with_a_label_for_each_request_are_reported():
     stage = Stage()
     for number in range(40):
         labelled(stage, **{f"request {number}": 50})
-    assert stage.seen.crowded(stage.time) == [stage.series()]
+    assert stage.observations.crowded(stage.time) == [stage.series()]
 
 
 @pytest.mark.parametrize(
@@ -261,14 +261,14 @@ def test_rows_of_0_6_0_get_their_debts(values, in_force, owes):
     scrape(stage, {SDA: 50, SDB: 0}, times=3)
     stage.expire(after_s=200)
     scrape(stage, {SDA: 50}, times=values)
-    stage.seen.tables.by_condition["host_faulty"].rows["flags"] &= ~np.uint32(OWES)
-    saved = stage.seen.save()
+    stage.observations.tables.by_condition["host_faulty"].rows["flags"] &= ~np.uint32(OWES)
+    saved = stage.observations.save()
     plain, (table,) = msgspec.msgpack.decode(stage.saved()), saved.tables
     plain["tables"][0]["rows"] |= {"offset": len(plain["records"]), "plan": []}  # 0.6.0 did not pack rows.
     plain["records"] += table.rows.read(saved.records).tobytes()
     debts_from_0_6_0(plain, stage.world, [Need("drain_host", "h0")] * in_force)
-    stage.seen = Observations(stage.world, stage.notes)
-    stage.seen.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))
+    stage.observations = Observations(stage.world, stage.notes)
+    stage.observations.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))
     stage.expire(after_s=300)
     assert scrape(stage, {SDB: 0}, times=3) == ("unknown" if owes else "clear")
 
@@ -278,7 +278,7 @@ def test_a_plain_series_that_fired_under_0_6_0_recovers_by_its_labelled_samples(
     """0.6.0 may have stored more of its samples after the last that it confirmed."""
     stage = Stage()
     stage.hardware(50, 50, 50)
-    await_labels(stage.seen, stage.time)
+    await_labels(stage.observations, stage.time)
     stage.restart()
     stage.hardware(*[50] * stored_later, gap_s=10)
     last = "clear" if is_its_sender else "firing"
@@ -289,7 +289,7 @@ def test_a_healthy_disk_does_not_pay_for_one_that_shared_its_row_under_0_6_0():
     """sda is then between the thresholds, so it has not recovered."""
     stage = Stage()
     stage.hardware(50, 50, 50)  # These are sda's, whose labels 0.6.0 ignored.
-    await_labels(stage.seen, stage.time)
+    await_labels(stage.observations, stage.time)
     stage.restart()
     assert "clear" not in [labelled(stage, sdb=0, sda=5) for _ in range(5)]
 

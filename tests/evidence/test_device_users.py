@@ -18,7 +18,7 @@ def recovers(route, before, after, stage=None):
     stage = stage or Stage()
     assert send_labelled(stage, route, "hw_errors", [50] * 5, before)[-1] == "firing"
     is_clear = "clear" in send_labelled(stage, route, "hw_errors", [0] * 15, after)
-    assert bool(stage.seen.lost_firing(stage.time)) != is_clear
+    assert bool(stage.observations.lost_firing(stage.time)) != is_clear
     return is_clear
 
 

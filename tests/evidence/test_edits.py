@@ -39,7 +39,7 @@ def test_a_new_threshold_is_settled_from_the_buffer_or_else_by_the_next_run(valu
     stage.hardware(*values)
     stage.edit(edited(("above: 10", f"above: {threshold}")))
     assert stage.state() == state
-    assert (stage.series() in stage.seen.notable()) == (state != "clear")
+    assert (stage.series() in stage.observations.notable()) == (state != "clear")
     stage.hardware(70, 70, 70)
     assert stage.state() == "firing"
 
@@ -48,7 +48,7 @@ def test_a_removed_condition_leaves_nothing_behind():
     stage = Stage()
     stage.send("latency_ms", *[900] * 9, service="cart", host="h0")
     stage.edit(edited(("  service_slow:", "  # service_slow:")))
-    assert (stage.seen.notable(), stage.seen.firing([stage.series("latency_ms")])) == ([], [])
+    assert (stage.observations.notable(), stage.observations.firing([stage.series("latency_ms")])) == ([], [])
 
 
 def test_what_was_failing_before_a_deploy_outlasts_a_new_name_and_threshold():
@@ -149,7 +149,7 @@ def test_an_instance_that_leaves_while_firing_fails_in_its_successors_place_for_
     stage.edit(inventory=fleet(on=["h1", "h2", "h3"]))
     stage.restart()
     assert replace(stage.reading("h3", "service_errors"), heard=before.heard, born=before.born) == before
-    assert stage.seen.silent_hosts(stage.time + 200) == {"h1", "h2"}
+    assert stage.observations.silent_hosts(stage.time + 200) == {"h1", "h2"}
     stage.errors(*values[:2], hosts=["h3"])
     assert stage.state("h3", "service_errors") == "firing"
     stage.errors(values[2], hosts=["h3"])
@@ -165,7 +165,7 @@ def test_a_failure_is_passed_on_again_and_never_to_an_established_instance():
     stage.errors(0.5, 0.5, 0.5, hosts=["h0"])
     for hosts, firing in (["h3"], ["h3"]), (["h4"], ["h4"]), ([], []):
         stage.edit(inventory=fleet(hosts=5, on=["h1", "h2", *hosts]))
-        assert stage.seen.notable() == [stage.series("error_rate", host) for host in firing]
+        assert stage.observations.notable() == [stage.series("error_rate", host) for host in firing]
 
 
 def test_a_subject_that_is_removed_and_added_again_is_new():
@@ -176,8 +176,8 @@ def test_a_subject_that_is_removed_and_added_again_is_new():
     stage.edit(inventory=fleet(hosts=3, services=()))
     stage.hardware(50, 50, 50, host="h3")
     stage.edit(inventory=fleet(version="v7"))
-    assert (stage.state("h3"), stage.seen.fact(stage.series("burn_in", "h3"))) == ("clear", None)
-    assert [notice.version for notice in stage.seen.notices("cart")] == ["v7"]
+    assert (stage.state("h3"), stage.observations.fact(stage.series("burn_in", "h3"))) == ("clear", None)
+    assert [notice.version for notice in stage.observations.notices("cart")] == ["v7"]
 
 
 @pytest.mark.parametrize("was_known", [False, True])
@@ -192,7 +192,10 @@ def test_a_fact_or_a_deploy_counts_if_its_subject_joins_within_15_minutes(wait_s
     stage.restart()
     stage.time += wait_s
     stage.edit(inventory=larger)
-    assert (stage.seen.fact(stage.series("burn_in", "h4")), stage.release(service="shop").version) == (
+    assert (
+        stage.observations.fact(stage.series("burn_in", "h4")),
+        stage.release(service="shop").version,
+    ) == (
         fact,
         version,
     )
@@ -204,7 +207,7 @@ def test_subjects_that_never_join_take_bounded_room(monkeypatch):
     for number in range(20):
         stage.send("burn_in", *range(9), host=f"nowhere-{number}")
     stage.send("burn_in", 1, host="x" * 2000)
-    assert [len(one.events) for one in stage.seen.save().awaited] == [early.EACH_MAX] * 5
+    assert [len(one.events) for one in stage.observations.save().awaited] == [early.EACH_MAX] * 5
     assert len(stage.saved()) < len(Stage().saved()) + 2000
 
 
@@ -218,8 +221,8 @@ def test_notices_of_unknown_services_push_out_no_fact_of_a_host_that_is_about_to
         if restarts:
             stage.restart()
     stage.edit(inventory=fleet(hosts=5))
-    assert stage.seen.fact(stage.series("burn_in", "h4")) == 1
-    assert len(stage.seen.save().awaited) == 5
+    assert stage.observations.fact(stage.series("burn_in", "h4")) == 1
+    assert len(stage.observations.save().awaited) == 5
 
 
 def test_events_that_a_lagging_gateway_could_not_number_count_from_the_change_on():
@@ -259,7 +262,7 @@ def test_a_slot_that_has_been_reused_gets_none_of_its_old_subjects_events(monkey
     assert stage.world.present[numbers].any()
     for host in old:
         stage.hardware(50, 50, 50, host=host, gap_s=0.01)
-    assert not stage.seen.notable()
+    assert not stage.observations.notable()
 
 
 def test_nothing_grows_while_every_instance_is_replaced(monkeypatch):
@@ -273,7 +276,9 @@ def test_nothing_grows_while_every_instance_is_replaced(monkeypatch):
                 stage.errors(
                     0.5, 0.5, 0.5, hosts=[host], gap_s=0.01, variant=variant(Origin.PLAIN, {"pod": pod})
                 )
-        sizes.append((len(stage.saved()), stage.seen.tables.by_condition["service_errors"].native.used))
+        sizes.append(
+            (len(stage.saved()), stage.observations.tables.by_condition["service_errors"].native.used)
+        )
     early_on, later = (np.max(some, axis=0) for some in (sizes[:6], sizes[6:]))
     assert (later <= 1.1 * early_on).all(), sizes
 

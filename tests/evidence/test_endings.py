@@ -29,13 +29,14 @@ def test_a_series_that_ends_while_firing_is_unknown_at_once_and_lost_only_at_the
     scrape(stage, {OLD: 50, OTHER: 0}, times=3)
     assert scrape(stage, {OLD | ENDED: None, OTHER: 0}) == "unknown"
     assert [
-        stage.seen.reading(stage.series(), "host_faulty", stage.time + s).may_resume for s in (119, 121)
+        stage.observations.reading(stage.series(), "host_faulty", stage.time + s).may_resume
+        for s in (119, 121)
     ] == [True, False]
-    assert (scrape(stage, {OTHER: 0}, times=11, gap_s=10), stage.seen.lost_firing(stage.time)) == (
+    assert (scrape(stage, {OTHER: 0}, times=11, gap_s=10), stage.observations.lost_firing(stage.time)) == (
         "unknown",
         [],
     )
-    assert (scrape(stage, {OTHER: 0}, gap_s=10), stage.seen.lost_firing(stage.time)) == (
+    assert (scrape(stage, {OTHER: 0}, gap_s=10), stage.observations.lost_firing(stage.time)) == (
         "unknown",
         [stage.series()],
     )
@@ -60,12 +61,15 @@ def test_a_late_sample_does_not_resume_a_series_and_a_late_marker_does_not_end_o
 def test_a_clear_series_that_ends_is_forgotten_and_a_host_whose_series_have_all_ended_is_silent():
     stage = Stage()
     scrape(stage, {OLD: 0, OTHER: 0}, times=3)
-    assert (scrape(stage, {OLD | ENDED: None, OTHER: 0}), stage.seen.silent_hosts(stage.time)) == (
+    assert (scrape(stage, {OLD | ENDED: None, OTHER: 0}), stage.observations.silent_hosts(stage.time)) == (
         "clear",
         set(),
     )
-    assert (scrape(stage, {OTHER | ENDED: None}), stage.seen.silent_hosts(stage.time)) == ("unknown", {"h0"})
-    assert stage.seen.silence(stage.time)["hw_errors"] == (0, 1)
+    assert (scrape(stage, {OTHER | ENDED: None}), stage.observations.silent_hosts(stage.time)) == (
+        "unknown",
+        {"h0"},
+    )
+    assert stage.observations.silence(stage.time)["hw_errors"] == (0, 1)
 
 
 @pytest.mark.parametrize("how", ["ends first", "ends later", "ends long before", "falls silent later"])
@@ -85,7 +89,7 @@ def test_an_exporter_that_moves_takes_its_own_place_but_must_show_a_whole_run(ho
     scrape(stage, {MOVED: value}, times=130 if how == "falls silent later" else 1)
     assert stage.state() == state if state else stage.state() != "clear"
     assert scrape(stage, {MOVED: value}, times=130) == (state or stage.state())
-    assert stage.seen.lost_firing(stage.time) == []
+    assert stage.observations.lost_firing(stage.time) == []
 
 
 @pytest.mark.parametrize(("healthy", "from_the_start"), [(OTHER, False), (MOVED, True)])
@@ -94,7 +98,7 @@ def test_no_series_takes_the_place_of_one_that_measured_something_else(healthy, 
     scrape(stage, {OLD: 50} | ({healthy: 0} if from_the_start else {}), times=4)
     scrape(stage, {OLD | ENDED: None})
     assert scrape(stage, {healthy: 0}, times=130) == "unknown"
-    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    assert stage.observations.lost_firing(stage.time) == [stage.series()]
 
 
 @pytest.mark.parametrize("count", [70, VARIANTS_MAX + 6, 3 * VARIANTS_MAX])
@@ -124,8 +128,12 @@ def test_a_label_that_differs_on_every_bad_sample_is_reported(gap_s, each):
     stage, reported = Stage(), []
     for number in range(int(100 / gap_s)):
         scrape(stage, {disk(f"request {number} {n}"): 50 for n in range(each)}, gap_s=gap_s)
-        reported.append(stage.seen.crowded(stage.time))
-    assert (reported[0], reported[-1], stage.seen.crowded(stage.time + 121)) == ([], [stage.series()], [])
+        reported.append(stage.observations.crowded(stage.time))
+    assert (reported[0], reported[-1], stage.observations.crowded(stage.time + 121)) == (
+        [],
+        [stage.series()],
+        [],
+    )
 
 
 def test_disks_that_all_begin_badly_are_not_reported_as_such_a_label():
@@ -133,7 +141,7 @@ def test_disks_that_all_begin_badly_are_not_reported_as_such_a_label():
     for turn in range(5):
         disks |= {disk(f"{turn} {number}"): 50 for number in range(10)}
         scrape(stage, disks, gap_s=60)
-        assert stage.seen.crowded(stage.time) == []
+        assert stage.observations.crowded(stage.time) == []
 
 
 def test_a_flood_of_variants_takes_no_steps_in_python_and_pushes_out_no_real_series():

@@ -59,11 +59,15 @@ class Site(Gateway):
     def has_ended(self, signal):
         series = self.series(signal)
         if signal == "burn_in":
-            return not (self.seen.fact_says(series, 1) or self.seen.fact_in_doubt(series))
-        return self.state("h0", "bad") == "clear" and not self.seen.recovery_is_unproven(series, self.time)
+            return not (self.observations.fact_says(series, 1) or self.observations.fact_in_doubt(series))
+        return self.state("h0", "bad") == "clear" and not self.observations.recovery_is_unproven(
+            series, self.time
+        )
 
     def pages(self, signal):
-        return self.series(signal) in self.seen.lost_firing(self.time) + self.seen.outlived_facts(self.time)
+        return self.series(signal) in self.observations.lost_firing(
+            self.time
+        ) + self.observations.outlived_facts(self.time)
 
 
 class SiteWithNoUp(Site):
@@ -224,7 +228,7 @@ def true_history(rng):
 
 def as_seen(lives, signal, rng):
     """Each sample that one or two servers send, after when it arrives. Each series lags by itself."""
-    has_markers, seen = rng.random() < 0.7, []
+    has_markers, observations = rng.random() < 0.7, []
     for server in rng.choice([[""], "ab"]):
         for life in lives:
             labels = {"job": "hardware", "instance": life.address + ":1", "pod": life.address, "host": "h0"}
@@ -238,8 +242,10 @@ def as_seen(lives, signal, rng):
             for name, at, value in (one for one in samples if one[1] < SCRAPES):
                 ts = round(START + at * EVERY_S + phase_s, 3)
                 copies_s = [0, rng.uniform(0, 40)][: 1 + (rng.random() < 0.1)]
-                seen += [(ts + lags_s[name] + late_s, ts, (name, labels, value)) for late_s in copies_s]
-    return sorted(seen, key=lambda one: one[:2])
+                observations += [
+                    (ts + lags_s[name] + late_s, ts, (name, labels, value)) for late_s in copies_s
+                ]
+    return sorted(observations, key=lambda one: one[:2])
 
 
 @each_sort

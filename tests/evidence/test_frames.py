@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import Frame, pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
@@ -37,7 +37,7 @@ def test_round_trip_without_the_skipped_batches(batches):
     skipped = [number for number, (_, skip) in enumerate(batches) if skip]
     payload = pack_frame([INDEX.rows(batch) for batch, _ in batches])
     entry = Entry(
-        1, 1, 1, len(kept), 0, 0, Kind.EVENTS, [Batch(len(b)) for b, _ in batches], skipped, payload
+        1, 1, 1, len(kept), 0, 0, Kind.EVENTS, [FrameBatch(len(b)) for b, _ in batches], skipped, payload
     )
     assert Frame(entry).events(CATALOG, 0, len(kept)) == kept
 
@@ -60,5 +60,5 @@ def test_details_keep_their_rows_in_a_body_of_many_pieces():
     sent = kinds * 3000
     rows = INDEX.rows_of_lines(msgspec.json.Encoder().encode_lines(sent))
     assert len(set(rows.series.tolist())) == 1 and rows.series[0] and rows.value[-1] == -1e308
-    entry = Entry(1, 1, 1, len(sent), 0, 0, Kind.EVENTS, [Batch(len(sent))], [], pack_frame([rows]))
+    entry = Entry(1, 1, 1, len(sent), 0, 0, Kind.EVENTS, [FrameBatch(len(sent))], [], pack_frame([rows]))
     assert Frame(entry).events(CATALOG, 0, len(sent)) == sent

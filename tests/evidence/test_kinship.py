@@ -14,7 +14,7 @@ from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from tests.evidence.facts.test_fact_successors import is_held
 from tests.evidence.stage import ONE_EXPORTER_A_HOST, Stage, edited
 from tests.evidence.test_debts import disk, scrape
@@ -54,9 +54,11 @@ def send_labelled(stage, route, signal, values, labels):
         stage.time, stage.head = stage.time + 15, stage.head + 1
         frame = pack_frame([route(stage, index, signal, value, labels)])
         entry = Entry(
-            stage.head, 1, stage.head, 1, stage.time, stage.time, Kind.EVENTS, [Batch(1)], [], frame
+            stage.head, 1, stage.head, 1, stage.time, stage.time, Kind.EVENTS, [FrameBatch(1)], [], frame
         )
-        stage.seen.fold(Samples.unpack(resolved(Samples.read([entry]), stage.world).select(slice(1)).pack()))
+        stage.observations.fold(
+            Samples.unpack(resolved(Samples.read([entry]), stage.world).select(slice(1)).pack())
+        )
         stage.restart()
         states.append(stage.state())
     return states
@@ -68,7 +70,7 @@ def test_a_new_disk_never_pays_for_a_silent_faulty_one(route, name, succeeds):
     stage = Stage(edited(ONE_EXPORTER_A_HOST))
     send(stage, route, "hw_errors", [50] * 5, "sda", "old")
     assert ("clear" in send(stage, route, "hw_errors", [0] * 15, name, "new")) == succeeds
-    assert bool(stage.seen.lost_firing(stage.time)) != succeeds
+    assert bool(stage.observations.lost_firing(stage.time)) != succeeds
 
 
 @SUCCESSORS

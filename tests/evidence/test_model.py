@@ -121,7 +121,7 @@ def test_readings_are_those_of_the_model(seed, length):
             if reading.state != "unknown" and not held[host].may_resume:
                 changed = reading.state != held[host].state
                 assert reading.since == (stage.head if changed else held[host].since)
-                assert not changed or stage.seen.changed_at(series) == stage.head
+                assert not changed or stage.observations.changed_at(series) == stage.head
             met[reading.state] += reading.state != before.get(host)
             before[host] = reading.state
     assert all(met[what] for what in ("stale", "repeat", "too late", "late", "woke", "firing", "unknown")), (
@@ -163,7 +163,7 @@ def eventful(stage, seed, restart_share=0.0, edits=True):
 @pytest.mark.parametrize("seed", range(6))
 def test_restarts_change_no_byte_of_a_checkpoint(seed):
     steady, restarted = eventful(Stage(), seed), eventful(Stage(), seed, restart_share=0.1)
-    assert steady.seen.tables.by_condition["host_faulty"].native.further and steady.seen.facts
+    assert steady.observations.tables.by_condition["host_faulty"].native.further and steady.observations.facts
     assert restarted.saved() == steady.saved()
     assert restarted.notes.moves == steady.notes.moves
 
@@ -175,15 +175,15 @@ def test_how_samples_are_cut_and_packed_changes_nothing(seed):
     whole = Samples.read(stage.entries)
     cuts = [*sorted(draw.sample(range(1, stage.head), 30)), stage.head]
 
-    stage.seen = Observations(stage.world, staged := Notes())
-    fold_before = stage.seen.folding(whole)
+    stage.observations = Observations(stage.world, staged := Notes())
+    fold_before = stage.observations.folding(whole)
     for cut in cuts:
         fold_before(cut + 1)
     assert (stage.saved(), staged.moves) == (expected, moves)
 
-    stage.seen = Observations(stage.world, shipped := Notes())
+    stage.observations = Observations(stage.world, shipped := Notes())
     whole = resolved(whole, stage.world)
     for cut in cuts:
         piece, whole = whole.split_after(cut)
-        stage.seen.fold(Samples.unpack(piece.pack()))
+        stage.observations.fold(Samples.unpack(piece.pack()))
     assert (stage.saved(), shipped.moves) == (expected, moves)

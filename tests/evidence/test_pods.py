@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from galewatch.evidence.deploys.traces import Standing, traces_of, word_of
+from galewatch.evidence.deploys.traces import TraceStanding, traces_of, word_of
 from galewatch.evidence.event import Event, pod_number
 from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from tests.evidence.stage import Stage, edited
@@ -27,7 +27,7 @@ def scrape(stage, times=1, gap_s=1, late_s=0, **values):
 
 
 def pods(stage):
-    return stage.seen.pods(stage.series("error_rate"), "service_errors")
+    return stage.observations.pods(stage.series("error_rate"), "service_errors")
 
 
 def test_each_pod_is_an_instance_in_the_place_of_its_hosts_entry():
@@ -70,8 +70,8 @@ def test_a_host_whose_pods_have_gone_is_one_unknown_instance_and_keeps_no_rows()
     assert scrape(stage, gap_s=130, c=None) == {"entry": "unknown"}
     assert [pod.pod for pod in pods(stage) if pod.lost] == [pod_number("a")]
     stage.expire(after_s=900)
-    assert (stage.rows("service_errors"), stage.seen.lost_firing(stage.time)) == (0, [])
-    assert not math.isnan(stage.seen.newest(stage.series("error_rate")))
+    assert (stage.rows("service_errors"), stage.observations.lost_firing(stage.time)) == (0, [])
+    assert not math.isnan(stage.observations.newest(stage.series("error_rate")))
 
 
 @pytest.mark.parametrize("late_s", [0, 60])
@@ -81,15 +81,15 @@ def test_a_deploy_resets_every_pod_but_those_that_were_firing(late_s):
     scrape(stage, 2, a=0.5, b=0.5)
     moment = stage.time + 0.5, stage.head + 1
     scrape(stage, late_s, a=0.03, b=0.5)
-    stage.seen._changes.reset([stage.series("error_rate")], moment, stage.head + 1)
+    stage.observations._changes.reset([stage.series("error_rate")], moment, stage.head + 1)
     assert scrape(stage, a=0.03, b=0.5) == {"a": "firing", "b": "firing" if late_s else "clear"}
     table, slots = (
-        stage.seen.tables.by_condition["service_errors"],
-        stage.seen.tables.slots_of([stage.series("error_rate")]),
+        stage.observations.tables.by_condition["service_errors"],
+        stage.observations.tables.slots_of([stage.series("error_rate")]),
     )
     (traces,) = traces_of(table, slots).values()
     before = [word_of(one, table.rule, (0, 0), moment, True, ()).standing for one in traces]
-    assert before == [Standing.FAILING, Standing.WELL]
+    assert before == [TraceStanding.FAILING, TraceStanding.WELL]
     assert [pod.fired_ts < moment[0] for pod in pods(stage)] == [True, False]
 
 
@@ -104,7 +104,7 @@ def test_more_pods_than_there_is_room_for_are_unknown_and_reported(failing):
         )
     stage.expire()
     assert {pod.state for pod in pods(stage)} == {"unknown"}
-    assert stage.seen.crowded(stage.time) == [stage.series("error_rate")]
+    assert stage.observations.crowded(stage.time) == [stage.series("error_rate")]
 
 
 @pytest.mark.parametrize(("more", "is_replaced"), [({"container": "app"}, True), ({}, False)])
@@ -115,4 +115,4 @@ def test_a_restarted_containers_series_replaces_that_of_its_last_life(more, is_r
         stage.time += 15
         labels = {"pod": "cart-0", "id": f"/kubepods/{life}", "name": life} | more
         stage.append([Event(stage.time, "error_rate", "cart", "h0", value=value, labels=labels)])
-    assert bool(stage.seen.lost_firing(stage.time)) != is_replaced
+    assert bool(stage.observations.lost_firing(stage.time)) != is_replaced

@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from galewatch.evidence.deploys.releases import Notice, Release, Rollback, Verdict, current_release
+from galewatch.evidence.deploys.releases import DeployNotice, Release, Rollback, Verdict, current_release
 from galewatch.evidence.deploys.timeline import STINTS_MAX as NOTICES_MAX
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.variants import Origin, variant
@@ -88,7 +88,7 @@ def test_samples_dated_before_a_deploy_count_against_the_old_version_however_lat
     stage.deploy("v2")
     stage.errors(0.5, 0.5, 0.5, ago_s=10)
     assert (stage.release().failing_before, stage.state(condition="service_errors")) == (FAILING, "clear")
-    assert stage.seen.changed_at(stage.series("deploy")) == stage.head
+    assert stage.observations.changed_at(stage.series("deploy")) == stage.head
 
 
 @pytest.mark.parametrize("count", [3, 5, 30])
@@ -161,7 +161,10 @@ def test_the_history_is_bounded():
     stage = Stage()
     for number in range(100):
         stage.deploy(f"v{number}")
-    assert (len(stage.seen.notices("cart")), versions(stage.release())) == (NOTICES_MAX, ("v99", "v98"))
+    assert (len(stage.observations.notices("cart")), versions(stage.release())) == (
+        NOTICES_MAX,
+        ("v99", "v98"),
+    )
 
 
 def test_an_empty_version_is_never_gone_back_to():
@@ -190,9 +193,9 @@ def test_a_build_number_may_come_as_the_value():
 
 def test_a_version_that_was_rolled_back_is_no_good_though_another_was_deployed_meanwhile():
     notices = [
-        Notice("v0", -math.inf, 0),
-        Notice("v1", 10, 1, 10),
-        Notice("v2", 21, 2, 21, before=Verdict("v1", 10, 21)),
+        DeployNotice("v0", -math.inf, 0),
+        DeployNotice("v1", 10, 1, 10),
+        DeployNotice("v2", 21, 2, 21, before=Verdict("v1", 10, 21)),
     ]
     assert versions(current_release(notices, [Rollback(1, 22, "v0")], 900)) == ("v2", "v0")
 
@@ -207,7 +210,7 @@ def test_a_step_judges_only_so_many_services_and_first_those_that_fail(monkeypat
     stage.errors(0.5, 0.5, 0.5)
     for judged in [a, "cart"], [a, b, c, "cart"], list(services):
         stage.expire()
-        assert [one for one in services if stage.seen.notices(one)[-1].before] == judged
+        assert [one for one in services if stage.observations.notices(one)[-1].before] == judged
 
 
 @pytest.mark.parametrize(("route", "last_good"), [("health", None), ("pay", "v2")])

@@ -15,21 +15,21 @@ def test_facts_take_their_order_from_their_ts():
     stage.send("burn_in", 0, host="h0", ago_s=86400)
     stage.send("burn_in", None, 1, host="h0")
     series = stage.series("burn_in")
-    assert (stage.seen.fact(series), stage.seen.changed_at(series)) == (1, stated)
+    assert (stage.observations.fact(series), stage.observations.changed_at(series)) == (1, stated)
 
 
 def test_a_fact_from_a_wrong_clock_is_not_the_latest_for_ever():
     stage = Stage()
     stage.send("burn_in", 1, host="h0", ago_s=-86400)
     stage.send("burn_in", 0, host="h0")
-    assert stage.seen.fact(stage.series("burn_in")) == 0
+    assert stage.observations.fact(stage.series("burn_in")) == 0
 
 
 def test_a_fact_comes_back_however_often_the_false_one_was_repeated():
     stage = Stage()
     _, first, *_ = stage.send("burn_in", 0, *[1] * 50, host="h0")
     stage.retract([stage.series("burn_in")], first, stage.head)
-    assert stage.seen.fact(stage.series("burn_in")) == 0
+    assert stage.observations.fact(stage.series("burn_in")) == 0
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -45,11 +45,11 @@ def test_a_fact_is_what_the_log_says_without_the_retracted_events_or_else_in_dou
         else:
             value, stated = int(draw.random() < 0.75), stated + 1
             standing[stage.send("burn_in", value, host="h0")[0]] = value
-        assert len(stage.seen.facts[series][0].statements) <= STATEMENTS_MAX
-        if stage.seen.fact_in_doubt(series):
+        assert len(stage.observations.facts[series][0].statements) <= STATEMENTS_MAX
+        if stage.observations.fact_in_doubt(series):
             assert stated > STATEMENTS_MAX
         else:
-            assert stage.seen.fact(series) == next(reversed(standing.values()), None)
+            assert stage.observations.fact(series) == next(reversed(standing.values()), None)
 
 
 @pytest.mark.parametrize(
@@ -99,7 +99,10 @@ def test_a_failure_before_a_deploy_falls_with_the_majority_that_it_rests_on():
     stage.retract(instances[:1], 1, last)
     assert stage.release().failing_before == ("service_errors",)
     stage.retract(instances[1:2], 1, last)
-    assert (stage.release().failing_before, stage.seen.changed_at(stage.series("deploy"))) == ((), stage.head)
+    assert (stage.release().failing_before, stage.observations.changed_at(stage.series("deploy"))) == (
+        (),
+        stage.head,
+    )
 
 
 @pytest.mark.parametrize("ranges", list(permutations([(3, 5), (6, 14)])))

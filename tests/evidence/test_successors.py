@@ -149,10 +149,10 @@ def test_a_silent_exporters_debt_passes_only_to_one_that_began_within_the_silenc
         if draw.random() < 0.2:
             stage.restart()
     if has_ended or gap_s < 120:
-        assert (states[-1], stage.seen.lost_firing(stage.time)) == ("clear", [])
+        assert (states[-1], stage.observations.lost_firing(stage.time)) == ("clear", [])
     else:
         assert "clear" not in states
-        assert stage.seen.lost_firing(stage.time) == [stage.series()]
+        assert stage.observations.lost_firing(stage.time) == [stage.series()]
         stage.retract([stage.series()], 1, stage.head)
         stage.expire()
         assert scrape(stage, {GOOD: 0}, times=3) == "clear"
@@ -177,7 +177,7 @@ def test_a_debt_follows_an_exporter_through_any_number_of_restarts(seed):
             stage.restart()
     stage.expire(after_s=100)
     assert scrape(stage, {GOOD: 0}, times=15, gap_s=10) == "clear"
-    assert not stage.seen.lost_firing(stage.time)
+    assert not stage.observations.lost_firing(stage.time)
 
 
 @pytest.mark.parametrize("resumes", [False, True])

@@ -10,14 +10,14 @@ from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.gate.upgrade.from_0_5.evidence import observed_from_0_5_0
-from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.policy.parse import default_policy_text
-from galewatch_0_5_0.evidence import observations as old_observations
-from galewatch_0_5_0.evidence import samples as old_samples
-from galewatch_0_5_0.policy import inventory as old_inventory
-from galewatch_0_5_0.policy import parse as old_parse
-from galewatch_0_5_0.policy import world as old_world
+from galewatch_compat.from_0_5.evidence import observed_from_0_5_0
+from galewatch_compat.notices import notices_from_0_5_0, notices_from_0_6_0
+from galewatch_compat.release_0_5_0.evidence import observations as old_observations
+from galewatch_compat.release_0_5_0.evidence import samples as old_samples
+from galewatch_compat.release_0_5_0.policy import inventory as old_inventory
+from galewatch_compat.release_0_5_0.policy import parse as old_parse
+from galewatch_compat.release_0_5_0.policy import world as old_world
 from tests.evidence.stage import Notes, Stage, fleet
 
 SDA, SDB = (variant(Origin.SCRAPE, {"disk": disk}, scraper={"instance": "a"}) for disk in ("sda", "sdb"))
@@ -58,10 +58,10 @@ def go_on(stage, draw, steps):
         yield
 
 
-def known(stage, seen):
+def known(stage, observations):
     pairs = [(stage.series(signal, f"h{n}"), name) for signal, name in READ for n in range(3)]
-    readings = [seen.reading(*pair, stage.time) for pair in pairs]
-    facts = [seen.fact(stage.series("burn_in", f"h{n}")) for n in range(3)]
+    readings = [observations.reading(*pair, stage.time) for pair in pairs]
+    facts = [observations.fact(stage.series("burn_in", f"h{n}")) for n in range(3)]
     return [(r.state, r.run, r.heard, r.state == "firing" and (r.since, r.began)) for r in readings], facts
 
 
@@ -69,20 +69,20 @@ def known(stage, seen):
 def test_states_runs_facts_and_when_each_series_was_heard_outlast_the_upgrade(seed):
     stage, draw = Stage(), random.Random(seed)
     list(go_on(stage, draw, 40))
-    seen = upgraded(stage)
-    assert known(stage, seen) == known(stage, stage.seen)
+    observations = upgraded(stage)
+    assert known(stage, observations) == known(stage, stage.observations)
     folded = len(stage.entries)
     for _ in go_on(stage, draw, 15):
-        seen.fold(Samples.read(stage.entries[folded:]))
+        observations.fold(Samples.read(stage.entries[folded:]))
         folded = len(stage.entries)
-        assert known(stage, seen) == known(stage, stage.seen)
+        assert known(stage, observations) == known(stage, stage.observations)
 
 
 def test_a_variant_that_was_firing_is_the_same_series_once_it_comes_with_a_family():
     stage = Stage()
     for one, value in (SDA, 50), (SDB, 0):
         stage.hardware(*[value] * 5, variant=one)
-    stage.seen = upgraded(stage)
+    stage.observations = upgraded(stage)
     stage.hardware(0, 0, 0, variant=SDB)
     assert stage.state() == "firing"
     stage.hardware(*[0] * 9, variant=SDA)

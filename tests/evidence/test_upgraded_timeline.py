@@ -5,10 +5,10 @@ import math
 import msgspec
 import pytest
 
-from galewatch.evidence.deploys.ledger import Ledger
-from galewatch.evidence.deploys.releases import History, Notice, current_release
+from galewatch.evidence.deploys.ledger import VersionLedger
+from galewatch.evidence.deploys.releases import DeployNotice, History, current_release
 from galewatch.evidence.deploys.timeline import arranged
-from galewatch.gate.upgrade.notices import notices_from_0_6_0
+from galewatch_compat.notices import notices_from_0_6_0
 from tests.evidence.stage import START, Stage, fleet
 
 
@@ -20,12 +20,12 @@ def test_a_revert_that_only_the_inventory_showed_outlasts_the_upgrade(deploys):
         ts = START + 10 * at
         old.append({"version": f"v{one[0]}", "ts": ts, "position": at, "sent_ts": None if "?" in one else ts})
     stage = Stage(inventory=fleet(version=old[-1]["version"]))
-    series = stage.seen.histories.series_of("cart")
+    series = stage.observations.histories.series_of("cart")
     observed = {"notices": {series: old}, "time": START + 100}
     notices_from_0_6_0(observed, stage.world)
     history = msgspec.convert(observed["notices"][series], History)
-    ledger = msgspec.convert(observed["ledgers"][series], Ledger)
-    history, _ = arranged((*history, Notice("v9", START + 110, 9, START + 110)), ledger)
+    ledger = msgspec.convert(observed["ledgers"][series], VersionLedger)
+    history, _ = arranged((*history, DeployNotice("v9", START + 110, 9, START + 110)), ledger)
     assert [one.version for one in history] == [*(one["version"] for one in old), "v9"]
 
 
@@ -45,11 +45,11 @@ def test_a_late_notice_keeps_what_was_found_of_the_instances_that_left_before_th
         {"version": "v3", "ts": START - 10, "position": 2, "failing": failing},
     ]
     stage = Stage(inventory=fleet(version="v3"))
-    seen, histories = stage.seen, stage.seen.histories
+    observations, histories = stage.observations, stage.observations.histories
     observed = {"notices": {(series := histories.series_of("cart")): old}, "time": START}
     notices_from_0_6_0(observed, stage.world)
     histories.by_series[series] = msgspec.convert(observed["notices"][series], History)
-    histories.put(series, msgspec.convert(observed["ledgers"][series], Ledger))
-    seen.deploys.notice(series, Notice("v3", START - 20, 9, START - 20), 9)
-    seen.expire(START + 1, 10)
-    assert current_release(seen.notices("cart"), (), 900).last_good == last_good
+    histories.put(series, msgspec.convert(observed["ledgers"][series], VersionLedger))
+    observations.deploys.notice(series, DeployNotice("v3", START - 20, 9, START - 20), 9)
+    observations.expire(START + 1, 10)
+    assert current_release(observations.notices("cart"), (), 900).last_good == last_good

@@ -57,13 +57,13 @@ def test_a_variant_that_falls_silent_while_firing_leaves_its_subject_unknown():
     scrape(stage, 3, {SDA: 0, SDB: 50})
     lost_at = stage.time + 120
     scrape(stage, 11, {SDA: 0}, gap_s=10)
-    assert stage.seen.next_silence(stage.series(), stage.time) == lost_at
+    assert stage.observations.next_silence(stage.series(), stage.time) == lost_at
     scrape(stage, 9, {SDA: 0}, gap_s=10)
-    assert (stage.state(), stage.seen.lost_firing(stage.time)) == ("unknown", [stage.series()])
+    assert (stage.state(), stage.observations.lost_firing(stage.time)) == ("unknown", [stage.series()])
     scrape(stage, 2, {SDA: 0, SDB: 0})
     assert stage.state() == "unknown"
     scrape(stage, 1, {SDA: 0, SDB: 0})
-    assert (stage.state(), stage.seen.lost_firing(stage.time)) == ("clear", [])
+    assert (stage.state(), stage.observations.lost_firing(stage.time)) == ("clear", [])
 
 
 def test_a_new_variant_of_a_silent_subject_starts_unknown():
@@ -94,7 +94,7 @@ def test_labelled_twins_keep_their_own_runs_and_a_dead_one_is_forgotten():
     scrape(stage, 1, {LEFT: 50, RIGHT: 50})
     assert stage.state() == "firing"
     scrape(stage, 13, {LEFT: 0}, gap_s=10)
-    assert (stage.state(), stage.seen.lost_firing(stage.time)) == ("clear", [])
+    assert (stage.state(), stage.observations.lost_firing(stage.time)) == ("clear", [])
 
 
 @pytest.mark.parametrize("offsets", [[0.01], [2], [3.5], [5], [7.4], [9], [13], [0.1, 0.1]])
@@ -213,7 +213,7 @@ def test_an_alert_that_fired_twice_ends_clear_though_its_last_resolved_is_of_the
 def test_a_late_copy_of_a_firing_alert_supports_nothing_and_is_reported_as_lost():
     stage = alerting()
     states = [notify(stage, value, ts) for value, ts in ((1, START - 60), (0, START), (1, START - 60))]
-    assert (states[-1], stage.seen.lost_firing(stage.time + 121)) == ("unknown", [stage.series()])
+    assert (states[-1], stage.observations.lost_firing(stage.time + 121)) == ("unknown", [stage.series()])
 
 
 @pytest.mark.parametrize("began_again", [START - 60, START + 2])
@@ -229,7 +229,7 @@ def test_an_alert_with_no_value_is_unknown_at_once(before):
     stage = alerting()
     stage.hardware(*before, None, variant=FAN)
     assert stage.state() == "unknown"
-    assert bool(stage.seen.lost_firing(stage.time + 121)) == (before == [1])
+    assert bool(stage.observations.lost_firing(stage.time + 121)) == (before == [1])
 
 
 @pytest.mark.parametrize(("began_s_ago", "failing"), [(30, ("service_errors",)), (5, ())])
@@ -253,7 +253,9 @@ def test_a_resolved_alert_proves_recovery_only_once_it_has_lasted_and_the_host_i
     stage.hardware(1, 0, variant=FAN, host="h1")
 
     def unproven():
-        return [stage.seen.recovery_is_unproven(stage.series(host=h), stage.time) for h in ("h0", "h1")]
+        return [
+            stage.observations.recovery_is_unproven(stage.series(host=h), stage.time) for h in ("h0", "h1")
+        ]
 
     stage.errors(0, hosts=["h0", "h1"])
     stage.errors(*[0] * 29, gap_s=10, hosts=["h0"])
@@ -272,7 +274,7 @@ def test_the_wait_for_a_resolved_alert_starts_again_when_its_host_comes_back(gap
         began, proven = stage.time, []
         while stage.time < began + for_s:
             stage.errors(0, gap_s=next(gaps), hosts=["h0"])
-            proven.append(not stage.seen.recovery_is_unproven(stage.series(), stage.time))
+            proven.append(not stage.observations.recovery_is_unproven(stage.series(), stage.time))
         return proven
 
     stage.hardware(1, variant=FAN)
@@ -289,7 +291,9 @@ def test_a_fleet_of_alerts_alone_is_called_blind_in_minutes_though_the_policy_al
     stage = Stage(edited(("unknown_after_s: 120", "unknown_after_s: 86400")))
     stage.hardware(1, 0, variant=FAN)
     undo = Need("undrain_host", "h0")
-    assert [Premises(undo, stage.seen, stage.time + after_s).is_blind() for after_s in (590, 610)] == [
+    assert [
+        Premises(undo, stage.observations, stage.time + after_s).is_blind() for after_s in (590, 610)
+    ] == [
         False,
         True,
     ]
@@ -301,11 +305,14 @@ def test_a_resolved_alert_never_falls_silent_and_a_firing_one_does():
     stage.hardware(1, variant=FAN, host="h1")
     stage.time += 3600
     assert (stage.state("h0"), stage.state("h1")) == ("clear", "unknown")
-    assert (stage.seen.silence(stage.time)["hw_errors"], stage.seen.silent_hosts(stage.time)) == (
+    assert (
+        stage.observations.silence(stage.time)["hw_errors"],
+        stage.observations.silent_hosts(stage.time),
+    ) == (
         (0, 0),
         set(),
     )
-    assert stage.seen.lost_firing(stage.time) == [stage.series(host="h1")]
+    assert stage.observations.lost_firing(stage.time) == [stage.series(host="h1")]
     stage.hardware(1, variant=FAN)
     assert stage.state("h0") == "firing"
 

@@ -72,7 +72,7 @@ def calls(seed):
             second += 1
             if fold.waiting or second >= told_at:
                 fold.step(second)
-            for notice in changes(fold.seen.notices("s"))[: len(found)] if second >= told_at else ():
+            for notice in changes(fold.observations.notices("s"))[: len(found)] if second >= told_at else ():
                 if notice.before and notice.before.version in found:
                     found[notice.before.version][1].append(call(notice.before))
         getattr(fold, kind)(time, *what)

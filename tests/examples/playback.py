@@ -13,11 +13,11 @@ from datetime import datetime
 from msgspec.structs import replace
 from yarl import URL
 
+from galewatch.backtest.backtest import Backtest
+from galewatch.backtest.prometheus import FetchedSamples, read_history
 from galewatch.discovery.node_conditions import NodeConditions
 from galewatch.evidence.event import Event
 from galewatch.gate import records
-from galewatch.lab.replay.backtest import Backtest
-from galewatch.lab.replay.prometheus import Samples, read_history
 from galewatch.policy.inventory import Host, Instance, Inventory, Patch, Service, Tenant, Update
 from galewatch.policy.parse import parse_policy
 from tests.examples.files import policy_text
@@ -111,7 +111,7 @@ class Playback(Backtest):
         """The story's history, moved to the time at which it is set."""
         history, shift = [], self.began - start
         async for one in read_history(URL(f"http://{address}"), [self.policy], start, start + length_s):
-            if isinstance(one, Samples):
+            if isinstance(one, FetchedSamples):
                 one.points["ts"] += shift
             else:
                 for measurement in one.measured:

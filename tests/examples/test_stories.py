@@ -6,7 +6,7 @@ import pytest
 
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.verbs import verb_problem
-from galewatch.runner.commands import Request, read_commands
+from galewatch.runner.commands import ExecuteRequest, read_commands
 from tests.examples.files import FOLDER, NAMES, merged, policy_text, runner_file
 from tests.examples.playback import prometheus_with
 from tests.examples.stories import STORIES
@@ -36,7 +36,9 @@ def test_story(play, story):
     for one in ran:
         if site.policy.actions[one.kind].actuator and story.runbook != "starter":
             command = read_commands(runner_file(story.runbook))[one.kind]
-            assert one.target in command.arguments(Request(one.id, 1, 1, one.kind, one.target, one.params))
+            assert one.target in command.arguments(
+                ExecuteRequest(one.id, 1, 1, one.kind, one.target, one.params)
+            )
 
 
 @pytest.mark.parametrize("name", [*NAMES, "starter"])

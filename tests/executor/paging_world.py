@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from galewatch.actuators import credentials, lookups
 from galewatch.actuators.base import Outcome
-from galewatch.actuators.http import Answer, Caller, NoAnswer
+from galewatch.actuators.http import Caller, HttpResponse, NoAnswer
 from galewatch.actuators.receivers import alertmanager, sender
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
@@ -142,7 +142,7 @@ class World:
         await asyncio.sleep(min(delay_s, 13) + 0.01)
         if delay_s > 13 or fate.get("is_lost"):
             raise NoAnswer(Outcome.LOST, "no answer")
-        return Answer(status, b"", fate.get("retry_after_s", 0), url)
+        return HttpResponse(status, b"", fate.get("retry_after_s", 0), url)
 
     def _arrive(self, host, body):
         self.arrived.append(body)

@@ -8,8 +8,8 @@ from aiohttp.test_utils import TestServer
 
 from galewatch.actuators import credentials
 from galewatch.actuators.base import Attempt, Outcome, unconditionally
-from galewatch.executor.core import Call
-from galewatch.executor.targets import Targets
+from galewatch.executor.core import ActuatorCall
+from galewatch.executor.targets import OpenActuators
 
 IN_QUERY, AS_PASSWORD = "http://{}/?key={}", "http://:{1}@{0}"
 
@@ -31,12 +31,12 @@ async def outcome_after(folder, form, keys, verb, state):
 
     def call(key, verb, action="a"):
         attempt = Attempt(action, 1, 1, "reboot", "h1", {})
-        return targets.call(Call(verb, attempt, setting(key), 1), unconditionally)
+        return targets.call(ActuatorCall(verb, attempt, setting(key), 1), unconditionally)
 
     app = web.Application()
     app.router.add_post("/{route}", answer)
     async with TestServer(app) as server, asyncio.TaskGroup() as tasks, asyncio.timeout(60):
-        targets = Targets(folder, tasks)
+        targets = OpenActuators(folder, tasks)
         for key in keys:
             now = setting(key)
             targets.keep({now: set(), setting(keys[0]): {now}}, {"actuator": now})

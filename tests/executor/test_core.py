@@ -5,12 +5,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import ActuatorReply, Outcome
 from galewatch.cluster.config import Machine
 from galewatch.executor.core import Executor
 from galewatch.gate import records
 from galewatch.gate.state.actions import ATTEMPTS_MAX
-from galewatch.gate.work import Work
+from galewatch.gate.work import ExecutorWork
 from tests.gate.rig import Rig
 
 OLD, NEW = "http://old", "http://new"
@@ -55,13 +55,15 @@ class Scene:
             for zone, call in list(self._waiting):
                 if zone in self.executors and (reply := answer(zone, call, now)):
                     self._waiting.remove((zone, call))
-                    self.executors[zone].learn(call, reply if isinstance(reply, Reply) else Reply(reply), now)
+                    self.executors[zone].learn(
+                        call, reply if isinstance(reply, ActuatorReply) else ActuatorReply(reply), now
+                    )
         return self
 
     def show(self, zone):
         if self._seen.get(zone) != (index := len(self.rig.entries)):
             self._seen[zone], settings = index, {"actuator": self.setting}
-            work = Work(
+            work = ExecutorWork(
                 index,
                 index,
                 False,
@@ -84,7 +86,7 @@ class Scene:
                 self.made.append((zone, call))
                 self._waiting.append((zone, call))
             else:
-                executor.learn(call, Reply(Outcome.UNSENT), now)
+                executor.learn(call, ActuatorReply(Outcome.UNSENT), now)
 
 
 def answers(execute, settle):
@@ -173,7 +175,7 @@ def test_a_busy_target_gets_a_new_attempt_after_the_wait_that_it_asked_for():
     def answer(_, call, __):
         if call.verb == "settle":
             return Outcome.VOID
-        return Outcome.DONE if call.attempt.attempt > 1 else Reply(Outcome.DEFERRED, "429", wait_s=20)
+        return Outcome.DONE if call.attempt.attempt > 1 else ActuatorReply(Outcome.DEFERRED, "429", wait_s=20)
 
     scene = Scene().run(answer, 19)
     assert len(scene.made) == 1
@@ -204,20 +206,22 @@ def test_a_stop_between_the_claim_and_the_call_keeps_the_call_back():
     scene.rig.record(records.Stop(True, author="ann"))
     scene.show(0)
     assert not executor.still_wants(call)
-    executor.learn(call, Reply(Outcome.UNSENT), 2)
+    executor.learn(call, ActuatorReply(Outcome.UNSENT), 2)
     scene._now = 2
     assert (scene.run(answers(Outcome.DONE, Outcome.DONE), 5).act.state, scene.made) == ("cancelled", [])
 
 
 @pytest.mark.parametrize("claimant_dies", [False, True])
 def test_a_running_action_is_aborted_and_never_settled_again(claimant_dies):
-    scene = Scene().run(answers(Outcome.RUNNING, Reply(Outcome.RUNNING, "a budget holds web-1")), 10)
+    scene = Scene().run(answers(Outcome.RUNNING, ActuatorReply(Outcome.RUNNING, "a budget holds web-1")), 10)
     assert scene.act.note == "a budget holds web-1"
     scene.rig.record(records.Hold("host", "h5", True, author="ann"))
     if claimant_dies:
         del scene.executors[scene.claimant]
     before = len(scene.made)
-    scene.run(lambda _, call, __: call.verb == "abort" and Reply(Outcome.FAILED, "2 pods are left"), 15)
+    scene.run(
+        lambda _, call, __: call.verb == "abort" and ActuatorReply(Outcome.FAILED, "2 pods are left"), 15
+    )
     assert {(call.verb, call.reason) for _, call in scene.made[before:]} == {("abort", scene.act.abort)}
     assert (scene.act.state, "2 pods are left" in scene.act.note) == ("failed", True)
 
@@ -264,7 +268,7 @@ def test_only_a_renewal_is_a_sign_of_life_when_the_gate_keeps_listing_everything
 def test_a_machine_whose_errors_all_differ_does_not_keep_the_action():
     def answer(zone, call, now):
         if zone == sick:
-            return Reply(Outcome.LOST, f"the target answered 503: request {now}")
+            return ActuatorReply(Outcome.LOST, f"the target answered 503: request {now}")
         return Outcome.DONE if call.verb == "execute" else Outcome.VOID
 
     scene = Scene().run(answers(None, None), 1)
@@ -343,7 +347,7 @@ def test_a_deferral_from_before_a_generation_says_nothing_of_a_later_attempt():
 def test_a_409_may_answer_a_proxys_second_copy_so_the_target_is_asked_about_the_first(
     settled, state, is_in_force
 ):
-    scene = Scene().run(answers(Reply(Outcome.REFUSED, "it answered 409", is_fenced=True), settled))
+    scene = Scene().run(answers(ActuatorReply(Outcome.REFUSED, "it answered 409", is_fenced=True), settled))
     in_force = scene.rig.gate.arbiter.targets[scene.act.key].in_force
     assert (scene.act.state, bool(in_force), scene.calls("execute")) == (state, is_in_force, [(1, OLD)])
 
@@ -364,7 +368,7 @@ def test_a_stop_voids_the_call_of_a_paused_claimant_within_two_seconds():
     scene.rig.record(records.Stop(True, author="ann"))
     assert scene.run(answers(None, Outcome.VOID), 2).calls("abort")
     scene.executors[zone] = paused
-    scene.run(answers(Reply(Outcome.REFUSED, is_fenced=True), Outcome.VOID))
+    scene.run(answers(ActuatorReply(Outcome.REFUSED, is_fenced=True), Outcome.VOID))
     assert scene.act.state == "cancelled"
 
 
@@ -385,7 +389,9 @@ def test_an_abort_does_not_wait_for_a_settle_that_hangs():
 
 
 def test_an_action_that_was_blocked_is_not_once_its_target_gives_no_note():
-    scene = Scene().run(lambda zone, call, now: Reply(Outcome.RUNNING, "blocked: a lock" * (now < 5)), 10)
+    scene = Scene().run(
+        lambda zone, call, now: ActuatorReply(Outcome.RUNNING, "blocked: a lock" * (now < 5)), 10
+    )
     assert (scene.act.started, scene.act.blocked_since) == (True, None)
 
 
@@ -416,7 +422,7 @@ def test_an_early_abort_that_the_target_cannot_take_leaves_the_call_to_answer(ou
 
 def test_a_note_whose_append_was_lost_is_sent_again():
     scene = Scene().run(answers(Outcome.RUNNING, Outcome.RUNNING), 3)
-    blocked, record = answers(None, Reply(Outcome.RUNNING, "blocked: a lock")), scene.rig.record
+    blocked, record = answers(None, ActuatorReply(Outcome.RUNNING, "blocked: a lock")), scene.rig.record
     scene.rig.record = lambda _: None
     scene.run(blocked, 3)
     scene.rig.record = record
@@ -443,7 +449,12 @@ def test_a_stop_on_full_disks_aborts_a_call_though_nothing_else_can_be_logged(
 def test_resting_jobs_are_skipped_and_no_call_or_record_differs_for_it(seed, monkeypatch):
     def story():
         rng, scene, looks = random.Random(seed), Scene(), Mock(wraps=look)
-        outcomes = [Outcome.RUNNING, Outcome.LOST, Reply(Outcome.RUNNING, "half way"), *[None] * 30 * seed]
+        outcomes = [
+            Outcome.RUNNING,
+            Outcome.LOST,
+            ActuatorReply(Outcome.RUNNING, "half way"),
+            *[None] * 30 * seed,
+        ]
         monkeypatch.setattr(Executor, "_next", lambda *given: looks(*given))
         asked = []
         for fault in lambda: 0, lambda: scene.executors.pop(scene.claimant), lambda: scene.rig.record(stop):
@@ -463,7 +474,7 @@ def test_resting_jobs_are_skipped_and_no_call_or_record_differs_for_it(seed, mon
 def test_only_a_record_that_is_older_than_an_attempt_can_void_it(claimant_dies, remembers_s, attempts, state):
     def answer(zone, call, _):
         if call.verb != "execute":
-            return Reply(Outcome.VOID, remembers_s=remembers_s)
+            return ActuatorReply(Outcome.VOID, remembers_s=remembers_s)
         if call.attempt.attempt == 1 and claimant_dies:
             scene.usable[zone] = set()
         return Outcome.LOST if call.attempt.attempt == 1 else Outcome.DONE

@@ -3,14 +3,14 @@
 from collections import Counter
 
 from galewatch.actuators.api import Troubles
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import PageMessage
 from galewatch.executor.deliveries import REPEAT_EVERY_S, SENDS_AT_ONCE, Deliveries
 from galewatch.executor.troubles import TroublePages
 from galewatch.trouble import Trouble
 
 
 def page(number, key=None):
-    return Page(key or f"k{number}", "look", 0, {}, number)
+    return PageMessage(key or f"k{number}", "look", 0, {}, number)
 
 
 def run(listing, seconds, takes=lambda _: True, elsewhere=()):

@@ -9,8 +9,8 @@ from aiohttp.test_utils import TestServer
 
 from galewatch.actuators import credentials
 from galewatch.actuators.base import Attempt, Outcome, unconditionally
-from galewatch.executor.core import Call
-from galewatch.executor.targets import Targets
+from galewatch.executor.core import ActuatorCall
+from galewatch.executor.targets import OpenActuators
 
 
 async def logins_used(folder, former, successor, others, denied, denial=401, is_set_late=False):
@@ -33,11 +33,11 @@ async def logins_used(folder, former, successor, others, denied, denial=401, is_
         current = {
             f"actuator.{n}": setting(one) for n, one in enumerate([*others, *filter(None, [successor])])
         }
-        targets = Targets(folder, tasks)
+        targets = OpenActuators(folder, tasks)
         targets.keep({setting(former): {setting(former)}}, {"actuator": setting(former)})
         while not targets.usable:
             await asyncio.sleep(0.01)
-        call = Call("settle", Attempt("a", 1, 1, "reboot", "h1", {}), setting(former), 1)
+        call = ActuatorCall("settle", Attempt("a", 1, 1, "reboot", "h1", {}), setting(former), 1)
         if is_set_late:
             await targets.call(call, unconditionally)
         targets.keep({setting(former): {setting(successor)} if successor else set()}, current)

@@ -19,7 +19,7 @@ def test_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delive
         return SimpleNamespace(index=1)
 
     async def ask(*_):
-        return work.Pages(1, [Page("failed h0", "It failed.", {}, 0, number=1)], [], has_pager=True)
+        return work.ExecutorPages(1, [Page("failed h0", "It failed.", {}, 0, number=1)], [], has_pager=True)
 
     async def scenario():
         machine, cluster = (

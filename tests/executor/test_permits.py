@@ -12,8 +12,8 @@ from galewatch.actuators.webhook import Webhook
 from galewatch.errors import Unavailable
 from galewatch.evidence.portrait import portray
 from galewatch.executor import view as viewing
-from galewatch.executor.tending import Tending
-from galewatch.executor.view import View
+from galewatch.executor.tending import ActionReconciler
+from galewatch.executor.view import ExecutorView
 from galewatch.gate import api, records, work
 from galewatch.gate.view.overview import overview
 from galewatch.log.entries import Entry, Head, Kind, Latest
@@ -81,7 +81,7 @@ class Machine:
         self.head, self.applied, self.now, self.seen = Head(1, 1), 1, 0.0, []
         self.at_barrier = self.at_poll = lambda: None
         monkeypatch.setattr(viewing, "time", SimpleNamespace(monotonic=lambda: self.now))
-        self.view = View("n1", self, self)
+        self.view = ExecutorView("n1", self, self)
 
     def log(self, record):
         index = self.head.index + 1
@@ -99,7 +99,7 @@ class Machine:
         if wanted.after and not wanted.through:
             await asyncio.Event().wait()  # There is no news of any action.
         self.at_poll()
-        return work.Work(self.applied, self.applied, False, [], {}, 0, [], 1)
+        return work.ExecutorWork(self.applied, self.applied, False, [], {}, 0, [], 1)
 
     def confirm(self):
         """How far the view had come each time that it was asked for objections."""
@@ -249,8 +249,8 @@ class Tended:
         if method is api.OVERVIEW:
             return overview(gate.view)
         if method is api.EXPLAIN:
-            return [api.Explanation(portray(gate.shards[0].seen, "host", asked.target), {})]
-        return api.Settings(0, gate.memory.controls, [], 0, gate.world.policy, "")
+            return [api.Explanation(portray(gate.shards[0].observations, "host", asked.target), {})]
+        return api.ClusterSettings(0, gate.memory.controls, [], 0, gate.world.policy, "")
 
     async def confirm(self, target, action, objection):
         if reason := await objection():
@@ -264,7 +264,7 @@ class Tended:
         return {}
 
     def once(self):
-        asyncio.run(Tending(self, self, self, self, self).tend(ACTUATOR, lambda _: True))
+        asyncio.run(ActionReconciler(self, self, self, self, self).tend(ACTUATOR, lambda _: True))
         return self.looked, self.wrote
 
 
@@ -315,7 +315,7 @@ def test_a_stop_is_taken_from_the_log_only_if_no_gate_has_applied_it(monkeypatch
         raise Unavailable("no answer")
 
     async def sound(*_):
-        return work.Work(2, 2, False, [], {}, 0, [], 1)
+        return work.ExecutorWork(2, 2, False, [], {}, 0, [], 1)
 
     monkeypatch.setattr(viewing, "STALL_S", 0)
     links = [SimpleNamespace(call=call) for call in [hung] * (5 - gates_up) + [sound] * gates_up]
@@ -323,4 +323,4 @@ def test_a_stop_is_taken_from_the_log_only_if_no_gate_has_applied_it(monkeypatch
         SimpleNamespace(barrier=barrier, entries=entries),
         SimpleNamespace(beside_gates=lambda _: links),
     )
-    assert asyncio.run(View("n1", log, gates).unapplied_stop()) == (record if is_told else None)
+    assert asyncio.run(ExecutorView("n1", log, gates).unapplied_stop()) == (record if is_told else None)

@@ -6,7 +6,7 @@ import json
 import pytest
 
 from galewatch.actuators import credentials
-from galewatch.actuators.receivers.messages import Notice, Page
+from galewatch.actuators.receivers.messages import NoticeMessage, PageMessage
 from galewatch.actuators.receivers.open import open_sender
 from galewatch.actuators.receivers.sender import NotTaken
 from galewatch.errors import InvalidInput
@@ -71,7 +71,7 @@ def test_a_routing_key_is_sent_as_given_and_never_quoted(tmp_path):
     key, seen = "hush/key#1%41", []
     with running_receiver() as duty:
         duty.answer = lambda body: (seen.append(body) or 400, body)
-        page = Page("k" * 300, "s" * 2000, 0, link="https://console/", episode="c/0/7")
+        page = PageMessage("k" * 300, "s" * 2000, 0, link="https://console/", episode="c/0/7")
         why_not = send(tmp_path, lambda one: one.page(page), type="pagerduty", url=duty.url, routing_key=key)
     assert seen[0]["routing_key"] == key and "400" in why_not and "hush" not in why_not
     assert len(seen[0]["dedup_key"]) <= 255 and len(seen[0]["payload"]["summary"]) <= 1024
@@ -80,7 +80,7 @@ def test_a_routing_key_is_sent_as_given_and_never_quoted(tmp_path):
 
 def test_a_users_text_mentions_nobody_in_slack(tmp_path):
     text = "<!channel> & <http://evil|here>"
-    page, notice = Page("k", text, 0, {"target": text}), Notice("a-1", text, {}, "")
+    page, notice = PageMessage("k", text, 0, {"target": text}), NoticeMessage("a-1", text, {}, "")
     with running_receiver() as slack:
         for call in lambda one: one.page(page), lambda one: one.tell([notice]):
             send(tmp_path, call, type="slack", url=slack.url)
@@ -89,7 +89,9 @@ def test_a_users_text_mentions_nobody_in_slack(tmp_path):
 
 
 def test_inventory_labels_cannot_replace_an_alerts_own(tmp_path):
-    page = Page("k", "s", 0, {}, 7, {"app.kubernetes.io/name": "a", "severity": "none"}, "https://console/#3")
+    page = PageMessage(
+        "k", "s", 0, {}, 7, {"app.kubernetes.io/name": "a", "severity": "none"}, "https://console/#3"
+    )
     with running_receiver() as peer:
         send(tmp_path, lambda one: one.page(page), type="alertmanager", url=peer.url)
     ((alert,),) = peer.taken
@@ -98,7 +100,7 @@ def test_inventory_labels_cannot_replace_an_alerts_own(tmp_path):
 
 
 def listing(numbers):
-    return {number: Notice(f"a-{number}", "", {}, "") for number in numbers}
+    return {number: NoticeMessage(f"a-{number}", "", {}, "") for number in numbers}
 
 
 def test_a_chat_gets_a_few_notices_apart_and_many_together():

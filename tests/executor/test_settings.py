@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from galewatch.actuators import api, credentials
 from galewatch.cluster.config import Cluster, Machine, Port, ReasonerSettings, Site
 from galewatch.errors import InvalidInput
-from galewatch.executor.settings import Settings
+from galewatch.executor.settings import ExecutorSettings
 from galewatch.gate.records import Setting
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.work import Work
+from galewatch.gate.work import ExecutorWork
 from galewatch.gateway.backend import settings
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.wire.rpc import Server
@@ -129,13 +129,13 @@ def test_a_machine_fetches_credentials_that_it_missed_and_remembers_its_pager(tm
 
     async def scenario():
         log, server = SimpleNamespace(members=members), Server(has)
-        server.on(api.CREDENTIALS, Settings(has, log).give_credentials)
-        late = Settings(lacks, log)
+        server.on(api.CREDENTIALS, ExecutorSettings(has, log).give_credentials)
+        late = ExecutorSettings(lacks, log)
         assert late.pager == "http://founded-with"
-        late.see(Work(1, 1, True, [], {"pager": pager}, 0, [0], 2))
+        late.see(ExecutorWork(1, 1, True, [], {"pager": pager}, 0, [0], 2))
         jobs = [asyncio.create_task(job) for job in (server.serve(Port.EXECUTOR), late.keep_applied())]
         async with asyncio.timeout(60):
-            while Settings(lacks, log).pager != pager or not list(
+            while ExecutorSettings(lacks, log).pager != pager or not list(
                 lacks.folder.glob("secrets/pager-????????")
             ):
                 await asyncio.sleep(0.05)

@@ -4,7 +4,7 @@ import asyncio
 
 from galewatch.actuators.base import Attempt, Outcome, unconditionally
 from galewatch.executor import targets
-from galewatch.executor.core import Call
+from galewatch.executor.core import ActuatorCall
 
 SETTING = "http://target"
 
@@ -30,14 +30,15 @@ def test_an_unforeseen_failure_is_a_trouble_or_a_lost_answer(tmp_path, monkeypat
 
     async def scenario():
         async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
-            kept = targets.Targets(tmp_path, tasks)
+            kept = targets.OpenActuators(tmp_path, tasks)
             kept.keep({SETTING: set()}, {"actuator": SETTING})
             while not (troubles := list(kept.troubles())):
                 await asyncio.sleep(0)
             while not kept.usable:
                 await asyncio.sleep(0.01)
             reply = await kept.call(
-                Call("execute", Attempt("a", 1, 1, "drain_host", "h1", {}), SETTING, 1), unconditionally
+                ActuatorCall("execute", Attempt("a", 1, 1, "drain_host", "h1", {}), SETTING, 1),
+                unconditionally,
             )
             kept.keep({}, {})
         return troubles[0].summary, reply

@@ -6,10 +6,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.fleet import Fleet, Subject
-from galewatch.lab.fleet.churn import Churn
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Burst, Workload
+from galewatch_lab.check.fleet import Fleet, Subject
+from galewatch_lab.fleet.churn import Churn
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Burst, Workload
 from tests.fleet.test_traffic import START, render
 
 STILL = Workload(seed=2, scale=0.02, duration_s=80, incidents_per_s=2, bursts=(Burst(20),), spikes=0)

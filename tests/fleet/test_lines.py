@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from galewatch.lab.fleet.lines import Pieces, join_lines
+from galewatch_lab.fleet.lines import Pieces, join_lines
 
 
 @pytest.mark.parametrize("count", [1, 2, 50_000])

@@ -5,11 +5,11 @@ from collections import defaultdict
 
 import pytest
 
-from galewatch.lab.bench.causes import score
-from galewatch.lab.check.record import Excuse
-from galewatch.lab.fleet.blame import Blame
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Workload
+from galewatch_lab.bench.causes import score
+from galewatch_lab.check.record import Excuse
+from galewatch_lab.fleet.blame import Blame
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Workload
 from tests.check.scene import Scene
 from tests.fleet.test_traffic import START, render
 

@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Event
-from galewatch.lab.check.fleet import Fleet
-from galewatch.lab.fleet.churn import Churn
-from galewatch.lab.fleet.feed import Feed
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Workload
+from galewatch_lab.check.api import Event
+from galewatch_lab.check.fleet import Fleet
+from galewatch_lab.fleet.churn import Churn
+from galewatch_lab.fleet.feed import Feed
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Workload
 from tests.check.scene import Scene
 
 WORKLOAD = Workload(seed=4, scale=0.01, duration_s=40, incidents_per_s=5, rollouts=1, changes_per_s=5)
@@ -53,7 +53,7 @@ def stories_with_a_rollback(workload):
 
 @pytest.fixture
 def long_run(monkeypatch):
-    monkeypatch.setattr("galewatch.lab.fleet.workload.TAIL_S", 90)
+    monkeypatch.setattr("galewatch_lab.fleet.workload.TAIL_S", 90)
 
 
 def test_only_bad_rollouts_call_for_a_rollback(long_run):

@@ -7,9 +7,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check.api import Event
-from galewatch.lab.check.policy import REFERENCE
-from galewatch.lab.fleet.script import Script
+from galewatch_lab.check.api import Event
+from galewatch_lab.check.policy import REFERENCE
+from galewatch_lab.fleet.script import Script
 from tests.check.rehearsed import START, Recorded
 from tests.fleet.test_rollouts import WORKLOAD, unfold
 

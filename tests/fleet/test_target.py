@@ -4,8 +4,8 @@ import aiohttp
 import msgspec
 import pytest
 
-from galewatch.lab.check.record import Execute, Settle
-from galewatch.lab.fleet.target import MockTarget, Quirk
+from galewatch_lab.check.record import Execute, Settle
+from galewatch_lab.fleet.target import MockTarget, Quirk
 
 
 def converse(folder, requests, **options):

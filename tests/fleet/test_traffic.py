@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.fleet.feed import Feed
-from galewatch.lab.fleet.inventory import Fleet
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Burst, Workload
+from galewatch_lab.fleet.feed import Feed
+from galewatch_lab.fleet.inventory import Fleet
+from galewatch_lab.fleet.script import Script
+from galewatch_lab.fleet.workload import Burst, Workload
 
 START = 1_799_100_000
 WORKLOAD = Workload(seed=3, scale=0.03, duration_s=90, incidents_per_s=4, bursts=(Burst(30),))

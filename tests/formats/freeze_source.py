@@ -1,4 +1,5 @@
-"""Copies into `src/galewatch_0_5_0` the modules of 0.5.0 that its hand-written files import, from git.
+"""Copies into `src/galewatch_compat/release_0_5_0` the modules of 0.5.0 that its hand-written files import,
+from git.
 
     python -m tests.formats.freeze_source
 
@@ -12,8 +13,8 @@ import subprocess
 from pathlib import Path
 
 COMMIT = "8f0fb9d"
-PACKAGE = "galewatch_0_5_0"
-FOLDER = Path(__file__).parents[2] / "src" / PACKAGE
+PACKAGE = "galewatch_compat.release_0_5_0"
+FOLDER = Path(__file__).parents[2] / "src" / PACKAGE.replace(".", "/")
 BY_HAND = "__init__.py", "__main__.py", "pipe.py"
 STAND_INS = {
     "log/client.py": "LogClient",
@@ -25,7 +26,7 @@ _NOT_PYTHON = re.compile(r"native/(?!deal).*\.c|policy/default\.yaml")
 
 
 def git(*words):
-    return subprocess.check_output(["git", *words], cwd=FOLDER.parents[1], text=True)
+    return subprocess.check_output(["git", *words], cwd=FOLDER.parents[2], text=True)
 
 
 def imported_by(source):
@@ -33,7 +34,7 @@ def imported_by(source):
     for node in ast.walk(ast.parse(source)):
         if isinstance(node, ast.ImportFrom) and node.module.startswith(PACKAGE):
             for alias in node.names:
-                parts = [*node.module.split(".")[1:], alias.name]
+                parts = [*node.module.split(".")[2:], alias.name]
                 for path in ("/".join(parts[:length]) for length in range(1, len(parts) + 1)):
                     yield from (f"{path}.py", f"{path}/__init__.py")
 

@@ -8,14 +8,14 @@ from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
 from galewatch.gate.history import snapshot as today
 from galewatch.gate.history.files import Files
-from galewatch.gate.upgrade.from_0_5.convert import convert
-from galewatch.gate.upgrade.reopen import Reopening
 from galewatch.log.entries import Entry, Head, Kind
 from galewatch.recovery.remains import entries_in
-from galewatch_0_5_0.gate.gate import Gate
-from galewatch_0_5_0.gate.history import snapshot
-from galewatch_0_5_0.log.attestations import Attested
-from galewatch_0_5_0.log.entries import Entry as ReleasedEntry
+from galewatch_compat.from_0_5.convert import convert
+from galewatch_compat.release_0_5_0.gate.gate import Gate
+from galewatch_compat.release_0_5_0.gate.history import snapshot
+from galewatch_compat.release_0_5_0.log.attestations import Attested
+from galewatch_compat.release_0_5_0.log.entries import Entry as ReleasedEntry
+from galewatch_compat.reopen import Reopening
 
 OPENING_TICK = Kind.TICK, b"\x01\x02\x03\x04"
 

@@ -6,7 +6,7 @@ import shutil
 from msgspec.structs import replace
 
 from galewatch.cluster.config import PORTS_PER_MACHINE, load_cluster
-from galewatch.lab.bench.ports import free_ports
+from galewatch_lab.bench.ports import free_ports
 from tests.cluster import samples, webhook
 from tests.formats.checks import check_filters
 from tests.formats.fixtures import rewrite, started, unpack

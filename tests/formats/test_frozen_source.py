@@ -4,4 +4,4 @@ from tests.formats.freeze_source import checksum, on_disk
 
 
 def test_nobody_has_edited_it():
-    assert checksum(on_disk()) == "65fe63619e45c81d5cafe5aed91725ad0d72d4f8658722ce9f869a1b74999679"
+    assert checksum(on_disk()) == "7999d517baea5b825802fe6a2db914dbc46b77cda9782a5598b82e25ce094608"

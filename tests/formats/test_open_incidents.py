@@ -7,13 +7,13 @@ import time
 
 import msgspec
 
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import PageMessage
 from galewatch.executor.unresolved import Saved, Unresolved
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.state.leftovers import UNRECORDED
 from galewatch.gate.state.memory import Memory
-from galewatch.gate.upgrade.from_0_9.incidents import keep_open_incidents
+from galewatch_compat.from_0_9.incidents import keep_open_incidents
 from tests.executor.receiver import page_key, running_receiver
 from tests.formats.fixtures import at_its_ports, expected, started, target_port
 from tests.formats.test_beside_a_release import COMMITS
@@ -84,7 +84,7 @@ def test_a_resolve_that_was_owed_is_sent_once():
 
 
 def test_0_9_0_resolves_a_trouble_that_was_paged_before_its_machine_went_back(tmp_path):
-    page = Page("trouble gate_down n1", "It waits for a hand-over.", 0, episode="7c37da7c/0/42")
+    page = PageMessage("trouble gate_down n1", "It waits for a hand-over.", 0, episode="7c37da7c/0/42")
     (unresolved := Unresolved(tmp_path / "troubles", "localhost:7100", list))._write(
         [saved := Saved("duty", "", page, True, True)]
     )

@@ -15,8 +15,8 @@ import sys
 import time
 from pathlib import Path
 
-from galewatch.lab.bench.ports import free_ports
-from galewatch.lab.check.record import Fault, write_seen
+from galewatch_lab.bench.ports import free_ports
+from galewatch_lab.check.record import Fault, write_seen
 from tests.cluster import Cluster
 from tests.programs import eventually, released
 

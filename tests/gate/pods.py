@@ -69,7 +69,7 @@ class Web(Rig):
         arbiter, action = self.gate.arbiter, self.gate.world.policy.actions[ROLLBACK.kind]
         if ROLLBACK not in arbiter.cases.open:
             return None
-        standing, notices = arbiter.targets.standing_for(ROLLBACK), arbiter.cases[ROLLBACK].level.notices
+        standing, notices = arbiter.targets.standing_for(ROLLBACK), arbiter.cases[ROLLBACK].status.notices
         params = plan(ROLLBACK.kind, action, standing, notices, self.time).params
         return params["from"], params["to"]
 

@@ -12,11 +12,11 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.rations import COMMON
 from galewatch.gate import checkpoint, records
-from galewatch.gate.api import Question
+from galewatch.gate.api import CaseQuestion
 from galewatch.gate.arbiter.cases import Blocked
 from galewatch.gate.arbiter.commons.holdings import Holdings
 from galewatch.gate.gate import Gate
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.policy.inventory import Inventory, Patch, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.partitions import PARTITIONS
@@ -57,21 +57,27 @@ def assert_view_is_true(gate):
     assert view.blockers == {
         need: case.state.rule for need, case in cases.by_need.items() if isinstance(case.state, Blocked)
     }
-    recounted = Holdings(arbiter.outline, arbiter.targets, arbiter.state.silent_hosts, arbiter.commons.queues)
+    recounted = Holdings(
+        arbiter.inventory_summary, arbiter.targets, arbiter.state.silent_hosts, arbiter.commons.queues
+    )
     assert view.budgets == {rack: uses for rack, uses in recounted.take_budget_uses().items() if uses}
     rollbacks = arbiter.slots.open_rollbacks()
     for need in {*view.questions, *cases.by_need, *gate.shard.watches}:
         poll = gate.shard.poll(need)
         is_open, is_parked = cases[need].slot is not None, cases[need].parked
-        question = Question(need, is_open, poll.round, poll.mood, is_parked, rollbacks.get(need))
-        assert view.questions.get(need, Question(need)) == question
+        question = CaseQuestion(need, is_open, poll.round, poll.mood, is_parked, rollbacks.get(need))
+        assert view.questions.get(need, CaseQuestion(need)) == question
 
 
 def capture_whole(gate):
     """Gives all that a capture leaves for later. Cutting it into 64 partitions would take most of a test."""
     dealers = checkpoint.dealers_sections(gate.world, gate.dealer.state)
     others = Captured(dealers + checkpoint.arbiters_sections(gate.memory, gate.arbiter.state))
-    folds = [(one.seen.capture(), np.flatnonzero(one.seen.world.series_signal)) for one in gate.shards if one]
+    folds = [
+        (one.observations.capture(), np.flatnonzero(one.observations.world.series_signal))
+        for one in gate.shards
+        if one
+    ]
     rooms = range(COMMON, PARTITIONS)
     return lambda: (
         b"".join(others),
@@ -132,7 +138,7 @@ class Rig:
         return {key: page for key, page in self.gate.memory.pages.listed.items() if not page.resolved}
 
     def entry(self, kind, payload=b"", count=1):
-        batches = [Batch(count)] if kind is Kind.EVENTS else []
+        batches = [FrameBatch(count)] if kind is Kind.EVENTS else []
         place = len(self.entries) + 1, self.term, self.head + 1, count, self.time, self.steady
         self.entries.append(Entry(*place, kind, batches, [], payload))
         return self.entries[-1]

@@ -12,16 +12,16 @@ import random
 import msgspec
 import pytest
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import parse_lines
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.lab.fleet.random_events import random_events
-from galewatch.lab.fleet.random_policy import random_inventory, random_policy
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch_lab.fleet.random_events import random_events
+from galewatch_lab.fleet.random_policy import random_inventory, random_policy
 
 START = 1.8e9
 NUMBERS = [0, 1, -1, 1e-300, 0.999999, 1000, 3e8, 1e300, -1e300, 10**30, 2**53, math.inf, math.nan]

@@ -59,9 +59,9 @@ def test_the_facts_are_those_of_a_gate_that_folded_the_frame_and_its_samples_are
     twin.append(Kind.EVENTS, *frame)
     for one in rig, twin:
         assert one.patch(hosts=[Host("unlisted", "r0")]).error is None
-    assert len(twin.gate.seen.facts) == 2
-    assert rig.gate.seen.facts == twin.gate.seen.facts
-    assert twin.gate.seen.notable() and not rig.gate.seen.notable()
+    assert len(twin.gate.observations.facts) == 2
+    assert rig.gate.observations.facts == twin.gate.observations.facts
+    assert twin.gate.observations.notable() and not rig.gate.observations.notable()
 
 
 def test_a_look_alike_that_fails_again_is_in_doubt_and_the_others_count(rig, monkeypatch):
@@ -81,4 +81,4 @@ def test_a_look_alike_that_fails_again_is_in_doubt_and_the_others_count(rig, mon
 def test_a_frame_that_cannot_be_read_is_passed(rig, kept):
     payload, count = frame_of(rig, burn_in(rig, 1))
     set_aside(rig, (payload[:kept], count))
-    assert rig.gate.memory.controls.stop and not rig.gate.seen.facts
+    assert rig.gate.memory.controls.stop and not rig.gate.observations.facts

@@ -9,7 +9,7 @@ from galewatch.gate import records
 from galewatch.gate.arbiter.arbiter import Arbiter
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.gate import Gate
-from galewatch.gate.shard.watches import Watch
+from galewatch.gate.shard.watches import NeedWatch
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.attestations import Failure, MarkWithRows
 from galewatch.log.ledger.rounds import ends_round
@@ -69,7 +69,7 @@ class Members(Rig):
 
 
 @pytest.mark.parametrize(
-    ("owner", "name"), [(Slots, "consider"), (Slots, "_voters"), (Arbiter, "_review"), (Watch, "read")]
+    ("owner", "name"), [(Slots, "consider"), (Slots, "_voters"), (Arbiter, "_review"), (NeedWatch, "read")]
 )
 def test_a_person_gets_the_gates_out_of_any_error_while_deciding(monkeypatch, owner, name):
     rig, sound = Members(), getattr(owner, name)

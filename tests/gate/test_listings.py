@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from galewatch.gate.gate import Gate
-from galewatch.gate.server.desk import LoneDesk
-from galewatch.gate.view.listings import Row, Wanted, listed
+from galewatch.gate.server.query_router import SingleProcessQueryRouter
+from galewatch.gate.view.listings import ListingRequest, Row, listed
 from tests.gate.rig import Rig
 
 HOSTS = [f"h{number}" for number in range(30)]
@@ -27,8 +27,10 @@ def test_pages_of_silent_series_run_through_every_shard(shards):
     rig.wait(100)
     rig.heal("h0")
     rig.wait(30)
-    desk = LoneDesk(Gate(rig.gate.checkpoint(), shards=shards), 0)
-    pages = [asyncio.run(desk.silent(Wanted(0, "silent", "", offset, 7))) for offset in range(0, 42, 7)]
+    desk = SingleProcessQueryRouter(Gate(rig.gate.checkpoint(), shards=shards), 0)
+    pages = [
+        asyncio.run(desk.silent(ListingRequest(0, "silent", "", offset, 7))) for offset in range(0, 42, 7)
+    ]
     assert {page.total for page in pages} == {rig.gate.view.counts.silent_series} == {30}
     assert [len(page.rows) for page in pages] == [7, 7, 7, 7, 2, 0]
     assert {row for page in pages for row in page.rows} == {
@@ -41,11 +43,11 @@ def test_open_slots_are_listed_and_a_page_lists_more_targets_than_its_details_na
     rig = rig_with_a_rack_for_each_host()
     rig.fail(*HOSTS)
     rig.vote("drain_host", "h0", "y....")
-    deciding = listed(rig.gate.view, Wanted(0, "deciding", "", 0, 100))
+    deciding = listed(rig.gate.view, ListingRequest(0, "deciding", "", 0, 100))
     assert deciding.total == rig.gate.view.counts.open_slots
     assert set(deciding.rows) == {Row("host", host, "drain_host") for host in HOSTS}
     for _ in range(14):
         rig.vote("drain_host", "h0", ".....")
         rig.wait(1)
-    page = listed(rig.gate.view, Wanted(0, "page", "escalated drain_host", 5, 100))
+    page = listed(rig.gate.view, ListingRequest(0, "page", "escalated drain_host", 5, 100))
     assert (page.total, [row.target for row in page.rows]) == (30, sorted(HOSTS)[5:])

@@ -146,4 +146,4 @@ def test_a_worker_that_was_stuck_takes_over_from_one_that_dies(ten):
 def test_the_electorate_follows_workers_that_fall_silent_and_return(rig):
     for names in WORKERS, WORKERS[:3], WORKERS[:4]:
         hear(rig, 2, names)
-        assert rig.gate.shard.electorate(Need(*DRAIN)).owners_alive == len(names)
+        assert rig.gate.shard.eligible_voters(Need(*DRAIN)).owners_alive == len(names)

@@ -15,7 +15,7 @@ def fixed_starts():
     for path in Path(galewatch.__file__).parent.rglob("*.py"):
         for call in ast.walk(ast.parse(path.read_text())):
             if isinstance(call, ast.Call):
-                makes_a_page = ast.unparse(call.func).rpartition(".")[2] in ("Cause", "Warn", "warn")
+                makes_a_page = ast.unparse(call.func).rpartition(".")[2] in ("PageRequest", "Warn", "warn")
                 named = [one.value for one in call.keywords if one.arg == "page_key"]
                 for key in call.args[:makes_a_page] + named:
                     start = key.values[0] if isinstance(key, ast.JoinedStr) else key

@@ -1,4 +1,4 @@
-"""A healthy target costs shards and arbiter nothing, and lost levels are worked out again."""
+"""A healthy target costs shards and arbiter nothing, and lost statuses are worked out again."""
 
 import msgspec
 
@@ -43,10 +43,10 @@ def test_an_undo_is_followed_only_while_there_is_something_to_undo(rig):
     assert is_idle(rig.gate)
 
 
-def without_levels(gate):
+def without_statuses(gate):
     """As an upgrade leaves it."""
     saved, replace = decode(gate.checkpoint()), msgspec.structs.replace
-    shard = ShardState(gate.seen.save(), dict(gate.shard.dismissals))
+    shard = ShardState(gate.observations.save(), dict(gate.shard.dismissals))
     return Gate(b"".join(replace(saved, partition=shard, arbiter=replace(saved.arbiter, cases={})).capture()))
 
 
@@ -56,12 +56,12 @@ def test_a_gate_that_lost_its_levels_works_them_out_again(rig):
     rig.heal("h1")
     rig.fail("h9")
     rig.wait(31)
-    levels = {need: case.level for need, case in rig.gate.arbiter.state.cases.items()}
-    rig.gate = without_levels(rig.gate)
+    statuses = {need: case.status for need, case in rig.gate.arbiter.state.cases.items()}
+    rig.gate = without_statuses(rig.gate)
     rig.gate.take_over()
     rig.wait(0.1)
-    assert rig.gate.arbiter.cases.open == levels.keys() == {("undrain_host", "h1"), ("drain_host", "h9")}
-    assert all(rig.gate.arbiter.cases[need].level.symptoms == its.symptoms for need, its in levels.items())
+    assert rig.gate.arbiter.cases.open == statuses.keys() == {("undrain_host", "h1"), ("drain_host", "h9")}
+    assert all(rig.gate.arbiter.cases[need].status.symptoms == its.symptoms for need, its in statuses.items())
 
 
 def test_a_dismissal_outlives_the_votes_that_made_it(rig):
@@ -71,7 +71,7 @@ def test_a_dismissal_outlives_the_votes_that_made_it(rig):
     rig.bad_deploy("s4", "v2")
     vote(".....")
     assert vote("nnnnn") == ["no_action"]
-    rig.gate = without_levels(rig.gate)
+    rig.gate = without_statuses(rig.gate)
     rig.gate.take_over()
     vote(".....")
     assert "act" not in vote("yyy")

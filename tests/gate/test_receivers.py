@@ -185,7 +185,7 @@ def test_a_page_that_overflows_still_reaches_its_team(monkeypatch):
     for team in "db", "web":
         put(rig, team, "page=failed", f"team={team}")
     for host in "h0", "h1":
-        rig.gate.arbiter.pages.notify(pages.Cause(f"failed drain_host {host}", "", {}))
+        rig.gate.arbiter.pages.notify(pages.PageRequest(f"failed drain_host {host}", "", {}))
     assert short(rig.pages["more failed"].owed) == ["db", "web"]
 
 

@@ -26,9 +26,9 @@ def edited(*replacements):
     return text.encode()
 
 
-def level(rig, kind, target):
+def status(rig, kind, target):
     rig.wait(0)
-    return rig.gate.arbiter.cases[Need(kind, target)].level
+    return rig.gate.arbiter.cases[Need(kind, target)].status
 
 
 def state(rig, value, labels, address="10.0.0.1", host="h5", mark=0, age_s=0):
@@ -46,7 +46,7 @@ def test_a_renamed_signal_is_no_recovery(rig):
     rig.configure(edited(("hw_errors", "errors")))
     rig.wait(31)
     rig.send("errors", 50, host="h5")
-    assert not level(rig, "drain_host", "h5").has_gone
+    assert not status(rig, "drain_host", "h5").has_gone
     assert rig.vote("undrain_host", "h5") == []
     rig.send("errors", 0, 0, 0, host="h5")
     assert rig.vote("undrain_host", "h5") == ["act"]
@@ -57,9 +57,9 @@ def test_a_renamed_fact_holds_until_it_speaks(rig):
     rig.fail("h5", "h6")
     rig.configure(edited(("burn_in", "under_test")))
     rig.gate = Gate(rig.gate.checkpoint())
-    assert [bool(level(rig, "drain_host", host).look_alike) for host in ("h5", "h6")] == [True, False]
+    assert [bool(status(rig, "drain_host", host).look_alike) for host in ("h5", "h6")] == [True, False]
     rig.send("under_test", 0, host="h5")
-    assert level(rig, "drain_host", "h5").look_alike is None
+    assert status(rig, "drain_host", "h5").look_alike is None
 
 
 @pytest.mark.parametrize("has_finished", [False, True])
@@ -75,7 +75,7 @@ def test_a_host_that_its_drain_has_emptied_has_not_recovered(has_finished):
     for service, hosts in hosted.items():
         rig.move(service, *(host for host in hosts if host != "h5"))
     rig.wait(11)
-    assert not level(rig, "drain_host", "h5").has_gone
+    assert not status(rig, "drain_host", "h5").has_gone
     if not has_finished:
         rig.result(act, "done")
     rig.wait(31)
@@ -83,7 +83,7 @@ def test_a_host_that_its_drain_has_emptied_has_not_recovered(has_finished):
     service, hosts = hosted.popitem()
     rig.move(service, *hosts)
     rig.wait(11)
-    assert not level(rig, "drain_host", "h5").has_gone
+    assert not status(rig, "drain_host", "h5").has_gone
     rig.send("latency_ms", 1, 1, 1, service=service, host="h5")
     rig.wait(11)
     assert rig.vote("undrain_host", "h5") == ["act"]
@@ -93,7 +93,7 @@ def test_a_fact_under_an_alias_waits_for_its_host(rig):
     state(rig, 1, {}, host="spare.example.com")
     rig.patch(hosts=[{"id": "spare", "rack": "r0", "aliases": ["spare.example.com"]}])
     rig.fail("spare")
-    assert level(rig, "drain_host", "spare").look_alike == "the host is under test"
+    assert status(rig, "drain_host", "spare").look_alike == "the host is under test"
 
 
 def test_a_moved_exporter_ends_its_fact_though_it_spoke_before_the_stale_marker(rig):
@@ -127,7 +127,7 @@ def test_a_fact_that_seems_to_be_over_and_holds_an_action_back_is_paged(rig, end
     for _ in range(4):
         rig.fail("h5")
         rig.wait(40)
-    assert level(rig, "drain_host", "h5").look_alike
+    assert status(rig, "drain_host", "h5").look_alike
     pages = msgspec.json.encode([page for key, page in rig.pages.items() if key == "outlived burn_in"])
     assert (b"on h5" in pages, b"h6" in pages) == (ends or is_denied, False)
 
@@ -145,7 +145,7 @@ def test_a_failing_grafana_rule_leaves_all_its_alerts_unknown(subject):
             rig.index(), directory
         )
         rig.append(Kind.EVENTS, pack_frame([rows]))
-        return rig.gate.shard.seen.reading(
+        return rig.gate.shard.observations.reading(
             world.series_about("hw_errors", "host", "h5")[0], "host_faulty"
         ).state
 

@@ -10,7 +10,7 @@ from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.cadence import SEAL_EVERY_S
 from galewatch.gate.history.rows import History
-from galewatch.gate.server.fold import Failed, Fold
+from galewatch.gate.server.fold import Failed, GateFold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure
 from galewatch.policy.parse import parse_policy
@@ -173,7 +173,7 @@ def test_a_host_that_leaves_and_returns_within_a_round_is_not_dismissed_as_the_o
 
 def fold(entries, attested=None, suspects=range(0)):
     """Returns the fold, and the indexes at which a seal was due."""
-    one = Fold("a", attested or Attested(), Gate(), History(), 0, suspects)
+    one = GateFold("a", attested or Attested(), Gate(), History(), 0, suspects)
     passes = list(one.read(entries))
     for its in passes:
         one.apply(its)

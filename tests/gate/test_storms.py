@@ -114,7 +114,7 @@ def test_verdicts_come_in_turn_and_say_the_same_but_a_failing_service_has_its_ow
     for _ in range(10):
         fleet.wait(SERVICES / PER_S / 10)
         fleet.scrape(0)
-    verdicts = [fleet.gate.seen.notices(one)[-1].before for one in fleet.services]
+    verdicts = [fleet.gate.observations.notices(one)[-1].before for one in fleet.services]
     assert {(one.version, one.heard, one.failing, one.doubted) for one in verdicts} == {("v1", True, (), ())}
 
 
@@ -127,7 +127,7 @@ def test_services_that_are_deployed_again_and_again_do_not_multiply_the_verdicts
         fleet.wait(1)
         fleet.scrape(0)
     judged.clear()
-    fleet.gate.seen.rations.settle(fleet.time + 1e6)
+    fleet.gate.observations.rations.settle(fleet.time + 1e6)
     for number in range(2):
         fleet.append(*fleet.notices(f"w{number}"))
     for _ in range(20):
@@ -159,14 +159,21 @@ def test_an_entry_with_many_notices_reaches_the_workers_before_the_gate_folds_it
     assert heavy_entries(Samples.read(fleet.entries), fleet.gate.world) == {entry.index}
     assert fleet.feeds.foretell(entry, fleet.gate.world) == [feed]
     early.absorb(over_the_wire(feed.take()))
-    assert (early.index, early.beliefs.seen.notices(fleet.services[0])[-1].version) == (entry.index, "v2")
+    assert (early.index, early.beliefs.observations.notices(fleet.services[0])[-1].version) == (
+        entry.index,
+        "v2",
+    )
     late_feed, late = fleet.worker("n2")
     fleet.take(fleet.gate.apply([entry]))
     assert not feed.take().samples
     late.absorb(late_feed.take())
-    for seen in fleet.gate.seen, early.beliefs.seen, late.beliefs.seen:
-        seen.expire(fleet.time + 60, fleet.head)
-    assert known(early.beliefs.seen, None) == known(late.beliefs.seen, None) == known(fleet.gate.seen, None)
+    for observations in fleet.gate.observations, early.beliefs.observations, late.beliefs.observations:
+        observations.expire(fleet.time + 60, fleet.head)
+    assert (
+        known(early.beliefs.observations, None)
+        == known(late.beliefs.observations, None)
+        == known(fleet.gate.observations, None)
+    )
 
 
 def test_a_pass_that_is_split_keeps_its_seal_for_its_last_entry():

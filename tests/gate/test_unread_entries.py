@@ -11,7 +11,7 @@ from galewatch.evidence.statements import Statements
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
-from galewatch.gate.server.fold import Fold
+from galewatch.gate.server.fold import GateFold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure, Mark
 from galewatch.log.ledger.rounds import ends_round
@@ -45,7 +45,7 @@ def test_gates_pass_a_batch_that_ends_their_processes(rig, monkeypatch, shards, 
         patch.setattr(*deadly, die)
         for _ in range(3):
             rig.gate = Gate(before, shards=shards)
-            fold = Fold("n1", attested, rig.gate, History(), 0, range(0))
+            fold = GateFold("n1", attested, rig.gate, History(), 0, range(0))
             with contextlib.suppress(Death):
                 rig.take(fold.apply(*fold.cut([entry])))
                 break

@@ -37,7 +37,7 @@ def backend_of(rig, gates):
         if method is not api.EXPLAIN:
             return racks(rig.gate.world.topology)
         of = "host" if asked.target in rig.gate.world.targets["host"] else "service"
-        return [api.Explanation(portray(rig.gate.shards[0].seen, of, asked.target), {})]
+        return [api.Explanation(portray(rig.gate.shards[0].observations, of, asked.target), {})]
 
     async def entries_at(first, count):
         return [entry for entry in rig.entries if entry.last >= first and entry.first < first + count]

@@ -12,7 +12,7 @@ from galewatch.cluster.config import Machine, Site, load_cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.errors import InvalidInput
 from galewatch.gateway.api import machines
-from galewatch_0_5_0.cluster import config as config_of_0_5_0
+from galewatch_compat.release_0_5_0.cluster import config as config_of_0_5_0
 from tests.executor.test_settings import site_in
 
 MEMBERS = [Machine(f"n{zone + 1}", "127.0.0.1", 5000 + 100 * zone, zone, True) for zone in range(5)]

@@ -21,7 +21,7 @@ from galewatch.gateway.http.connections import Connections
 from galewatch.gateway.http.http import as_json_errors
 from galewatch.gateway.http.transfers import Transfers
 from galewatch.gateway.intake import intake
-from galewatch.log.entries import Batch
+from galewatch.log.entries import FrameBatch
 from galewatch.log.ledger.basis import Basis
 from tests.programs import free_port
 
@@ -198,7 +198,7 @@ def test_a_frame_that_fails_costs_only_its_requests_and_keeps_none(failure, no_a
             sent.append(weakref.ref(rows.ts))
             with suppress(Unavailable):
                 async with asyncio.timeout(30):
-                    await taking.store_rows(1, rows, Batch(1), 100)
+                    await taking.store_rows(1, rows, FrameBatch(1), 100)
         assert not running.done()
         if failure is Unavailable:  # The other is logged, and pytest keeps its traceback.
             assert not any(ref() is not None for ref in sent[:-1])

@@ -34,7 +34,7 @@ conditions:
 
 
 def arrived(gateway):
-    return {signal for signal, ts in last_heard(gateway.seen.tables).items() if ts}
+    return {signal for signal, ts in last_heard(gateway.observations.tables).items() if ts}
 
 
 @pytest.mark.parametrize("route", ROUTES)

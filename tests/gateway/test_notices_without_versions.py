@@ -9,7 +9,7 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.variants import ENDED
 from galewatch.gateway.intake.intake import Intake
-from galewatch.log.entries import Batch
+from galewatch.log.entries import FrameBatch
 from tests.gate.pods import Web
 from tests.gateway.intake.test_shares import MODEST, StuckGates
 from tests.ingest.decoding import POLICY, attributes, decode_logs
@@ -22,7 +22,7 @@ def take(backend, event, variant=0):
             Web().index().rows([event], "prometheus", [variant]) if variant else Web().index().rows([event])
         )
         try:
-            await intake.store_rows(MODEST, rows, Batch(1), 100)
+            await intake.store_rows(MODEST, rows, FrameBatch(1), 100)
         finally:
             running.cancel()
 

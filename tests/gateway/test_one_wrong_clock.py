@@ -14,7 +14,7 @@ from galewatch.gateway.http.http import BACKEND, INTAKE
 from galewatch.ingest.scrape_dates import Element, Query
 from galewatch.log import client as log_client
 from galewatch.log.api import FromLeader
-from galewatch.log.entries import Head, Kind, Stored
+from galewatch.log.entries import BatchStored, Head, Kind
 from tests.gate.pods import BAD, GOOD, SCRAPE_S, Web
 from tests.gateway.test_telemetry_routes import gateway
 from tests.ingest.decoding import attributes
@@ -37,7 +37,7 @@ def store_in(web, app):
     async def store_rows(_sender, rows, batch, _size):
         first = web.head + 1
         web.append(Kind.EVENTS, pack_frame([rows]), batch.count)
-        return Stored(first, batch.count)
+        return BatchStored(first, batch.count)
 
     app[BACKEND].names.index, app[INTAKE].store_rows = web.index(), store_rows
 
@@ -88,13 +88,13 @@ def test_2202_a_querys_answers_count_against_the_version_that_was_running(slow_s
                 type(backend.settings.controls), "setting", lambda _, name: {"prometheus": "set"}.get(name)
             )
             backend.gates = SimpleNamespace(ask_any=mock.AsyncMock(return_value={}))
-            queries = promql.Queries(backend, client.app[INTAKE])
+            queries = promql.PromqlPoller(backend, client.app[INTAKE])
             monkeypatch.setattr(promql, "queries_of", lambda _: {"error_rate": query})
             for _ in range(int(SLOW_S / SCRAPE_S) + 5):
                 web.wait(SCRAPE_S)
                 if web.proposed:
                     return
-                await queries._ask_and_store("error_rate", query, promql.Turn(0), promql.SlowScrapes())
+                await queries._ask_and_store("error_rate", query, promql.QueryTurn(0), promql.SlowScrapes())
 
     web = Web()
     asyncio.run(answer(GOOD))

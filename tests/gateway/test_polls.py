@@ -20,7 +20,9 @@ class Gates:
 def read_together(gates, indexes):
     async def read_all():
         polls = DecisionPolls(gates)
-        return await asyncio.gather(*(polls.read(api.Read(index, 0, 1000, 0.4)) for index in indexes))
+        return await asyncio.gather(
+            *(polls.read(api.ReadDecisions(index, 0, 1000, 0.4)) for index in indexes)
+        )
 
     return [found.lines for found in asyncio.run(read_all())]
 

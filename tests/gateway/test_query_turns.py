@@ -10,7 +10,7 @@ from unittest.mock import AsyncMock
 import pytest
 from yarl import URL
 
-from galewatch.actuators.http import Answer
+from galewatch.actuators.http import HttpResponse
 from galewatch.errors import Unavailable
 from galewatch.evidence.answers import ANSWERED, Answered
 from galewatch.gateway.api import promql
@@ -40,7 +40,7 @@ class Cluster:
         await asyncio.sleep(60 if url.host in self.cut else 1)
         data = {"resultType": "vector", "result": self.result}
         body = {"status": "success", "data": data, "warnings": [one.format(url) for one in self.warnings]}
-        return Answer(200, json.dumps(body).encode(), 0, url)
+        return HttpResponse(200, json.dumps(body).encode(), 0, url)
 
     async def _store(self, backend, _intake, _sender, collected):
         if backend.site.machine.name in self.refused:
@@ -76,7 +76,9 @@ class Cluster:
 
         async def run():
             asyncio.get_running_loop().time = lambda: self.now
-            running = asyncio.gather(*(promql.Queries(self._backend(one), None).run() for one in MEMBERS))
+            running = asyncio.gather(
+                *(promql.PromqlPoller(self._backend(one), None).run() for one in MEMBERS)
+            )
             while self.now < seconds:
                 self.now += 0.25
                 dict(steps).get(self.now, int)()

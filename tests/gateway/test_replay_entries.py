@@ -6,9 +6,9 @@ from unittest import mock
 import msgspec
 from aiohttp.test_utils import make_mocked_request
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.gateway.api import configuration
 from galewatch.gateway.http.http import BACKEND
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.log.entries import Entry
 from tests.gate.rig import Rig
 

@@ -9,7 +9,7 @@ import pytest
 from galewatch.gateway.backend import unmatched
 from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.gateway.intake import intake
-from galewatch.policy.catalog import STRAY, Block, Catalog
+from galewatch.policy.catalog import STRAY, Catalog, SeriesBlock
 
 PATIENCE_S = 120
 
@@ -33,7 +33,9 @@ def test_only_what_goes_on_for_long_pages():
 @pytest.mark.parametrize(("matched_each_second", "pages"), [(0, True), (5, False)])
 def test_names_that_never_repeat_page_only_if_they_are_most_of_a_signal(matched_each_second, pages):
     watch, lasting = Unmatched(), []
-    catalog = Catalog(hosts=["h"], blocks=[Block("other", "host", 0, 1), Block("hw_errors", "host", 0, 1)])
+    catalog = Catalog(
+        hosts=["h"], blocks=[SeriesBlock("other", "host", 0, 1), SeriesBlock("hw_errors", "host", 0, 1)]
+    )
     for now in range(PATIENCE_S + 2):
         watch.count_matched(catalog, np.array([STRAY, 1, 1, 1] + [2] * matched_each_second))
         lasting += hear(watch, now, f"request-{now}a", f"request-{now}b")

@@ -74,7 +74,7 @@ def test_a_look_alike_that_names_two_hosts_holds_both_until_it_ends(
         site.reader = SeriesReader(site.world.policy, new_reader()._directory)
         site.scrape(*[("up", pairs(f"{target} {added}"), 1)] * knows_up)
         site.scrape(("burn_in", pairs(f"{target} {added} {own}"), value))
-        return [host for host in ("h0", "h3") if site.seen.fact_says(site.series("burn_in", host), 1)]
+        return [host for host in ("h0", "h3") if site.observations.fact_says(site.series("burn_in", host), 1)]
 
     assert held_after(1, knows_at_the_start) == (["h3"] if knows_at_the_start else ["h0", "h3"])
     assert held_after(0, knows_at_the_end) == []
@@ -91,7 +91,7 @@ def test_a_look_alike_that_names_two_tenants_holds_both_until_it_ends(knows_at_t
         site.scrape(*[("up", pairs(PROXY), 1)] * knows_up)
         site.scrape(("launch", pairs(f"{PROXY} tenant=t exported_namespace=edge"), value))
         series = {name: site.world.series_named("launch", None, None, name) for name in ("t", "edge")}
-        return [name for name in series if site.seen.fact_says(series[name], 1)]
+        return [name for name in series if site.observations.fact_says(series[name], 1)]
 
     assert held_after(1, knows_at_the_start) == (["t"] if knows_at_the_start else ["t", "edge"])
     assert held_after(0, knows_at_the_end) == []

@@ -6,7 +6,7 @@ import pytest
 
 from galewatch.discovery import prometheus
 from galewatch.discovery.source import UNLISTED_S
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gate import records
 from galewatch.ingest.directory import Directory
@@ -27,14 +27,14 @@ def intervals(memory, *jobs, now=0):
         for at, (job, interval) in enumerate(jobs)
     ]
     prometheus.inventory_of(
-        json.dumps({"data": {"activeTargets": targets}}).encode(), Table(), Labels(), memory, now
+        json.dumps({"data": {"activeTargets": targets}}).encode(), InventoryTable(), Labels(), memory, now
     )
     return memory.intervals_s
 
 
 def test_a_job_has_the_interval_of_most_of_its_targets_and_keeps_it_while_the_list_lacks_it():
     memory, jobs = (
-        prometheus.Memory(),
+        prometheus.ListMemory(),
         [("a", "1m30s"), ("b", "1m"), ("b", "500ms"), ("c", ""), ("d", "soon")],
     )
     assert intervals(memory, *jobs) == intervals(memory, jobs[0]) == {"a": 90, "b": 60, "b\nh2:9100": 0.5}
@@ -42,7 +42,7 @@ def test_a_job_has_the_interval_of_most_of_its_targets_and_keeps_it_while_the_li
 
 
 def test_a_target_that_is_given_its_jobs_interval_loses_its_own_at_once():
-    memory = prometheus.Memory()
+    memory = prometheus.ListMemory()
     intervals(memory, ("a", "1m"), ("a", "5s"))
     assert intervals(memory, ("a", "1m"), ("a", "1m")) == {"a": 60}
 
@@ -53,7 +53,7 @@ def states(interval, readings, job="node", policy=None, others=()):
     rig, jobs = Rig(policy), [("node", each) for each in [*(others or [interval] * 5), interval]]
     rig.record(records.Setting("inventory", SOURCE))
     rig.record(records.Follow("n1", "s", SOURCE, None))
-    rig.record(records.SourceRead("s", b"", intervals(prometheus.Memory(), *jobs)))
+    rig.record(records.SourceRead("s", b"", intervals(prometheus.ListMemory(), *jobs)))
     world, found = rig.gate.world, []
     reader = SeriesReader(world.policy, Directory(), rig.gate.memory.controls.scrape_intervals_s)
     for value, gap_s in readings:
@@ -62,7 +62,7 @@ def states(interval, readings, job="node", policy=None, others=()):
         rows = decode_remote_write(body, reader, RuleDetector()).rows(rig.index(), Directory())
         rig.append(Kind.EVENTS, pack_frame([rows]))
         series = world.series_named("hw_errors", None, "h5", None)
-        found.append(rig.gate.shard.seen.reading(series, "host_faulty", rig.time).state)
+        found.append(rig.gate.shard.observations.reading(series, "host_faulty", rig.time).state)
     return found
 
 

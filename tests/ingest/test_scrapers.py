@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from galewatch.gateway.backend.ups import Up, Ups
+from galewatch.gateway.backend.ups import SharedUp, Ups
 from galewatch.ingest.remote_write import decode_remote_write
 from tests.ingest.decoding import STALE, write_request
 from tests.ingest.test_disputes import new_reader
@@ -75,9 +75,9 @@ def test_an_up_tells_of_a_series_that_has_replaced_its_pod():
 
 def test_a_machines_other_gateways_hear_of_a_stale_marker_at_once():
     ups = Ups()
-    ups.hear([Up(TARGET, 1)], 0)
+    ups.hear([SharedUp(TARGET, 1)], 0)
     ups.take(1)
-    ups.hear([Up(TARGET, 2, STALE)], 0)
+    ups.hear([SharedUp(TARGET, 2, STALE)], 0)
     assert [one.ts for one in ups.take(1)] == [2]
 
 

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from galewatch.backtest import reread
 from galewatch.errors import Expired, Unavailable
 from galewatch.evidence.frames import frame as frames
 from galewatch.evidence.frames.frame import Detail, Frame, pack_frame
@@ -22,8 +23,7 @@ from galewatch.ingest import limits, otlp
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
-from galewatch.lab.replay import reread
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from tests.ingest.decoding import attributes, metrics, write_request
 from tests.runbooks.gateway import Gateway
 
@@ -83,7 +83,7 @@ class Site(Gateway):
         counts = [len(rows.series) for rows in batches]
         first, count = self.head + 1, sum(one for at, one in enumerate(counts) if at not in skipped)
         place = first, 1, first, count, self.time, self.time
-        self.entries.append(Entry(*place, Kind.EVENTS, list(map(Batch, counts)), list(skipped), payload))
+        self.entries.append(Entry(*place, Kind.EVENTS, list(map(FrameBatch, counts)), list(skipped), payload))
         self.head += count
 
     async def page(self, **query):

@@ -5,7 +5,7 @@ import pytest
 
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gateway.intake.statements import UNBOOKED_SHARE, WORK_S
-from galewatch.log.raft.ration import Ration
+from galewatch.log.raft.ration import StatementRation
 from galewatch.log.requests import Declined
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.world import World
@@ -30,5 +30,5 @@ def test_796_a_healthy_line_of_json_becomes_no_python_object(more, monkeypatch):
 
 @still_open("bug 785: the ration of facts is the same for a fleet of any size")
 def test_785_a_fact_for_each_of_600_000_subjects_can_be_scraped_every_15_s():
-    book, booked_s = Ration().book, 600_000 / 15 * WORK_S["fact"] - UNBOOKED_SHARE
+    book, booked_s = StatementRation().book, 600_000 / 15 * WORK_S["fact"] - UNBOOKED_SHARE
     assert not any(isinstance(book({"fact": booked_s}, second), Declined) for second in range(120))

@@ -4,12 +4,12 @@ import pytest
 
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gate import checkpoint
-from galewatch.gate.upgrade import reopen
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
 from galewatch.log.entries import Kind
+from galewatch_compat import reopen
 from tests.gate.rig import Rig, policy_with
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened, state_of
 from tests.ingest.decoding import STALE, write_request

@@ -3,7 +3,7 @@
 Each expected failure is followed by a test that shows why it has no full fix.
 """
 
-from galewatch.log.entries import Stored
+from galewatch.log.entries import BatchStored
 from galewatch.log.ledger import dormant
 from galewatch.log.messages import Piece
 from tests.known_bugs.staging import given, with_control
@@ -20,13 +20,13 @@ def after_first_batches(monkeypatch, producers):
     monkeypatch.setattr(dormant, "PRODUCERS_IN_BUCKET_MAX", 2)
     stage = Stage.running(1, producers_max=2)
     for name in producers:
-        given(isinstance(verdict(stage, 1, name), Stored))
+        given(isinstance(verdict(stage, 1, name), BatchStored))
     return stage
 
 
 @with_control("later", "abc", "abcd", "227: the table of producers is bounded")
 def test_227_a_producers_first_batch_is_stored_once(monkeypatch, later):
-    assert not isinstance(verdict(after_first_batches(monkeypatch, "p" + later), 1, "p"), Stored)
+    assert not isinstance(verdict(after_first_batches(monkeypatch, "p" + later), 1, "p"), BatchStored)
 
 
 def test_227_a_ledger_that_must_refuse_a_first_batch_equals_one_that_must_store_it(monkeypatch):

@@ -9,9 +9,9 @@ from yarl import URL
 from galewatch.actuators.base import Withheld
 from galewatch.actuators.kubernetes.api import ApiError
 from galewatch.actuators.webhook import Webhook
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.evidence.event import Event
 from galewatch.gate import records
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy

@@ -24,4 +24,4 @@ def test_3262_a_deploy_counts_if_it_came_just_before_its_service_joined(name):
     stage = Stage(inventory=fleet(services=["blog"]))
     stage.deploy("v2", service=name)
     stage.edit(inventory=fleet(services=["blog", "shop/cart"]))
-    assert [notice.version for notice in stage.seen.notices("shop/cart")] == ["v1", "v2"]
+    assert [notice.version for notice in stage.observations.notices("shop/cart")] == ["v1", "v2"]

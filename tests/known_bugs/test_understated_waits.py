@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.lab.check.record import Batch
+from galewatch_lab.check.record import Batch
 from tests.check.scene import Scene
 from tests.known_bugs.staging import given, with_control
 

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import Event, Instance, Patch, Removed
-from galewatch.lab.check.judge import judge
-from galewatch.lab.check.policy import REFERENCE, Budget, HoldDown, Kind, Param, Premise
-from galewatch.lab.check.record import Answer, Batch, Fault, Telemetry
+from galewatch_lab.check.api import Event, Instance, Patch, Removed
+from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE, Budget, HoldDown, Kind, Param, Premise
+from galewatch_lab.check.record import Answer, Batch, Fault, Telemetry
 from tests.check.rehearsed import Recorded
 from tests.check.scene import INVENTORY, MACHINES, Scene
 from tests.check.sliced import judge_here, sliced

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import yaml
 
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import ActuatorReply, Outcome
 from galewatch.actuators.kubernetes.api import ApiError
 from galewatch.gate.records import pack_record
-from galewatch.gate.work import Work
+from galewatch.gate.work import ExecutorWork
 from galewatch.ingest.scrape_dates import Query
 from galewatch.log.entries import Kind
 from tests.actuators.kubernetes.fake import FakeServer
@@ -40,7 +40,9 @@ def test_3033_a_rate_limited_actuator_is_not_flooded(is_limited):
 
     for tenth in range(10 * STORM_S):
         now, index, acts = tenth / 10, len(rig.entries), list(rig.acts.values())
-        work = Work(index, index, False, acts, {"actuator": ACTUATOR}, 0, [0], 1, time=rig.gate.clock.time)
+        work = ExecutorWork(
+            index, index, False, acts, {"actuator": ACTUATOR}, 0, [0], 1, time=rig.gate.clock.time
+        )
         executor.see(work, now)
         steps, calls = executor.step(now, {ACTUATOR})
         for step in steps:
@@ -48,7 +50,7 @@ def test_3033_a_rate_limited_actuator_is_not_flooded(is_limited):
         rig.take(rig.gate.apply([rig.entry(Kind.TICK)]))
         for call in calls:
             outcome = answer(call, int(now)) if executor.still_wants(call) else Outcome.UNSENT
-            executor.learn(call, Reply(outcome), now)
+            executor.learn(call, ActuatorReply(outcome), now)
     given(ran)
     assert calls_by_second.total() < 10 * CALLS_PER_S * STORM_S
     assert len(ran) >= CALLS_PER_S * STORM_S / 3

@@ -7,10 +7,10 @@ import msgspec
 from galewatch.errors import Unavailable
 from galewatch.gate.records import Setting, pack_record
 from galewatch.log.entries import Horizon, Kind
-from galewatch.log.ledger.attestations import Seal, Vote
-from galewatch.log.ledger.retention import Expire, Keep
+from galewatch.log.ledger.attestations import Seal, SealVote
+from galewatch.log.ledger.retention import Expire, SetRetention
 from galewatch.log.segment import Span
-from galewatch.log.server.expiry import Expiry
+from galewatch.log.server.expiry import SegmentExpiry
 
 
 def say(stage, statement):
@@ -20,13 +20,13 @@ def say(stage, statement):
 def order(stage, seconds):
     """Returns what an executor will then say."""
     appended = stage.write(pack_record(Setting("retention_s", seconds and str(seconds))))
-    return Keep(seconds, appended.verdicts[0].first)
+    return SetRetention(seconds, appended.verdicts[0].first)
 
 
 def seal(stage, snapshot="snapshot"):
     last = stage.members[stage.leader].store.ledger.last
     for gate in "abc":
-        say(stage, Vote(gate, 0, Seal(last.index, last.index, last.last, "digest", snapshot, 0)))
+        say(stage, SealVote(gate, 0, Seal(last.index, last.index, last.last, "digest", snapshot, 0)))
 
 
 def all_sealed(stage):
@@ -51,4 +51,4 @@ async def found_by_the_leader(stage, unreadable=()):
             raise Unavailable("it is lost")
         return stage.read(name, Span(index, None, 1))[0]
 
-    return await Expiry(stage.members[stage.leader], partial(entry_at, stage.leader)).due()
+    return await SegmentExpiry(stage.members[stage.leader], partial(entry_at, stage.leader)).due()

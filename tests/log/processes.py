@@ -16,11 +16,11 @@ import uvloop
 
 from galewatch.cluster.config import Cluster, Machine, Port, Site
 from galewatch.errors import Unavailable
-from galewatch.lab.bench.ports import BLOCK, free_ports
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Batch, Kind, Stored
+from galewatch.log.entries import BatchStored, FrameBatch, Kind
 from galewatch.log.server.process import serve
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
+from galewatch_lab.bench.ports import BLOCK, free_ports
 
 
 def _ports():
@@ -57,7 +57,7 @@ class Producer:
     async def send(self, count):
         for _ in range(count):
             seq = len(self.stored) + 1
-            batches = [Batch(3, self.name, seq, seq)]
+            batches = [FrameBatch(3, self.name, seq, seq)]
             send = partial(self.client.append, Kind.EVENTS, b"%d" % seq, batches, resend=True)
             self.stored += (await eventually(send)).verdicts
 
@@ -66,7 +66,7 @@ class Producer:
         while len(log) < head.index:
             log += await eventually(partial(self.client.entries, len(log) + 1, wait_s=1))
         ours = [entry for entry in log if entry.count and [b.producer for b in entry.batches] == [self.name]]
-        assert [Stored(entry.first, entry.count) for entry in ours] == self.stored
+        assert [BatchStored(entry.first, entry.count) for entry in ours] == self.stored
         assert [int(entry.payload) for entry in ours] == list(range(1, len(ours) + 1))
         for entry in ours[::7]:
             assert await eventually(partial(self.client.entries_at, entry.first + 1, 2)) == [entry]
@@ -132,4 +132,4 @@ class Processes:
 if __name__ == "__main__":
     folder, name, settings = sys.argv[1:]
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(message)s")
-    uvloop.run(serve(Site.load(Path(folder), name), Settings(**json.loads(settings))))
+    uvloop.run(serve(Site.load(Path(folder), name), LogSettings(**json.loads(settings))))

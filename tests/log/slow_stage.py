@@ -5,7 +5,7 @@ import itertools
 import math
 from collections import defaultdict
 
-from galewatch.log.messages import Append, Ballast
+from galewatch.log.messages import Append, LinkProbe
 from tests.log.stage import MemoryDisk, Stage
 
 _UNDER_A_BEAT_S = 0.01
@@ -29,7 +29,7 @@ class SlowStage(Stage):
 
     def __init__(self, size=5, **settings):
         super().__init__(size, **settings)
-        self.sync_s, self.bytes_per_s, self.bulk = {}, {}, Append | Ballast
+        self.sync_s, self.bytes_per_s, self.bulk = {}, {}, Append | LinkProbe
         self.disks = {name: _CountingDisk() for name in self.names}
         self.witnesses = {name: _CountingDisk() for name in self.names}
         self._job_ends_at, self._link_free_at = {}, defaultdict(float)
@@ -68,7 +68,7 @@ class SlowStage(Stage):
             if isinstance(message, self.bulk) and name in self.bytes_per_s:
                 loads = (
                     [message.load]
-                    if isinstance(message, Ballast)
+                    if isinstance(message, LinkProbe)
                     else [one.payload for one in message.entries]
                 )
                 size = sum(map(len, loads))

@@ -8,7 +8,7 @@ from galewatch.log import segment
 from galewatch.log.entries import Appended, Kind
 from galewatch.log.raft.member import Member
 from galewatch.log.segment import Segment, Span
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import DiskFull
 
 _identities = itertools.count()
@@ -126,7 +126,7 @@ class Stage:
 
     def __init__(self, size=5, **settings):
         small = {"segment_entries": 50, "reserve_bytes": 64 << 10, "margin_bytes": 64 << 10}
-        self.settings = Settings(**small | {"rounds_saved_max": 1 << 30} | settings)
+        self.settings = LogSettings(**small | {"rounds_saved_max": 1 << 30} | settings)
         self.names = list("abcde"[:size])
         self.now = 0.0
         self.skew = {}

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from galewatch.log.agreed_clock import AgreedClock
-from galewatch.log.raft.pace import Pace
+from galewatch.log.raft.pace import ClockPace
 from tests.log.stage import Stage
 
 
@@ -73,7 +73,7 @@ def test_two_fast_clocks_move_no_time_while_two_members_stay_down():
 
 
 def test_a_leader_finds_the_true_pace_over_links_of_30_ms_while_it_races_and_afterwards():
-    pace, own = Pace(), 0.0
+    pace, own = ClockPace(), 0.0
     for rate, beats in (5, range(200)), (1, range(200, 250)):
         for beat in beats:
             own += rate / 10

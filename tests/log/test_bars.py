@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from galewatch.log.entries import Batch, Refused, Stored
+from galewatch.log.entries import BatchRefused, BatchStored, FrameBatch
 from galewatch.log.ledger import ledger
 from tests.log.stage import Stage
 
@@ -17,7 +17,7 @@ def test_a_barred_batch_stays_out_across_snapshots_and_failover():
     leader = stage.leader
     stage.lose_power(*stage.names)
     stage.start(*(name for name in stage.names if name != leader))
-    late, other = stage.write(b"rows", [Batch(10, "p", 1, 7), Batch(10, "p", 1, 8)]).verdicts
+    late, other = stage.write(b"rows", [FrameBatch(10, "p", 1, 7), FrameBatch(10, "p", 1, 8)]).verdicts
     assert (late.code, other.count) == ("stale", 10)
     assert stage.write(b"", [ledger.bar("p", 1, 8)]).verdicts == [other]
 
@@ -27,13 +27,13 @@ def test_every_copy_and_every_bar_of_a_batch_get_one_answer(seed):
     rng, history, position, stored, barred = random.Random(seed), None, 1, {}, set()
     for _ in range(2000):
         seq, digest = max(1, len(stored) + rng.choice([1, 1, 1, 0, -63, 2])), rng.randrange(8)
-        batch = Batch(rng.choice([0, 0, 5]), "p", seq, digest)
+        batch = FrameBatch(rng.choice([0, 0, 5]), "p", seq, digest)
         verdict = ledger.judge(history, batch)
         if seq in stored:
             first, its = stored[seq]
-            assert verdict == Stored(first, 5) if its == digest else verdict.code == "conflict"
+            assert verdict == BatchStored(first, 5) if its == digest else verdict.code == "conflict"
         elif seq > len(stored) + 1 or (seq, digest) in barred:
-            assert isinstance(verdict, Refused)
+            assert isinstance(verdict, BatchRefused)
         else:
             assert verdict is None
             history = ledger.extend(history, batch, position)

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from galewatch.log import records
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import Folder
 from galewatch.log.storage.store import Store
 from galewatch.log.storage.witness import Witness
@@ -18,7 +18,7 @@ from galewatch.log.storage.witness import Witness
 def start(machine):
     """Returns why the disk was in doubt. The store then runs as one that has caught up."""
     with contextlib.closing(Folder(machine / "log")) as disk, contextlib.closing(Folder(machine)) as outside:
-        store = Store(disk, Witness(outside, "witness", "c"), "c", Settings(reserve_bytes=4096))
+        store = Store(disk, Witness(outside, "witness", "c"), "c", LogSettings(reserve_bytes=4096))
         doubt = store.promises.doubt
         store.trust()
         store.promise(store.promises.term + 1, None)
@@ -96,6 +96,8 @@ def test_the_witness_of_a_branded_folder_still_proves_it_to_0_7_0(machine):
         cluster: str
         identity: str
 
-    testimony, _ = records.decode(msgspec.msgpack.Decoder(Earlier), (machine / "witness").read_bytes(), 0)
+    witness_record, _ = records.decode(
+        msgspec.msgpack.Decoder(Earlier), (machine / "witness").read_bytes(), 0
+    )
     status = (machine / "log" / "identity").stat()
-    assert testimony.identity == f"{status.st_ino}:{status.st_ctime_ns}"
+    assert witness_record.identity == f"{status.st_ino}:{status.st_ctime_ns}"

@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 from galewatch.errors import InvalidInput
-from galewatch.log.entries import Appended, Batch, Head, Kind
-from galewatch.log.messages import Accepted, Append, Canvass, HeartbeatReply, Vote
+from galewatch.log.entries import Appended, FrameBatch, Head, Kind
+from galewatch.log.messages import Append, AppendAccepted, HeartbeatReply, RequestVote, Vote
 from galewatch.log.requests import Declined, Unknown
 from tests.log.stage import Stage, machine, records
 
@@ -15,7 +15,7 @@ from tests.log.stage import Stage, machine, records
 @pytest.mark.parametrize("size", [1, 3, 5])
 def test_positions_are_dense_and_survive_a_power_cut_everywhere(size):
     stage = Stage.running(size)
-    answers = [stage.write(b"%d" % number, [Batch(3), Batch(4)]) for number in range(120)]
+    answers = [stage.write(b"%d" % number, [FrameBatch(3), FrameBatch(4)]) for number in range(120)]
     stage.lose_power(*stage.names)
     stage.start(*stage.names)
     log = stage.converge()
@@ -45,7 +45,7 @@ def test_a_vote_is_on_disk_before_it_is_sent_and_is_given_once():
     stage.hold = lambda to, message: isinstance(message, Vote)
     stage.stalled = {b}
     for candidate in (c, d):
-        stage.members[b].receive(Canvass(candidate, term, False, end))
+        stage.members[b].receive(RequestVote(candidate, term, False, end))
     stage.settle()
     assert not stage.held
     stage.stalled = set()
@@ -53,7 +53,7 @@ def test_a_vote_is_on_disk_before_it_is_sent_and_is_given_once():
     stage.lose_power(b)
     stage.start(b)
     stage.run(0.04)
-    stage.members[b].receive(Canvass(d, term, False, end))
+    stage.members[b].receive(RequestVote(d, term, False, end))
     stage.settle()
     assert [(to, vote.granted) for to, vote in stage.held] == [(c, True), (d, False), (d, False)]
 
@@ -100,14 +100,14 @@ def test_a_new_leader_commits_within_half_a_second(seconds_into_the_beat):
 def test_events_reach_two_followers_at_once_and_the_others_as_soon_as_they_are_needed():
     stage = Stage.running()
     stage.write()
-    index = stage.answers[stage.submit(batches=[Batch(1)])].index
+    index = stage.answers[stage.submit(batches=[FrameBatch(1)])].index
     holders = [name for name in stage.cast[1:] if stage.members[name].store.durable_index >= index]
     assert len(holders) == 2
     stage.frozen = set(holders)
-    request = stage.submit(batches=[Batch(1)])
+    request = stage.submit(batches=[FrameBatch(1)])
     stage.run(stage.settings.beat_s)
     assert request in stage.answers
-    assert stage.submit(batches=[Batch(1)]) in stage.answers
+    assert stage.submit(batches=[FrameBatch(1)]) in stage.answers
 
 
 def test_a_minority_commits_nothing_and_knows_it():
@@ -179,12 +179,12 @@ def test_a_thawed_leader_serves_no_read_on_the_strength_of_old_replies():
 def test_a_new_leader_serves_no_read_before_it_has_committed_in_its_own_term():
     stage = Stage.running()
     a, *others = stage.cast
-    stage.hold = lambda to, message: isinstance(message, Accepted)
+    stage.hold = lambda to, message: isinstance(message, AppendAccepted)
     write = stage.submit()
     stage.partition([a], others)  # They never hear that it committed.
     stage.release()
     stage.kill(a)
-    stage.hold = lambda to, message: isinstance(message, Accepted)
+    stage.hold = lambda to, message: isinstance(message, AppendAccepted)
     stage.until(lambda: stage.leader)
     read = stage.barrier()
     assert read not in stage.answers
@@ -325,7 +325,7 @@ def test_two_wrong_clocks_that_elect_a_leader_do_not_drag_log_time_forwards():
     stage = Stage.running()
     stage.kill(*stage.names)
     stage.skew = {"a": 3600, "b": 3600}
-    stage.hold = lambda to, message: isinstance(message, Canvass) and {to, message.sender} & {"d", "e"}
+    stage.hold = lambda to, message: isinstance(message, RequestVote) and {to, message.sender} & {"d", "e"}
     stage.start(*stage.names)
     stage.run(2)
     assert stage.converge()[-1].time == pytest.approx(stage.wall, abs=0.01)
@@ -398,7 +398,7 @@ def test_steady_time_leaves_out_an_outage_that_nobody_timed():
 
 def test_ticks_follow_events_promptly_and_are_sparse_when_idle():
     stage = Stage.running()
-    first = stage.write(batches=[Batch(1)]).index
+    first = stage.write(batches=[FrameBatch(1)]).index
     stage.run(0.12)
     assert [entry.kind for entry in stage.log("a")[first:]] == [Kind.TICK]
     stage.run(10)

@@ -9,7 +9,7 @@ import pytest
 
 from galewatch.log.messages import Piece
 from galewatch.log.raft import fetcher
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from tests.log.stage import Stage
 from tests.log.test_history import wipe
 
@@ -20,7 +20,7 @@ PIECES = 160
 
 @pytest.fixture
 def stage(monkeypatch):
-    scale = PIECE_BYTES / Settings().piece_bytes
+    scale = PIECE_BYTES / LogSettings().piece_bytes
     monkeypatch.setattr(fetcher, "SLOWEST_BYTES_PER_S", fetcher.SLOWEST_BYTES_PER_S * scale)
     stage = Stage.running(segment_entries=10, piece_bytes=PIECE_BYTES)
     for _ in range(200):

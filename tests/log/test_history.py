@@ -3,7 +3,7 @@
 import itertools
 
 from galewatch.log import ranges
-from galewatch.log.messages import Holdings, Piece
+from galewatch.log.messages import HeldEntries, Piece
 from tests.log.stage import MemoryDisk, Stage, records
 
 
@@ -90,7 +90,7 @@ def test_what_nobody_has_is_a_trouble_and_holds_up_neither_readiness_nor_later_s
 
 def test_history_is_not_given_up_while_a_member_that_may_have_it_is_away():
     stage = stage_with_history()
-    stage.hold = lambda to, message: isinstance(message, Piece | Holdings) and message.sender == "e"
+    stage.hold = lambda to, message: isinstance(message, Piece | HeldEntries) and message.sender == "e"
     for name in "abcd":
         stage.disks[name].remove(stage.disks[name].ending(".segment")[1])
     stage.kill(*"abcd")

@@ -4,7 +4,7 @@ from galewatch.gate.records import Hold
 from galewatch.log.entries import Kind
 from galewatch.log.ledger import restraints
 from galewatch.log.ledger.orders import pack_record
-from galewatch.log.messages import Accepted
+from galewatch.log.messages import AppendAccepted
 from tests.log.stage import Stage
 
 
@@ -62,7 +62,7 @@ def test_the_head_names_the_newest_hold_on_a_target_through_snapshots_and_restar
 
 def test_a_new_leaders_first_read_knows_a_stop_that_it_had_not_seen_commit():
     stage = Stage.running()
-    stage.hold = lambda to, message: isinstance(message, Accepted)
+    stage.hold = lambda to, message: isinstance(message, AppendAccepted)
     stage.submit(kind=Kind.STOP)
     stage.run(0.04)
     stop = stage.members[stage.leader].store.tail.last

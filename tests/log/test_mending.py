@@ -16,7 +16,7 @@ def damaged_everywhere(place, payload=bytes(300), **settings):
     name = stage.disks["a"].ending(".segment")[1]
     for number, disk in enumerate(stage.disks.values()):
         disk.flip(name, place(number, disk.size(name)))
-    sealed = stage.members["a"].store.shelf.segments[1]
+    sealed = stage.members["a"].store.sealed_segments.segments[1]
     stage.members["a"].found_damage(sealed, "a client read it")
     return stage, log, sealed
 
@@ -28,7 +28,9 @@ def spread(number, size):
 def is_held(stage, sealed):
     """By each member, as the same bytes."""
     copies = {bytes(stage.disks[name].files[sealed.name].data) for name in stage.members}
-    return len(copies) == 1 and all(sealed in one.store.shelf.segments for one in stage.members.values())
+    return len(copies) == 1 and all(
+        sealed in one.store.sealed_segments.segments for one in stage.members.values()
+    )
 
 
 def is_damaged_piece(message):

@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.log import api
-from galewatch.log.entries import Appended, Batch, Kind, Stored
+from galewatch.log.entries import Appended, BatchStored, FrameBatch, Kind
 from galewatch.log.messages import Append
 from galewatch.log.requests import Declined
 from tests.log.slow_stage import SlowStage
@@ -30,8 +30,8 @@ def test_bulky_senders_wait_or_are_declined_and_the_rest_goes_on():
     stage = with_links(100)
     leader, requests = stage.leader, []
     for _ in range(8):
-        requests += [stage.submit(FRAME, [Batch(1)]) for _ in range(10)]
-        assert seconds_to_store(stage, b"modest", [Batch(1)]) < 1
+        requests += [stage.submit(FRAME, [FrameBatch(1)]) for _ in range(10)]
+        assert seconds_to_store(stage, b"modest", [FrameBatch(1)]) < 1
         assert seconds_to_store(stage, b"stop", kind=Kind.STOP) < 1
     stage.until(lambda: all(request in stage.answers for request in requests))
     answers = [stage.answers[request] for request in requests]
@@ -47,8 +47,8 @@ def test_bulky_senders_move_the_lead_at_most_once_and_the_rest_goes_on():
     term, resent = stage.members["a"].state.term, 0
     for _ in range(8):
         for _ in range(10):
-            stage.submit(FRAME, [Batch(1)])
-        for batches, kind in ([Batch(1)], Kind.EVENTS), ((), Kind.STOP):
+            stage.submit(FRAME, [FrameBatch(1)])
+        for batches, kind in ([FrameBatch(1)], Kind.EVENTS), ((), Kind.STOP):
             began, request = stage.now, stage.submit(b"small", batches, kind=kind)
             stage.until(lambda request=request: request in stage.answers)
             if isinstance(stage.answers[request], Declined):
@@ -66,8 +66,8 @@ def test_a_frame_that_was_slow_to_commit_is_followed_by_a_gap_for_decisions():
     def frames():
         return sum(entry.payload == FRAME for entry in tail.between(tail.base_index, tail.last.index))
 
-    assert seconds_to_store(stage, FRAME, [Batch(1)]) > 1.5
-    stage.submit(FRAME, [Batch(1)])
+    assert seconds_to_store(stage, FRAME, [FrameBatch(1)]) > 1.5
+    stage.submit(FRAME, [FrameBatch(1)])
     stage.run(0.9)
     assert frames() == 1
     stage.run(0.5)
@@ -76,7 +76,7 @@ def test_a_frame_that_was_slow_to_commit_is_followed_by_a_gap_for_decisions():
 
 def test_a_burst_that_the_links_can_carry_is_not_declined():
     stage = with_links(10_000)
-    requests = [stage.submit(FRAME, [Batch(1)]) for _ in range(30)]
+    requests = [stage.submit(FRAME, [FrameBatch(1)]) for _ in range(30)]
     stage.run(1)
     assert all(isinstance(stage.answers[request], Appended) for request in requests)
 
@@ -84,16 +84,18 @@ def test_a_burst_that_the_links_can_carry_is_not_declined():
 def test_a_small_batch_does_not_overtake_its_producers_large_one():
     stage = with_links(100)
     payloads = FRAME, FRAME, b"small"
-    requests = [stage.submit(payload, [Batch(1, "p", seq, seq)]) for seq, payload in enumerate(payloads, 1)]
+    requests = [
+        stage.submit(payload, [FrameBatch(1, "p", seq, seq)]) for seq, payload in enumerate(payloads, 1)
+    ]
     stage.run(3)
-    assert all(isinstance(stage.answers[request].verdicts[0], Stored) for request in requests)
+    assert all(isinstance(stage.answers[request].verdicts[0], BatchStored) for request in requests)
 
 
 def test_frames_that_wait_are_declined_when_the_leader_changes():
     stage = with_links(100)
     leader, *others = stage.cast
     stage.partition([leader], others)
-    _, waiting = (stage.submit(FRAME, [Batch(1)]) for _ in range(2))
+    _, waiting = (stage.submit(FRAME, [FrameBatch(1)]) for _ in range(2))
     stage.run(1)
     assert isinstance(stage.answers[waiting], Declined)
 
@@ -113,7 +115,7 @@ def test_a_large_entry_earns_no_patience_while_no_majority_of_disks_writes(hung)
     stage = Stage.running()
     cast = stage.cast
     stage.stalled = {cast[nth] for nth in hung}
-    stage.submit(FRAME, [Batch(1)])
+    stage.submit(FRAME, [FrameBatch(1)])
     stage.run(1)
     assert stage.members[cast[0]].commit_overdue_s < 0
     stage.run(1.3)
@@ -123,7 +125,7 @@ def test_a_large_entry_earns_no_patience_while_no_majority_of_disks_writes(hung)
 def send_for(stage, seconds):
     for _ in range(round(seconds / 0.1)):
         if stage.leader:
-            stage.submit(bytes(15_000), [Batch(1)])
+            stage.submit(bytes(15_000), [FrameBatch(1)])
         stage.run(0.1)
 
 
@@ -164,8 +166,8 @@ def test_a_leap_of_one_members_monotonic_clock_moves_neither_of_the_logs_times(w
 def test_a_large_frame_of_modest_senders_is_not_declined_behind_bulky_ones():
     stage = with_links(40)
     for _ in range(10):
-        stage.submit(FRAME, [Batch(1)])
-    modest = stage.submit(bytes(100_000), [Batch(10_000)], is_modest=True)
+        stage.submit(FRAME, [FrameBatch(1)])
+    modest = stage.submit(bytes(100_000), [FrameBatch(10_000)], is_modest=True)
     stage.until(lambda: modest in stage.answers, 60)
     assert isinstance(stage.answers[modest], Appended)
 
@@ -175,7 +177,7 @@ def send_twelve_at_a_time(stage, seconds):
     for _ in range(round(seconds / 0.025)):
         in_flight = [request for request in in_flight if request not in stage.answers]
         if stage.leader and len(in_flight) < 12:
-            in_flight.append(stage.submit(bytes(15_000), [Batch(1)]))
+            in_flight.append(stage.submit(bytes(15_000), [FrameBatch(1)]))
         stage.run(0.025)
 
 

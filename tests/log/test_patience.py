@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.errors import Unavailable
 from galewatch.log import api
-from galewatch.log.entries import Batch, Kind
+from galewatch.log.entries import FrameBatch, Kind
 from tests.log.processes import Processes, Producer
 
 
@@ -24,7 +24,9 @@ def test_a_large_write_is_waited_for_as_long_as_it_may_take_to_send_and_a_small_
                         process.send_signal(how)
 
             signal_followers(signal.SIGSTOP)
-            large = asyncio.create_task(client.append(Kind.EVENTS, bytes(12 << 20), [Batch(1)], resend=False))
+            large = asyncio.create_task(
+                client.append(Kind.EVENTS, bytes(12 << 20), [FrameBatch(1)], resend=False)
+            )
             await asyncio.sleep(api.PATIENCE_S + 1)
             signal_followers(signal.SIGCONT)
             assert (await large).verdicts

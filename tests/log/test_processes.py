@@ -10,7 +10,7 @@ import pytest
 from galewatch.cluster.config import Site
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Batch, Kind, Stored
+from galewatch.log.entries import BatchStored, FrameBatch, Kind
 from tests.log.processes import Processes, Producer, eventually, free_machine
 
 
@@ -91,10 +91,11 @@ def test_one_machine_keeps_order_takes_large_records_and_refuses_nonsense(tmp_pa
             await cluster.settled()
             client = cluster.client("n1")
             sends = [
-                client.append(Kind.EVENTS, b"x", [Batch(1, "p", seq)], resend=False) for seq in range(1, 201)
+                client.append(Kind.EVENTS, b"x", [FrameBatch(1, "p", seq)], resend=False)
+                for seq in range(1, 201)
             ]
             answers = await asyncio.gather(*sends)
-            assert all(isinstance(answer.verdicts[0], Stored) for answer in answers)
+            assert all(isinstance(answer.verdicts[0], BatchStored) for answer in answers)
             large = await eventually(lambda: client.append(Kind.RECORD, bytes(10 << 20), resend=True))
             assert (await client.barrier()).index >= large.index
             assert len((await client.entries(large.index))[0].payload) == 10 << 20

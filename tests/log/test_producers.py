@@ -1,15 +1,15 @@
 """A producer's numbered batches are stored once, in order."""
 
 from galewatch.errors import MAY_BE_FORGOTTEN
-from galewatch.log.entries import Batch, Stored
+from galewatch.log.entries import BatchStored, FrameBatch
 from galewatch.log.ledger import dormant
-from galewatch.log.messages import Accepted
+from galewatch.log.messages import AppendAccepted
 from galewatch.log.requests import Declined
 from tests.log.stage import Stage
 
 
 def batch(seq, producer="p", digest=0):
-    return Batch(10, producer, seq, digest)
+    return FrameBatch(10, producer, seq, digest)
 
 
 def verdict(stage, *args, **kwargs):
@@ -37,15 +37,15 @@ def test_exactly_the_last_64_batches_are_remembered():
     assert [verdict(stage, seq).code for seq in (6, 0, -1, 72)] == ["too_old", "too_old", "too_old", "gap"]
     assert verdict(stage, 70, digest=1).code == "conflict"
     assert verdict(stage, 2, producer="new").code == "gap"
-    assert isinstance(verdict(stage, 71), Stored)
+    assert isinstance(verdict(stage, 71), BatchStored)
 
 
 def test_batches_of_one_frame_are_judged_one_by_one():
     stage = Stage.running(1)
-    answer = stage.write(b"rows", [batch(1), batch(3), Batch(5), batch(1), batch(2)])
+    answer = stage.write(b"rows", [batch(1), batch(3), FrameBatch(5), batch(1), batch(2)])
     one, gap, unnumbered, repeat, two = answer.verdicts
     assert (gap.code, repeat) == ("gap", one)
-    assert (unnumbered, two) == (Stored(one.first + 10, 5), Stored(one.first + 15, 10))
+    assert (unnumbered, two) == (BatchStored(one.first + 10, 5), BatchStored(one.first + 15, 10))
     assert stage.log("a")[answer.index - 1].skipped == [1, 3]
     assert verdict(stage, 2) == two
 
@@ -69,7 +69,7 @@ def test_a_new_leader_counts_the_uncommitted_batches_that_it_inherits():
     stage.cut = {(name, a) for name in others}
     stage.submit(b"rows", [batch(1)])
     stage.kill(a)
-    stage.hold = lambda to, message: isinstance(message, Accepted)
+    stage.hold = lambda to, message: isinstance(message, AppendAccepted)
     stage.until(lambda: stage.leader)
     stage.submit(b"rows", [batch(1)])
     stage.release()
@@ -81,7 +81,7 @@ def test_the_producer_that_has_been_silent_longest_keeps_only_its_number():
     stored = [verdict(stage, seq, producer) for seq, producer in [(1, "p"), (1, "q"), (2, "p"), (1, "r")]]
     assert verdict(stage, 1, "p") == stored[0]
     assert [verdict(stage, seq, "q").code for seq in (1, 3)] == ["too_old", "gap"]
-    assert isinstance(next_batch := verdict(stage, 2, "q"), Stored)
+    assert isinstance(next_batch := verdict(stage, 2, "q"), BatchStored)
     assert verdict(stage, 2, "q") == next_batch
     assert verdict(stage, 1, "q").code == "too_old"
 
@@ -89,7 +89,7 @@ def test_the_producer_that_has_been_silent_longest_keeps_only_its_number():
 def test_a_dormant_producers_first_batch_is_not_stored_again_after_snapshots_and_failover():
     stage = Stage.running(producers_max=2)
     for seq, name in [*((1, name) for name in "pqr"), (2, "p"), *((1, name) for name in "st")]:
-        assert isinstance(verdict(stage, seq, name), Stored)
+        assert isinstance(verdict(stage, seq, name), BatchStored)
     for _ in range(120):
         stage.write()
     leader = stage.leader

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from galewatch.log.entries import Appended, Batch
+from galewatch.log.entries import Appended, FrameBatch
 from galewatch.log.messages import Append
 from tests.log.test_overload import MBIT, with_links
 
@@ -28,7 +28,7 @@ class Senders:
             for _ in range(self._frames):
                 if stage.leader and len(self._in_flight) < self._in_flight_max:
                     payload = bytes(round(self._size * self._rng.uniform(0.5, 1.5)))
-                    self._in_flight.append(stage.submit(payload, [Batch(1)]))
+                    self._in_flight.append(stage.submit(payload, [FrameBatch(1)]))
             stage.run(STEP_S)
 
 
@@ -79,7 +79,7 @@ def test_417_a_leader_whose_link_of_50_mbit_is_full_gives_way():
     for _ in range(400):
         in_flight = [request for request in in_flight if request not in stage.answers]
         if stage.leader and len(in_flight) < 20:
-            in_flight.append(stage.submit(bytes(60_000), [Batch(1)]))
+            in_flight.append(stage.submit(bytes(60_000), [FrameBatch(1)]))
         stage.run(0.025)
     assert stage.leader != narrow
 
@@ -126,7 +126,7 @@ def test_a_leader_whose_link_is_full_of_a_storms_large_frames_gives_way(mbit):
     stage.bytes_per_s[narrow] = mbit * MBIT
 
     def has_given_way():
-        stage.submit(bytes(1_200_000), [Batch(1)], at=narrow)
+        stage.submit(bytes(1_200_000), [FrameBatch(1)], at=narrow)
         stage.run(0.1)
         return stage.leader != narrow
 
@@ -170,7 +170,7 @@ def test_a_host_that_pauses_every_member_now_and_then_does_not_move_the_lead(see
     before, senders = term(stage), Senders(rng, 20, 0.3)
     for _ in range(8):
         senders.run(stage, rng.uniform(0.8, 1.5))
-        stage.submit(bytes(50_000), [Batch(1)])
+        stage.submit(bytes(50_000), [FrameBatch(1)])
         stage.now += rng.choice([0.3, 1, 5])
     senders.run(stage, 1)
     assert term(stage) == before

@@ -118,18 +118,18 @@ def test_an_empty_member_rejoins_through_a_peer_while_its_link_to_the_leader_is_
 def test_a_segment_that_all_five_failed_to_read_for_a_moment_is_taken_back():
     stage = with_history()
     for member in stage.members.values():
-        member.found_damage(member.store.shelf.segments[0], "Input/output error")
+        member.found_damage(member.store.sealed_segments.segments[0], "Input/output error")
     stage.until(lambda: not any(member.census.missing for member in stage.members.values()))
     assert len(records(stage.converge())) == 121
 
 
 def test_a_lost_segment_that_is_put_back_needs_no_restart_and_a_rotten_one_stays_lost():
     stage = with_history()
-    name = stage.members["a"].store.shelf.segments[0].name
+    name = stage.members["a"].store.sealed_segments.segments[0].name
     backup = stage.disks["a"].copy()
     for member_name, member in stage.members.items():
         stage.disks[member_name].flip(name, 50)
-        member.found_damage(member.store.shelf.segments[0], "it fails its checksum")
+        member.found_damage(member.store.sealed_segments.segments[0], "it fails its checksum")
     stage.run(12)
     assert all(member.census.lost for member in stage.members.values())
     stage.disks["c"].files[name] = backup.files[name]

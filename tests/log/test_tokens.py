@@ -8,17 +8,17 @@ import msgspec
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.upgrade.from_0_5.memory import carry_tokens
 from galewatch.gateway.backend.tokens import TokenCopy
 from galewatch.log import records as disk_records
-from galewatch.log.entries import Appended, Batch, Entry, Kind
+from galewatch.log.entries import Appended, Entry, FrameBatch, Kind
 from galewatch.log.ledger import tokens
 from galewatch.log.ledger.basis import NAMES_AGE_S_MAX, Basis, Outdated
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.ledger.orders import content_hash, pack_record, type_of
 from galewatch.log.ledger.tokens import Grant, Revoke, Tokens, pack_restatement
-from galewatch.log.messages import Accepted
+from galewatch.log.messages import AppendAccepted
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch_compat.from_0_5.memory import carry_tokens
 from tests.log.stage import Stage
 
 ADA = Grant("ada", "digest of ada", ["operate"], key="1")
@@ -157,7 +157,7 @@ def basis_now(stage):
 
 
 def is_taken(stage, basis):
-    request = stage.submit(batches=[Batch(1)], basis=basis)
+    request = stage.submit(batches=[FrameBatch(1)], basis=basis)
     stage.until(lambda: request in stage.answers)
     answer = stage.answers[request]
     assert isinstance(answer, Appended) or answer.outdated
@@ -197,7 +197,7 @@ def test_a_frame_from_another_generation_is_declined():
 def test_a_new_leader_knows_of_a_revocation_that_it_had_not_seen_commit():
     stage = Stage.running()
     old = basis_now(stage)
-    stage.hold = lambda to, message: isinstance(message, Accepted)
+    stage.hold = lambda to, message: isinstance(message, AppendAccepted)
     stage.submit(pack_record(Revoke("ada")))
     stage.run(0.04)
     revocation = stage.members[stage.leader].store.tail.last

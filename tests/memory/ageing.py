@@ -2,11 +2,11 @@
 
 import random
 
+from galewatch.backtest.zone import fetch_witnesses
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.feed import Feeds
-from galewatch.lab.replay.zone import fetch_witnesses
 from galewatch.log.entries import Kind
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.repair.divergence import Fingerprints

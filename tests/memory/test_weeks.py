@@ -68,14 +68,14 @@ def test_a_deploy_of_long_ago_takes_few_bytes_even_just_after_a_restart():
 
     def sizes():
         gates = fleet.gate, Gate(fleet.gate.checkpoint())
-        folds = *(gate.seen for gate in gates), fleet.workers["whole"].beliefs.seen
-        return [census(seen.histories.by_series).total() for seen in folds]
+        folds = *(gate.observations for gate in gates), fleet.workers["whole"].beliefs.observations
+        return [census(observations.histories.by_series).total() for observations in folds]
 
     fleet.live(1)
     early = sizes()
     fleet.live(4)
     deploys = 4 * 3 * len(LASTING)
-    assert len(fleet.gate.seen.notices("web")) == 16
+    assert len(fleet.gate.observations.notices("web")) == 16
     fleet.rest(60, 1)
     assert max(after - before for before, after in zip(early, sizes(), strict=True)) < 100 * deploys
 

@@ -8,9 +8,9 @@ from types import SimpleNamespace
 
 import msgspec
 
+from galewatch.backtest.rehearsal import NAME, Rehearsal
 from galewatch.cluster.config import ModelSettings, ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.lab.replay.rehearsal import NAME, Rehearsal
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.replica.models.bounds import Abstention, BoundedReasoner

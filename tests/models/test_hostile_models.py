@@ -6,9 +6,9 @@ from random import Random
 
 import pytest
 
-from galewatch.lab.check.judge import judge
 from galewatch.replica.models.prompt import Unusable, prompt_for, read_answer
 from galewatch.replica.reasoner import Conclusion, SeededReasoner
+from galewatch_lab.check.judge import judge
 from tests.check.rehearsed import rehearse
 
 

@@ -11,8 +11,8 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from galewatch.bell import Bell
 from galewatch.cluster.config import ModelSettings
+from galewatch.notifier import Notifier
 from galewatch.policy.world import Need
 from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import BoundedReasoner
@@ -116,7 +116,7 @@ def test_a_call_that_outlives_its_cancellation_concludes_nothing(when_cancelled,
 
     async def scene():
         one = worker.Worker.__new__(worker.Worker)
-        one._calls, one._calls_made, one._bell, one._reasoner_failure = {}, 0, Bell(), None
+        one._calls, one._calls_made, one._notifier, one._reasoner_failure = {}, 0, Notifier(), None
         one._reasoner, one._stances = SimpleNamespace(reason=reason), stances
         async with asyncio.TaskGroup() as one._tasks:
             for asked in first, second:

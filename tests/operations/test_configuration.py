@@ -195,12 +195,15 @@ def test_the_log_can_be_read_without_its_events(cluster):
     first = cluster.send(samples("hw_errors", 0, 5, host="h0"))["first"]
     start = max(1, first - 1000)
     span = f"/v1/log?from={start}&limit={first + 3 - start}"
-    whole, outline = cluster.lines(span), cluster.lines(f"{span}&events=0")
-    assert outline[-1]["type"] == "events" and outline[-1]["position"] + outline[-1]["count"] == first + 3
-    assert [line for line in outline if line["type"] != "events"] == [
+    whole, inventory_summary = cluster.lines(span), cluster.lines(f"{span}&events=0")
+    assert (
+        inventory_summary[-1]["type"] == "events"
+        and inventory_summary[-1]["position"] + inventory_summary[-1]["count"] == first + 3
+    )
+    assert [line for line in inventory_summary if line["type"] != "events"] == [
         line for line in whole if line["type"] != "event"
     ]
-    runs = (line for line in outline if line["type"] == "events")
+    runs = (line for line in inventory_summary if line["type"] == "events")
     assert [(run["position"] + nth, run["time"]) for run in runs for nth in range(run["count"])] == [
         (line["position"], line["time"]) for line in whole if line["type"] == "event"
     ]

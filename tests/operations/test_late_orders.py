@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.client import Client, Rejected
 from galewatch.client.client import GENERATION_HEADER
-from galewatch.lab.bench.ports import free_ports
+from galewatch_lab.bench.ports import free_ports
 from tests.cluster import eventually, running_cluster, small_inventory
 
 OTHER_GENERATION = {GENERATION_HEADER: "7"}

@@ -5,7 +5,7 @@ import pytest
 from galewatch.errors import InvalidInput
 from galewatch.matchers import Matchers
 from galewatch.policy.parse import parse_accepted_policy, parse_policy
-from galewatch.runner.commands import Command, Request
+from galewatch.runner.commands import Command, ExecuteRequest
 
 POLICY = """format: 1
 signals: {heat: {of: host, where: [WHERE]}}
@@ -40,9 +40,9 @@ def test_an_ambiguous_matcher_or_an_inexact_number_is_refused_with_its_place(odd
 
 def test_a_negative_number_reaches_a_command_but_text_like_it_does_not():
     command = Command(["/bin/scale", "{params.by}"], Matchers([]))
-    assert command.arguments(Request("a", 1, 1, "scale", "s", {"by": -1.0})) == ["/bin/scale", "-1"]
+    assert command.arguments(ExecuteRequest("a", 1, 1, "scale", "s", {"by": -1.0})) == ["/bin/scale", "-1"]
     with pytest.raises(InvalidInput, match="begins with -"):
-        command.arguments(Request("a", 1, 1, "scale", "s", {"by": "-1"}))
+        command.arguments(ExecuteRequest("a", 1, 1, "scale", "s", {"by": "-1"}))
 
 
 def with_parameter(written):

@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import Refusal
-from galewatch.gate.upgrade.from_0_5.world import world_from_0_5_0
 from galewatch.policy import slots
 from galewatch.policy.inventory import (
     Host,
@@ -28,8 +27,9 @@ from galewatch.policy.parse import default_policy_text, load_yaml, parse_policy
 from galewatch.policy.partitions import PARTITIONS, partition_of
 from galewatch.policy.topology import Count
 from galewatch.policy.world import World
-from galewatch_0_5_0.policy import inventory as old_schema
-from galewatch_0_5_0.policy import world as old
+from galewatch_compat.from_0_5.world import world_from_0_5_0
+from galewatch_compat.release_0_5_0.policy import inventory as old_schema
+from galewatch_compat.release_0_5_0.policy import world as old
 from tests.cluster import small_inventory
 
 POLICY = parse_policy(default_policy_text())
@@ -198,7 +198,7 @@ def test_a_world_with_another_allocator_follows_a_recorded_numbering(monkeypatch
         touched = first.apply(patch := fleet.patch())
         numbering = msgspec.msgpack.decode(msgspec.msgpack.encode(touched.numbering), type=slots.Numbering)
         with monkeypatch.context() as other:
-            other.setattr(slots.Slots, "plan", None)
+            other.setattr(slots.SlotAllocator, "plan", None)
             for blank in second.topology.slots._blank.values():
                 blank.reverse()
             second.apply(patch, numbering=numbering)

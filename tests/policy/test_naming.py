@@ -15,7 +15,7 @@ from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
 from galewatch.gateway.intake.columns import Columns, numbers_of
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.policy import slots
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.former import FORMER_NAMES_S
@@ -38,7 +38,7 @@ def index_of(world):
 
 def entry_of(rows):
     count = len(rows.series)
-    return Entry(1, 1, 1, count, 1.0, 1.0, Kind.EVENTS, [Batch(count)], [], pack_frame([rows]))
+    return Entry(1, 1, 1, count, 1.0, 1.0, Kind.EVENTS, [FrameBatch(count)], [], pack_frame([rows]))
 
 
 def counted(samples, world):

@@ -10,7 +10,7 @@ import zstandard
 
 from galewatch.errors import InvalidInput
 from galewatch.log import records, segment
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.log.ledger.attestations import Seal, Waiting
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.ledger.tokens import Grant, Tokens
@@ -23,7 +23,9 @@ SEGMENT = 10
 
 
 def entry(index, term=1):
-    return Entry(index, term, index, 1, index, index, Kind.EVENTS, [Batch(1, "p", index)], [], b"%d" % index)
+    return Entry(
+        index, term, index, 1, index, index, Kind.EVENTS, [FrameBatch(1, "p", index)], [], b"%d" % index
+    )
 
 
 LOG = [entry(index) for index in range(1, 46)]

@@ -14,13 +14,13 @@ import cramjam
 import pytest
 from yarl import URL
 
+from galewatch.backtest import prometheus as fetching
+from galewatch.backtest.prometheus import FetchedSamples, QueryAnswer, read_history, selectors_of
 from galewatch.cli import configure
 from galewatch.cli.main import main
 from galewatch.evidence.conditions.labels import TARGETS
 from galewatch.ingest import site_match
 from galewatch.ingest.remote_write import WriteRequest
-from galewatch.lab.replay import prometheus as fetching
-from galewatch.lab.replay.prometheus import QueryAnswer, Samples, read_history, selectors_of
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import World
@@ -89,7 +89,9 @@ def history(url, signal, length_s, until=NOW):
 
 
 def points_in(found, *fields):
-    return [row for one in found if isinstance(one, Samples) for row in one.points[list(fields)].tolist()]
+    return [
+        row for one in found if isinstance(one, FetchedSamples) for row in one.points[list(fields)].tolist()
+    ]
 
 
 @pytest.fixture

@@ -4,12 +4,12 @@ import json
 
 import pytest
 
+from galewatch.backtest.trial import ReplayWindow, Trial
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer, elements_of
 from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import SeriesReader
-from galewatch.lab.replay.trial import Trial, Window
 from galewatch.log.entries import Kind
 from galewatch.policy.parse import parse_policy
 from tests.gate.rig import Rig
@@ -37,7 +37,7 @@ def test_policy_test_does_not_take_an_old_querys_answers_for_the_new_ones(first_
         collected.labelling.confirm(rig.head + 1)
         rig.append(Kind.EVENTS, pack_frame([rows]), len(rows.series))
     assert not rig.configure(edited).error
-    trial = Trial(rig.gate.world, parse_policy(edited), Window(1, rig.head))
+    trial = Trial(rig.gate.world, parse_policy(edited), ReplayWindow(1, rig.head))
     for entry in rig.entries[first:]:
         trial.replay(entry)
     found = trial.findings()

@@ -8,10 +8,10 @@ import math
 import msgspec
 import pytest
 
+from galewatch.backtest.rehearsal import UNERRING, Rehearsal
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.gate.records import Hold, Request
-from galewatch.lab.replay.rehearsal import UNERRING, Rehearsal
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.cluster import small_inventory

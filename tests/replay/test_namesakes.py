@@ -1,6 +1,6 @@
 """A rehearsal stands in for the executors, who send a claim again if the gate has ignored it."""
 
-from galewatch.lab.check import api
+from galewatch_lab.check import api
 from tests.check.test_stories import Story
 
 

@@ -6,13 +6,13 @@ import pytest
 import yaml
 from msgspec.structs import replace
 
+from galewatch.backtest.reread import directory_of
+from galewatch.backtest.trial import ReplayWindow, Trial
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.ingest import otlp, remote_write
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.series import SeriesReader
-from galewatch.lab.replay.reread import directory_of
-from galewatch.lab.replay.trial import Trial, Window
 from galewatch.log.entries import Kind
 from galewatch.policy.parse import parse_policy
 from tests.gate.rig import Rig
@@ -81,7 +81,7 @@ def findings(send, in_force, candidate, as_in_0_7=False):
             ]
             rows = rig.index().rows(disks)
         rig.append(Kind.EVENTS, pack_frame([rows]), len(rows.series))
-    trial = Trial(rig.gate.world, parse_policy(candidate), Window(1, rig.head))
+    trial = Trial(rig.gate.world, parse_policy(candidate), ReplayWindow(1, rig.head))
     for entry in rig.entries[first:]:
         trial.replay(entry)
     return trial.findings()

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
+from galewatch.backtest.zone import Zone
 from galewatch.evidence.frames.samples import Samples
-from galewatch.gate.api import Seat
-from galewatch.lab.replay.zone import Zone
+from galewatch.gate.api import WorkerSeat
 
 
 class Mates(Zone):
@@ -15,13 +15,13 @@ class Mates(Zone):
             {},
             gate.apply,
         )
-        seats = {name: Seat(session, list(groups)) for name, groups in shares.items()}
+        seats = {name: WorkerSeat(session, list(groups)) for name, groups in shares.items()}
         super().__init__(gate, replace(self._feed.take(), seats=seats), number)
         gate.apply = lambda entries, *more: (self._entries.extend(entries), apply(entries, *more))[1]
 
     def seat(self, **shares):
         """From the end of the next pass."""
-        self._seats |= {name: Seat("s", list(groups)) for name, groups in shares.items()}
+        self._seats |= {name: WorkerSeat("s", list(groups)) for name, groups in shares.items()}
 
     def read(self):
         """The feeder makes one pass, as far as the gate has come."""

@@ -58,7 +58,7 @@ class Scene:
         ]  # fmt: skip
         fleet = Inventory([Host(f"h{n}", f"r{n // 5}") for n in range(hosts)], [Tenant("t")], items)
         self.world = world = World.of(policy, fleet)
-        self.seen, self.summaries = Observations(world, self), Summaries(world, seed)
+        self.observations, self.summaries = Observations(world, self), Summaries(world, seed)
         self.new_surveyor(seed)
         self.time, self._position, self._noise = 1e9, 0, noise
         slots = world.topology.live("instance")
@@ -75,9 +75,10 @@ class Scene:
     def new_surveyor(self, seed):
         graph, part = Graph.of(self.world.topology), Slice.whole(self.world)
         self.sources = {
-            one: Sources(self.seen, self.summaries, part, graph, one) for one in self.summaries.symptoms
+            one: Sources(self.observations, self.summaries, part, graph, one)
+            for one in self.summaries.symptoms
         }
-        self.surveyor = Surveyor(self.seen, graph, self.sources, seed)
+        self.surveyor = Surveyor(self.observations, graph, self.sources, seed)
 
     def moved(self, series, position):
         """Nobody here watches the fold."""
@@ -87,9 +88,9 @@ class Scene:
         texts = dict(zip(positions.tolist(), versions or (), strict=False))
         run = Samples(positions, series, ts, value, [(self._position + 1, self.time)], texts)
         self._position += len(series)
-        self.seen.fold(run)
+        self.observations.fold(run)
         self.summaries.absorb(run)
-        self.seen.expire(self.time, self._position)
+        self.observations.expire(self.time, self._position)
 
     def run(self, seconds, step_s=STEP_S):
         for _ in range(round(seconds / step_s)):
@@ -112,8 +113,8 @@ class Scene:
     def alert(self, *services, **options):
         run = alerts(self._series[np.isin(self.service, services)], self._position, self.time, **options)
         self._position += len(run.series)
-        self.seen.fold(run)
-        self.seen.expire(self.time, self._position)
+        self.observations.fold(run)
+        self.observations.expire(self.time, self._position)
 
     def fail_hosts(self, *hosts):
         self.errors[np.isin(self.host, hosts)] = BAD
@@ -124,7 +125,7 @@ class Scene:
     def is_due(self, service):
         """Whether most of its instances fire, and nothing more is worth waiting for."""
         series = self._series[self.service == service].tolist()
-        return 2 * len(self.seen.firing(series)) > len(series) and not self.survey(service).awaits_s
+        return 2 * len(self.observations.firing(series)) > len(series) and not self.survey(service).awaits_s
 
     def verdict(self, service):
         """What the stand-in blames as soon as it may vote, in words."""

@@ -11,7 +11,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Retract, pack_record
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.slices.slice import Slice
@@ -28,8 +28,8 @@ class Replica:
 
     def __init__(self, log, zone):
         self.beliefs, self.position = Beliefs(Slice.whole(World.unpack(log.world.pack())), zone), log.head
-        self.beliefs.seen.restore(
-            msgspec.msgpack.decode(msgspec.msgpack.encode(log.seen.save()), type=Observed)
+        self.beliefs.observations.restore(
+            msgspec.msgpack.decode(msgspec.msgpack.encode(log.observations.save()), type=Observed)
         )
         self.beliefs.start_afresh(None)
         self._fingerprints = Fingerprints(self.beliefs)
@@ -48,7 +48,7 @@ class Scribe:
         self.world = World.of(policy, inventory)
         self._index = SeriesIndex(self.world.catalog, policy.signals)
         self.entries, self.retractions, self.time = [], [], 1e9
-        self.seen = Observations(self.world, Notes())
+        self.observations = Observations(self.world, Notes())
         """What a gate would make of the log."""
 
     @property
@@ -56,7 +56,7 @@ class Scribe:
         return len(self.entries)
 
     def _append(self, kind, payload):
-        at, batches = self.head + 1, [Batch(1)] if kind is Kind.EVENTS else []
+        at, batches = self.head + 1, [FrameBatch(1)] if kind is Kind.EVENTS else []
         self.time += 0.01
         self.entries.append(Entry(at, 1, at, 1, self.time, self.time, kind, batches, [], payload))
         return at
@@ -70,7 +70,7 @@ class Scribe:
         for value in values or [None]:
             rows = self._index.rows([Event(self.time, signal, value=value, text=text, **subject)])
             positions.append(self._append(Kind.EVENTS, pack_frame([rows])))
-            self.seen.fold(Samples.read(self.entries[-1:]))
+            self.observations.fold(Samples.read(self.entries[-1:]))
         return positions
 
     def retract(self, signal, first, last, **subject):
@@ -78,16 +78,16 @@ class Scribe:
             Retraction([self.series(signal, **subject)], first, last, self.entries[last - 1].time)
         )
         at = self._append(Kind.RECORD, pack_record(Retract(signal, subject, self.retractions[-1])))
-        self.seen.retract(self.retractions[-1], at)
+        self.observations.retract(self.retractions[-1], at)
         return at
 
     def edit(self, policy=None, inventory=None):
         at = self._append(Kind.TICK, b"")
         if policy:
             self.world = self.world.with_policy(parse_policy(policy))
-            self.seen.follow_policy(self.world, at)
+            self.observations.follow_policy(self.world, at)
         if inventory:
-            self.seen.follow(
+            self.observations.follow(
                 self.world.apply(Patch.between(self.world.topology.inventory(), inventory)), at, self.time
             )
         self._index = SeriesIndex(self.world.catalog, self.world.policy.signals)
@@ -97,9 +97,9 @@ class Scribe:
 
     def amnesiac(self, zone=1):
         memory = self.replica(zone)
-        memory.beliefs.seen.facts.clear()
-        memory.beliefs.seen.histories.by_series.clear()
-        memory.beliefs.seen.histories.ledgers.clear()
+        memory.beliefs.observations.facts.clear()
+        memory.beliefs.observations.histories.by_series.clear()
+        memory.beliefs.observations.histories.ledgers.clear()
         return memory
 
     def excerpt(self, replica, *deltas):

@@ -4,10 +4,10 @@ import random
 
 import pytest
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.observations import Observations
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.replica.voting.stances import Stances
@@ -111,4 +111,4 @@ def test_a_wide_service_gets_a_head_start_and_its_series_are_read_a_few_times_ea
 def test_a_worker_that_has_yet_to_see_a_run_break_starts_no_call_on_a_hosts_first_spike():
     fleet = Fleet()
     fleet.report(1, spikes=0.01)
-    assert fleet._gate.seen.notable() and not fleet.asked
+    assert fleet._gate.observations.notable() and not fleet.asked

@@ -19,8 +19,8 @@ def test_replaced_beliefs_listed_reasons_and_surveys_leave_no_cycle():
         assert memory.beliefs.surroundings.survey(Need("rollback_deploy", "s0")).suspects
         memory.beliefs.surroundings.seat(set(), set())
         assert gc.collect() == 0
-        seen = weakref.ref(memory.beliefs.seen)
+        observations = weakref.ref(memory.beliefs.observations)
         del memory
-        assert seen() is None
+        assert observations() is None
     finally:
         gc.enable()

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from galewatch.evidence.facts.facts import Fact
 from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import Need
-from galewatch.replica.repair.deltas import Delta, Outcome, graft
+from galewatch.replica.repair.deltas import Delta, GraftOutcome, graft
 from galewatch.replica.repair.divergence import DELTAS_MAX
 from tests.replica.scribe import Scribe, distance, held
 
@@ -64,9 +64,9 @@ def test_a_graft_repairs_forgetting_in_the_receivers_own_weights_and_only_once()
     assert (
         forgetful.beliefs.lasting(need) == log.replica(1).beliefs.lasting(need) != whole.beliefs.lasting(need)
     )
-    assert forgetful.beliefs.seen.notices("s0") == whole.beliefs.seen.notices("s0")
+    assert forgetful.beliefs.observations.notices("s0") == whole.beliefs.observations.notices("s0")
     assert {graft(forgetful.beliefs, delta, log.excerpt(forgetful, delta), log.head) for delta in deltas} == {
-        Outcome.KEPT
+        GraftOutcome.KEPT
     }
 
 
@@ -80,9 +80,9 @@ def test_beliefs_about_a_service_are_still_repaired_after_the_inventory_changes_
     inventory = replace(old, services=[replace(changed, hosts=hosts), *others])
     log.edit(inventory=inventory)
     whole, forgetful = log.replica(), log.amnesiac()
-    assert log.round(forgetful, whole).outcomes == {Outcome.GRAFTED: 3}
+    assert log.round(forgetful, whole).outcomes == {GraftOutcome.GRAFTED: 3}
     assert distance(forgetful, whole) == 0
-    assert forgetful.beliefs.seen.notices("s0") == before.beliefs.seen.notices("s0")
+    assert forgetful.beliefs.observations.notices("s0") == before.beliefs.observations.notices("s0")
 
 
 def test_four_that_forgot_do_not_outvote_one_that_remembers():
@@ -103,8 +103,8 @@ def test_a_fact_with_false_or_missing_evidence_is_rejected(forged):
     log = eventful()
     delta, receiver = Delta.of(log.replica().beliefs, log.series("burn_in", host="h0")), log.amnesiac()
     delta = replace(delta, facts=(Fact((replace(delta.statements[-1], **forged),)),))
-    assert graft(receiver.beliefs, delta, log.excerpt(receiver, delta), log.head) is Outcome.REJECTED
-    assert not receiver.beliefs.seen.facts
+    assert graft(receiver.beliefs, delta, log.excerpt(receiver, delta), log.head) is GraftOutcome.REJECTED
+    assert not receiver.beliefs.observations.facts
 
 
 def test_a_deploy_that_the_log_does_not_show_is_rejected():
@@ -118,8 +118,8 @@ def test_a_deploy_that_the_log_does_not_show_is_rejected():
         replace(true, notices=(latest, first)),
         replace(true, series=log.series("deploy", service="s1")),
     ):
-        assert graft(receiver.beliefs, delta, log.excerpt(receiver, delta), log.head) is Outcome.REJECTED
-    assert graft(receiver.beliefs, true, log.excerpt(receiver, true), log.head) is Outcome.GRAFTED
+        assert graft(receiver.beliefs, delta, log.excerpt(receiver, delta), log.head) is GraftOutcome.REJECTED
+    assert graft(receiver.beliefs, true, log.excerpt(receiver, true), log.head) is GraftOutcome.GRAFTED
 
 
 def test_retracted_evidence_does_not_come_back_from_a_peer_that_missed_the_retraction():
@@ -128,7 +128,7 @@ def test_retracted_evidence_does_not_come_back_from_a_peer_that_missed_the_retra
     log.retract("burn_in", 2, 2, host="h0")
     log.say("hw_errors", 0, host="h5")
     whole, stale.position = log.replica(), log.head
-    assert log.round(whole, stale).outcomes == {Outcome.REJECTED: 1}
+    assert log.round(whole, stale).outcomes == {GraftOutcome.REJECTED: 1}
     log.round(stale, whole)
     assert held(whole, "fact") == held(stale, "fact") == [0]
 
@@ -137,10 +137,10 @@ def test_a_belief_that_changed_by_itself_is_found_and_replaced():
     log = eventful()
     whole, damaged = log.replica(), log.replica(1)
     assert distance(damaged, whole) == 0
-    facts, series = damaged.beliefs.seen.facts, log.series("burn_in", host="h0")
+    facts, series = damaged.beliefs.observations.facts, log.series("burn_in", host="h0")
     facts[series] = (Fact((replace(facts[series][0].statements[-1], value=0.0),)),)
     facts[log.series("burn_in", host="h7")] = facts[series]
-    assert log.round(damaged, whole).outcomes == {Outcome.GRAFTED: 1, Outcome.DROPPED: 1}
+    assert log.round(damaged, whole).outcomes == {GraftOutcome.GRAFTED: 1, GraftOutcome.DROPPED: 1}
     assert (held(damaged, "fact"), held(damaged, "fact", target="h7")) == ([1], [])
 
 
@@ -169,4 +169,4 @@ def test_notices_from_before_their_signal_was_renamed_can_be_grafted():
     log.edit(default_policy_text().replace(b"  deploy: {", b"  release: {"))
     forgetful = log.amnesiac()
     assert log.round(forgetful, log.replica()).repaired == 1
-    assert [notice.version for notice in forgetful.beliefs.seen.notices("s0")][1:] == ["v2"]
+    assert [notice.version for notice in forgetful.beliefs.observations.notices("s0")][1:] == ["v2"]

@@ -10,8 +10,8 @@ from galewatch.cluster import sizing
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.errors import Unavailable
 from galewatch.gate.api import Assignment
-from galewatch.replica.server import crew
 from galewatch.replica.server import worker as serving
+from galewatch.replica.server import worker_pool
 
 
 def seconds_until_it_leaves_its_session(zone, series, had_fleet=True):
@@ -20,12 +20,12 @@ def seconds_until_it_leaves_its_session(zone, series, had_fleet=True):
 
     slept, site = [], SimpleNamespace(machine=Machine("n", "localhost", 1, zone, True), fixed={})
     with (
-        mock.patch.object(crew, "MachineClient"),
+        mock.patch.object(worker_pool, "MachineClient"),
         mock.patch.object(sizing, "usable_cores", return_value=8),
         mock.patch.object(serving, "time", SimpleNamespace(monotonic=lambda: sum(slept))),
         mock.patch.object(serving, "asyncio", SimpleNamespace(sleep=sleep)),
     ):
-        worker = mock.AsyncMock(_site=site, _crew=crew.Crew(site), _had_fleet=had_fleet)
+        worker = mock.AsyncMock(_site=site, _crew=worker_pool.WorkerPool(site), _had_fleet=had_fleet)
         worker._gates.ask.return_value = Assignment(1200, [], crew=1, series=series, share=1.0, position=1)
         with pytest.raises(Unavailable, match="another number of workers"):
             asyncio.run(serving.Worker._keep_asking(worker, has_groups=True))

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
+from galewatch.backtest.rehearsal import NAME
 from galewatch.evidence.causes import Culprit
 from galewatch.gate.dealer.opening import opening
-from galewatch.lab.replay.rehearsal import NAME
 from galewatch.replica.causes.summaries import Summaries
 from galewatch.replica.voting.stances import Stances
 from tests.replica.causes.test_causes import Shop
@@ -18,7 +18,7 @@ S1 = Culprit("dependency", "s1")
 def restart(scene):
     """Returns the summaries that it had."""
     old, scene.summaries = scene.summaries, Summaries(scene.world, 0)
-    scene.summaries.seed_from(scene.seen)
+    scene.summaries.seed_from(scene.observations)
     scene.new_surveyor(0)
     return old
 

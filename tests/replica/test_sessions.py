@@ -7,9 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from galewatch.bell import Bell
 from galewatch.errors import Unavailable
 from galewatch.gate.api import BEHIND, Session
+from galewatch.notifier import Notifier
 from galewatch.replica.server import worker as serving
 from galewatch.replica.server.worker import Worker
 
@@ -48,7 +48,7 @@ class Eager(Worker):
     """It always has something urgent to say, and the log takes each report at once."""
 
     def __init__(self):
-        self._waiting_for, self._bell, self._report_gap_s, self.reported = None, Bell(), 0, []
+        self._waiting_for, self._notifier, self._report_gap_s, self.reported = None, Notifier(), 0, []
         self._stances = SimpleNamespace(
             urgent=True,
             has_votes_to_tell=True,

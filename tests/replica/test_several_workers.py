@@ -101,9 +101,9 @@ SMALL_LIMITS = """
 import sys
 if "replicas" in sys.orig_argv:
     from galewatch.cluster import sizing
-    from galewatch.replica.server import crew, worker
+    from galewatch.replica.server import worker_pool, worker
     sizing.UNDIVIDED_SERIES_MAX, sizing.SERIES_PER_WORKER, sizing.usable_cores = 8000, 1, lambda site: 4
-    crew.OUTAGE_S = worker.OUTAGE_S = worker.RESIZE_TURN_S = 1
+    worker_pool.OUTAGE_S = worker.OUTAGE_S = worker.RESIZE_TURN_S = 1
 """
 
 

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from galewatch.backtest.rehearsal import NAME, Rehearsal
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
@@ -16,7 +17,6 @@ from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
-from galewatch.lab.replay.rehearsal import NAME, Rehearsal
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.world import Need
 from tests.ingest.decoding import STALE, write_request

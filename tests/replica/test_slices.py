@@ -7,17 +7,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from galewatch.backtest.zone import fetch_witnesses
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.stored import split
-from galewatch.lab.replay.zone import fetch_witnesses
 from galewatch.log.entries import Kind
 from galewatch.policy import slots
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.world import Need, World
-from galewatch.replica.causes import columns, hearsay
+from galewatch.replica.causes import columns, peer_summaries
 from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.reasoner import Seat
 from galewatch.replica.repair.divergence import Fingerprints
@@ -59,10 +59,10 @@ def test_a_graph_that_follows_rewirings_is_the_graph_of_the_inventory(seed, monk
     assert world.catalog.epoch_start and edges
 
 
-def known_of(seen, targets):
-    chosen = np.zeros(seen.world.catalog.size, np.bool_)
-    chosen[split.of_targets(seen.world, targets)] = True
-    return seen.save(chosen & seen.world.present)
+def known_of(observations, targets):
+    chosen = np.zeros(observations.world.catalog.size, np.bool_)
+    chosen[split.of_targets(observations.world, targets)] = True
+    return observations.save(chosen & observations.world.present)
 
 
 def assert_knows_the_same(ours, gates):
@@ -118,16 +118,20 @@ def test_each_knows_what_the_gate_does_while_services_and_groups_move(seed, monk
             moves += bool(stances.beliefs.unseen)
             (zone.start if draw.random() < 0.05 else zone.give_past)(name)
             targets = targets_of(stances.beliefs.part, stances.groups)
-            assert_knows_the_same(known_of(stances.beliefs.seen, targets), known_of(rig.gate.seen, targets))
+            assert_knows_the_same(
+                known_of(stances.beliefs.observations, targets), known_of(rig.gate.observations, targets)
+            )
             assert {name for name, one in world.topology.items() if one.group in stances.groups} == {
                 *targets["service"]
             }
             asked = {
                 need: its
-                for need, (its, _) in whole._docket.asked.items()
+                for need, (its, _) in whole._gate_updates.asked.items()
                 if its.need.target in set().union(*targets.values())
             }
-            assert asked.items() <= {need: its for need, (its, _) in stances._docket.asked.items()}.items()
+            assert (
+                asked.items() <= {need: its for need, (its, _) in stances._gate_updates.asked.items()}.items()
+            )
             ours, theirs = Fingerprints(stances.beliefs), Fingerprints(whole.beliefs)
             assert ours.compare(theirs.view(rig.head), rig.head).distance == 0
     assert moves > 3 and world.catalog.epoch_start
@@ -169,13 +173,17 @@ def test_it_gets_the_past_of_a_signal_that_a_new_policy_reads_and_votes_on_the_r
     rig.wait(9)
     zone.catch_up()
     held, slow = set(stances._stances), stances.beliefs.world.series_named("latency_ms", "s2", "h2", None)
-    assert held and not stances.beliefs.seen.tables.any_of("latency_ms").first.any()
+    assert held and not stances.beliefs.observations.tables.any_of("latency_ms").first.any()
     restart = b"  restart:\n    target: service\n    when: [{condition: service_slow, is: firing}]\n"
     rig.retune(b"\nactions:\n", b"\nactions:\n" + restart)
     zone.catch_up()
     assert stances.beliefs.unseen and set(stances._stances) == held
     zone.give_past("b")
-    assert stances.beliefs.seen.fires(slow) and set(stances._stances) == held and not stances.beliefs.unseen
+    assert (
+        stances.beliefs.observations.fires(slow)
+        and set(stances._stances) == held
+        and not stances.beliefs.unseen
+    )
 
 
 def test_it_backs_an_undo_though_the_host_s_signs_of_life_are_all_in_other_slices():
@@ -235,12 +243,14 @@ def test_it_backs_the_gates_rollback_when_only_an_unread_signal_shows_which_vers
 def test_a_belief_that_a_slice_has_lost_is_found_by_a_worker_with_other_numbers(moved):
     rig, zone, stances = moved
     zone.give_past("b")
-    stances.beliefs.seen.histories.by_series.clear()
+    stances.beliefs.observations.histories.by_series.clear()
     _, whole = rig.worker("n2")
     (delta,) = (
         Fingerprints(whole.beliefs).compare(Fingerprints(stances.beliefs).view(rig.head), rig.head).deltas
     )
-    assert stances.beliefs.part.own_number(delta.series) == stances.beliefs.seen.histories.series_of("s1")
+    assert stances.beliefs.part.own_number(delta.series) == stances.beliefs.observations.histories.series_of(
+        "s1"
+    )
 
 
 def test_a_zone_s_workers_are_asked_about_each_lasting_belief_once():
@@ -256,7 +266,7 @@ def test_a_zone_s_workers_are_asked_about_each_lasting_belief_once():
 @pytest.mark.parametrize("seed", range(6))
 def test_a_survey_from_a_slice_finds_what_a_whole_worker_s_does(seed, monkeypatch):
     """Failures run along chains of dependencies, through services that no survey reads."""
-    monkeypatch.setattr(hearsay, "GUESTS_MIN", 4)
+    monkeypatch.setattr(peer_summaries, "GUESTS_MIN", 4)
     monkeypatch.setattr("galewatch.replica.causes.witnesses.SERVICES_MAX", 3)
     monkeypatch.setattr("galewatch.replica.causes.summaries.BUSY_GAPS_S", (0, 0))
     rig, draw = Followed(40), random.Random(seed)

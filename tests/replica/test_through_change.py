@@ -4,8 +4,8 @@ import subprocess
 import sys
 import time
 
-from galewatch.lab.bench.ports import free_ports
 from galewatch.policy.parse import default_policy_text
+from galewatch_lab.bench.ports import free_ports
 from tests.cluster import running_cluster, samples, webhook
 from tests.programs import eventually
 

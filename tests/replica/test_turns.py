@@ -6,12 +6,12 @@ from dataclasses import replace
 import msgspec
 import pytest
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.premises import Standing
-from galewatch.gate.api import Question, Update
+from galewatch.gate.api import CaseQuestion, FeedUpdate
 from galewatch.gate.records import Hold
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
@@ -106,9 +106,9 @@ def test_a_reserve_whose_group_has_moved_away_lets_its_turn_pass():
     host.reports(BAD, BAD, BAD)
     for _, stances in host._replicas.values():
         held = {"host:h5": Standing(free_at=host.time + 20, settled_at=1)}
-        stances.absorb(Update(stances.index, stances.prefix, host.time, [], held, [Question(DRAIN)]))
-        stances.absorb(Update(stances.index, stances.prefix, host.time, [], {}, [], groups=[]))
-        stances.absorb(Update(stances.index, stances.prefix, host.time + 4.5, [], {}, []))
+        stances.absorb(FeedUpdate(stances.index, stances.prefix, host.time, [], held, [CaseQuestion(DRAIN)]))
+        stances.absorb(FeedUpdate(stances.index, stances.prefix, host.time, [], {}, [], groups=[]))
+        stances.absorb(FeedUpdate(stances.index, stances.prefix, host.time + 4.5, [], {}, []))
         assert not any(stances.calls.values())
 
 

@@ -14,7 +14,7 @@ from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from tests.evidence.stage import Stage
 from tests.ingest.decoding import attributes, metrics, write_request
 from tests.runbooks.site import policy_of
@@ -38,10 +38,10 @@ class Gateway(Stage):
         first, count = self.head + 1, len(rows.series)
         self.head += count
         place = first, 1, first, count, self.time, self.time
-        self.entries.append(Entry(*place, Kind.EVENTS, [Batch(count)], [], pack_frame([rows])))
+        self.entries.append(Entry(*place, Kind.EVENTS, [FrameBatch(count)], [], pack_frame([rows])))
         samples = resolved(Samples.read(self.entries[-1:]), self.world)
         samples.annotate(np.flatnonzero(samples.series == 0).tolist(), self.world.policy.signals)
-        self.seen.fold(Samples.unpack(samples.pack()))
+        self.observations.fold(Samples.unpack(samples.pack()))
         return first
 
     def take(self, collected):
@@ -92,8 +92,8 @@ class Gateway(Stage):
     def value(self, condition="bad"):
         """The newest that the condition has been given of h0, or None."""
         signal = self.world.policy.conditions[condition].signal
-        rows = self.seen.tables.by_condition[condition].copy_rows(
-            self.seen.tables.slots_of([self.series(signal)])
+        rows = self.observations.tables.by_condition[condition].copy_rows(
+            self.observations.tables.slots_of([self.series(signal)])
         )
         return rows["value"].item(0, -1) if len(rows) and not np.isnan(rows["value"][0, -1]) else None
 

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.evidence.event import Event
 from galewatch.gate import records
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Host, Inventory, Patch, Service, Tenant
 from galewatch.policy.parse import parse_policy
 

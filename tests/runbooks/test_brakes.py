@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.gate import records
-from galewatch.gate.shard.health import Health
+from galewatch.gate.shard.health import PoolHealth
 from galewatch.policy.partitions import PARTITIONS
 from tests.evidence.stage import Stage
 from tests.runbooks.site import DRAINS, Site, policy_of
@@ -155,7 +155,9 @@ rules: {storm: {type: brake, actions: [cycle, scrap], condition: mute, min_healt
 def test_a_count_that_is_kept_says_the_same_as_a_new_one(condition):
     """The fold tells it only of the samples that may matter."""
     stage, rng = Stage(policy_of(condition + DRAINS + BRAKE)), random.Random(0)
-    count = partial(Health, stage.world.policy.rules["storm"], stage.seen.tables, range(PARTITIONS))
+    count = partial(
+        PoolHealth, stage.world.policy.rules["storm"], stage.observations.tables, range(PARTITIONS)
+    )
     kept, counts = count(), set()
     for _ in range(150):
         hosts, values = (

@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.upgrade import steps
+from galewatch_compat import steps
 from tests.gate.rig import WORKERS, Rig
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
 from tests.runbooks.test_outcomes import FAULTY, WHEN

@@ -58,15 +58,15 @@ def seen_by_two_scrapers(rng, began, per_s):
     starts = [began - 10**6]
     while starts[-1] < began + 600:
         starts.append(max(starts[-1], began) + rng.uniform(100, 300))
-    seen = []
+    observations = []
     for phase_s in 0, rng.uniform(0.1, 1):
         for ts in (began + phase_s + 5 * turn for turn in range(120)):
             read = ts + rng.choice([0, rng.uniform(0, 2)])
             start = max(one for one in starts if one <= read)
             if start < ts:  # Otherwise the restart broke the scrape off.
                 delays_s = [rng.uniform(0, 3), *[rng.uniform(3, 40)] * (rng.random() < 0.2)]
-                seen += [(read + delay_s, ts, per_s * (read - start), start) for delay_s in delays_s]
-    return sorted(seen)
+                observations += [(read + delay_s, ts, per_s * (read - start), start) for delay_s in delays_s]
+    return sorted(observations)
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -99,7 +99,7 @@ def test_a_total_that_is_seen_once_under_each_start_has_a_rate_only_if_it_falls(
         assert (gateway.value(), gateway.states()) == (pytest.approx(20, abs=1), {"bad": "firing"})
     else:
         assert gateway.value() is None
-    assert crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")] * (growth >= 0)
+    assert crowded(gateway.observations.tables, gateway.time) == [gateway.series("errors")] * (growth >= 0)
 
 
 @pytest.mark.parametrize("route", WITH_STARTS)

@@ -2,9 +2,9 @@
 
 import pytest
 
+from galewatch.backtest.rehearsal import NAME
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
-from galewatch.lab.replay.rehearsal import NAME
 from tests.runbooks.site import START, Site, policy_of
 
 SILENCE = """

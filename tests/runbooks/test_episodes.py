@@ -3,8 +3,8 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.upgrade import steps
-from galewatch.lab.simulation.run import Scope, simulate
+from galewatch_compat import steps
+from galewatch_lab.simulation.run import Scope, simulate
 from tests.gate.rig import WORKERS
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
 from tests.runbooks.test_ladders import REBOOT, RESTART
@@ -195,8 +195,8 @@ def test_a_step_pages_if_a_person_has_the_next_in_force_already():
 @pytest.mark.parametrize(("result", "taken"), [("done", ["kick", "reboot"]), ("refused", ["kick"])])
 def test_an_episode_of_0_8_0_goes_on_or_halts_by_todays_rules(monkeypatch, result, taken):
     def as_0_8_0_stored_it(state):
-        for trial in state["arbiter"]["targets"]["host:h1"]["trials"]:
-            del trial[9:]
+        for outcome_check in state["arbiter"]["targets"]["host:h1"]["trials"]:
+            del outcome_check[9:]
         steps.drop_working_state(state)
 
     rig = rig_with(*ladder("kick", "reboot"))

@@ -29,7 +29,7 @@ def test_a_rare_sample_is_not_read_again_after_an_outage():
         gateway.time += gap_s
         held = Measurement({"host": "h0"}, 50, gateway.time, span_s, is_held=True)
         gateway.take(decode_answer("errors", [held], gateway.reader, gateway.time))
-        table = gateway.seen.tables.by_condition["bad"]
+        table = gateway.observations.tables.by_condition["bad"]
         return max(max(row["sent_ts"]) for slot in range(len(table.first)) for row in table.rows_of(slot))
 
     measured_at = newest_after(0, 0)

@@ -178,7 +178,7 @@ def test_only_labels_that_a_parameter_names_tell_texts_apart(route):
     for request in range(3):
         for unit, text in ("web", "killed"), ("db", "well"):
             gateway.log(route, text, text, name=unit, request=str(request))
-    variants = gateway.seen.variants(gateway.series("failed"), "down")
+    variants = gateway.observations.variants(gateway.series("failed"), "down")
     assert {one.labels["name"]: one.reading.state for one in variants} == {"web": "firing", "db": "clear"}
     assert (len(variants), gateway.value("down")) == (2, 6)
 
@@ -282,9 +282,9 @@ def test_a_selector_blocks_the_instances_on_a_host_while_that_matches():
     site.place(a="h0", b="h2", c="h2")
     site.order(records.Hold("host", "", True, select=("role=db",), reason="migration"))
     site.pods(20, a=1, b=0, c=0)
-    view, seen = site._gate.view, site._gate.shards[0].seen
-    hosts = [portray(seen, "host", host) for host in hosts_in_turn(view, "cart")]
-    shown = explain(view, "cart", portray(seen, "service", "cart"), hosts).prospects["replace"]
+    view, observations = site._gate.view, site._gate.shards[0].observations
+    hosts = [portray(observations, "host", host) for host in hosts_in_turn(view, "cart")]
+    shown = explain(view, "cart", portray(observations, "service", "cart"), hosts).prospects["replace"]
     assert (site.did(), shown.state, "migration" in shown.reason) == ([], "held", True)
     site.relabel("h0", role="web")
     site.wait(8)

@@ -1,4 +1,4 @@
-"""A successor's first samples change no state, and must still be read before its forerunner is judged."""
+"""A successor's first samples change no state, and must still be read before its former signal is judged."""
 
 import pytest
 

@@ -5,8 +5,8 @@ import random
 import pytest
 
 from galewatch.gate.gate import Gate
-from galewatch.lab.simulation.restores import DressedLife
 from galewatch.log.ledger.rounds import ends_round
+from galewatch_lab.simulation.restores import DressedLife
 from tests.gate.layouts.test_layouts import sections_of
 
 

@@ -118,7 +118,7 @@ def test_counters_that_find_no_room_leave_their_host_unknown_and_are_reported():
         for cpu in range(257):
             count(gateway, 0, gap_s=15 * (cpu == 0), cpu=str(cpu))
     assert gateway.states() == {"bad": "unknown"}
-    assert gateway.seen.crowded(gateway.time) == [gateway.series("errors")]
+    assert gateway.observations.crowded(gateway.time) == [gateway.series("errors")]
 
 
 def test_only_a_rate_reads_a_running_total_and_no_rate_reads_a_delta():

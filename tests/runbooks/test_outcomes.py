@@ -8,8 +8,8 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.history.files import Files
-from galewatch.gate.history.reader import Reader
-from galewatch.gate.history.rows import CHUNK_ROWS, History, Row
+from galewatch.gate.history.reader import HistoryReader
+from galewatch.gate.history.rows import CHUNK_ROWS, History, HistoryRow
 from galewatch.gate.output import Output
 from tests.gate.rig import Rig
 from tests.runbooks.site import Site
@@ -177,11 +177,11 @@ def test_a_persons_action_has_no_outcome_but_is_left_to_settle():
 def test_an_outcome_is_read_with_its_action_wherever_each_is_kept(tmp_path):
     files, history, numbers = Files(tmp_path), History(), range(1, CHUNK_ROWS + 3)
     files.make_folder()
-    history.actions.recent += [Row(number, 0.0, b'{"number":%d}' % number) for number in numbers]
+    history.actions.recent += [HistoryRow(number, 0.0, b'{"number":%d}' % number) for number in numbers]
     history.write_full_chunks(files)
     history.record(Output(judged=[(number, "helped") for number in reversed(numbers[1:])]))
     history.write_full_chunks(files)
-    reader = Reader(history, partial(asyncio.to_thread, files.content), Files(tmp_path, "index"))
+    reader = HistoryReader(history, partial(asyncio.to_thread, files.content), Files(tmp_path, "index"))
     found = [json.loads(asyncio.run(reader.finished_action(number))) for number in (1, 2, 3, numbers[-1])]
     assert len(history.outcomes.chunks) == 1
     assert [one.get("outcome") for one in found] == [None, "helped", "helped", "helped"]

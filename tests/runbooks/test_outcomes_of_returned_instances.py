@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check import api
-from galewatch.lab.check.policy import REFERENCE, Kind
+from galewatch_lab.check import api
+from galewatch_lab.check.policy import REFERENCE, Kind
 from tests.check.test_absences import ON_ERRORS, errors_of_pair, place
 from tests.check.test_stories import Story
 

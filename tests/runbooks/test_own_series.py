@@ -155,7 +155,7 @@ def test_each_route_brings_the_labels_of_healthy_series_on_an_undos_other_signal
     gateway = Gateway(text_of(UNDONE_ON_SLOW))
     for _ in range(4):
         gateway.sample(route, "slow", 0, name="web", state="active")
-    items = Items(Premises(Need("unmask", "h0"), gateway.seen, gateway.time))
+    items = Items(Premises(Need("unmask", "h0"), gateway.observations, gateway.time))
     assert [bool(items.of(item_of({"name": one})).symptoms()) for one in ("web", "db")] == [True, False]
 
 
@@ -164,7 +164,7 @@ def test_an_undo_on_a_pattern_is_not_taken_on_another_units_lines():
     gateway = Gateway(text_of(UNDONE_ON_SLOW).replace("slow: {of: host}", pattern))
     for _ in range(8):
         gateway.log("lines", "well", name="web")
-    items = Items(Premises(Need("unmask", "h0"), gateway.seen, gateway.time))
+    items = Items(Premises(Need("unmask", "h0"), gateway.observations, gateway.time))
     assert [bool(items.of(item_of({"name": one})).symptoms()) for one in ("web", "db")] == [True, False]
 
 

@@ -23,7 +23,7 @@ def test_pending_goes_by_a_subjects_own_threshold_or_half_a_silence_and_asking_c
     site.wait(1)
     gate = site._gate
     before = gate.checkpoint()
-    found = {host: portray(gate.shards[0].seen, "host", host) for host in ("h0", "h2", "h3", "h4")}
+    found = {host: portray(gate.shards[0].observations, "host", host) for host in ("h0", "h2", "h3", "h4")}
     assert {host: [one.state for one in its.conditions.values()] for host, its in found.items()} == {
         "h0": ["pending", "clear", "pending"],
         "h2": ["clear", "clear", "clear"],
@@ -40,6 +40,6 @@ def test_a_series_comes_with_its_own_thresholds_and_its_last_values_as_the_condi
         site.report("heat", 1, h0=total, h2=total)
     site.wait(1)
     for host, threshold in ("h0", 80), ("h2", 90):
-        (series,) = portray(site._gate.shards[0].seen, "host", host).conditions["bad"].series
+        (series,) = portray(site._gate.shards[0].observations, "host", host).conditions["bad"].series
         assert (series.signal, series.fires.above, series.clears.below) == ("heat", threshold, 70)
         assert [point.value for point in series.recent] == [10, 20, 30]

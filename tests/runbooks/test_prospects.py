@@ -19,7 +19,7 @@ NOT_SHOWN = "the evidence does not show that host_faulty is firing"
 def why(rig, kind, target="h1", of="host"):
     gate = rig.gate if isinstance(rig, Rig) else rig._gate
     before = gate.checkpoint()
-    prospect = explain(gate.view, target, portray(gate.shards[0].seen, of, target)).prospects[kind]
+    prospect = explain(gate.view, target, portray(gate.shards[0].observations, of, target)).prospects[kind]
     assert gate.checkpoint() == before
     found = as_decided(prospect, *[d for d in rig.decisions if (d.kind, d.subject) == (kind, target)][-1:])
     return ": ".join(filter(None, found.values()))

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys import stays, unlisted
+from galewatch.evidence.deploys import instance_periods, unlisted
 from galewatch.evidence.event import Event
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer
@@ -100,16 +100,18 @@ def test_that_a_query_is_failing_outlives_a_restart():
 def test_one_scrape_is_one_sample_also_of_an_instance_that_has_left_or_is_not_listed_yet(has_left):
     """A rate's value drifts from one answer to the next, as its range moves on."""
     gateway = Gateway(ROLLBACKS)
-    seen, samples = gateway.seen, [(4, gateway.time, 9.0 + n, 100 + n) for n in range(4)]
-    table = seen.tables.by_condition["failing"]
+    observations, samples = gateway.observations, [(4, gateway.time, 9.0 + n, 100 + n) for n in range(4)]
+    table = observations.tables.by_condition["failing"]
     if has_left:
-        stay = replace(seen.deploys.pasts.of_instances([0])[0], rows={"failing": b""})
+        stay = replace(observations.deploys.pasts.of_instances([0])[0], rows={"failing": b""})
         for one in samples:
-            stay = stays.with_late_sample(stay, (stay.series["failing"], *one), seen)
-        traces = stays.opened(stay, seen).traces
+            stay = instance_periods.with_late_sample(stay, (stay.series["failing"], *one), observations)
+        traces = instance_periods.opened(stay, observations).traces
     else:
         packed = b"".join(unlisted._SAMPLE.pack(*one) for one in samples)
         new = unlisted.Newcomer(("errors", "cart", "cart-0"), "h0", gateway.time, packed)
-        seen.histories.unlisted._add(new.partition, new)
-        traces = seen.histories.unlisted.traces(new.name, 0, {"failing": table}, gateway.time, is_query=True)
+        observations.histories.unlisted._add(new.partition, new)
+        traces = observations.histories.unlisted.traces(
+            new.name, 0, {"failing": table}, gateway.time, is_query=True
+        )
     assert [stretch.count for trace in traces["failing"] for stretch in trace.stretches] == [1]

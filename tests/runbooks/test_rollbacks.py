@@ -62,7 +62,7 @@ def test_a_rate_blames_a_version_for_its_own_errors_alone_and_does_so_at_once(se
 def test_a_rates_verdict_on_a_brief_version_rests_on_its_own_errors(errors, is_failing):
     site = Site(POLICY % ("rate_s: 60", ""))
     rollbacks(site, [("v1", 0, 70), ("v1", 500, 2), ("v2", errors, 4), ("v3", 0, 1)], is_counter=True)
-    verdict = site._gate.shard.seen.notices("cart")[-1].before
+    verdict = site._gate.shard.observations.notices("cart")[-1].before
     assert (bool(verdict.failing), bool(verdict.doubted)) == (is_failing, not is_failing)
 
 

@@ -58,7 +58,7 @@ def test_an_edit_that_overtakes_a_frame_gives_no_signal_what_it_does_not_read(ro
     for _ in range(3):
         sender.sample(route, "unit", 1, state="active")
     gate.time = sender.time
-    gate.seen.fold(Samples.read(sender.entries))
+    gate.observations.fold(Samples.read(sender.entries))
     assert firing(gate) == []
 
 
@@ -66,7 +66,7 @@ def test_an_edit_that_overtakes_a_frame_gives_no_signal_what_it_does_not_read(ro
 def test_a_fact_may_share_a_metric_with_samples(route):
     gateway = Gateway(UNITS)
     gateway.sample(route, "unit", 1, state="masked")
-    assert gateway.seen.fact(gateway.series("masked")) == 1
+    assert gateway.observations.fact(gateway.series("masked")) == 1
 
 
 def send_columns(gateway, signal):
@@ -175,7 +175,7 @@ def test_a_signal_that_cannot_work_is_refused(signal, message):
 
 
 def firing_labels(gateway, condition="failed", signal="failed"):
-    variants = gateway.seen.variants(gateway.series(signal), condition)
+    variants = gateway.observations.variants(gateway.series(signal), condition)
     return [one.labels and one.labels["name"] for one in variants if one.reading.state == "firing"]
 
 
@@ -189,7 +189,7 @@ def test_the_fold_has_the_labels_of_what_fires_and_keeps_no_others(route):
     assert firing_labels(gateway) == ["app-a", "app-c"]
     for name in ["app-a", "app-b", "app-c"] * 3:
         gateway.sample(route, "unit", 0, state="failed", name=name)
-    assert gateway.seen.save().labels == {}
+    assert gateway.observations.save().labels == {}
 
 
 @pytest.mark.parametrize("route", ROUTES)
@@ -201,7 +201,7 @@ def test_the_fold_has_the_labels_of_a_rate_that_fires_after_a_silence(route):
     )
     gateway.sample(route, "drops_total", 0, name="eth0")
     gateway.expire(121)
-    assert gateway.seen.save().labels == {}
+    assert gateway.observations.save().labels == {}
     for value in [0] * 10 + [100, 200, 300]:
         gateway.sample(route, "drops_total", value, name="eth0")
     assert firing_labels(gateway, "bad", "drops") == ["eth0"]

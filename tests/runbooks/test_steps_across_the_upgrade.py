@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.upgrade import steps
+from galewatch_compat import steps
 from tests.gate.rig import WORKERS
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
 from tests.runbooks.test_episodes import climb, ladder, running
@@ -17,8 +17,8 @@ def is_release(entry):
 def upgrade(rig, monkeypatch):
     def as_0_8_0_stored_it(state):
         target = state["arbiter"]["targets"]["host:h1"]
-        for trial in target.get("trials", ()):
-            del trial[9:]
+        for outcome_check in target.get("trials", ()):
+            del outcome_check[9:]
         for past in target["past"]:
             del past[7:]
         if not rig.gate.memory.controls.holds and any(map(is_release, rig.entries)):

@@ -44,9 +44,9 @@ def test_2696_the_runs_that_follow_a_true_reset_are_not_taken_for_more(reports):
 def test_2696_a_person_is_told_while_it_lasts():
     gateway = Gateway(POLICY)
     states_over(gateway, [1] * 16, 100_000, 3)
-    assert crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")]
+    assert crowded(gateway.observations.tables, gateway.time) == [gateway.series("errors")]
     assert states_over(gateway, [16], 100_048, 3)[-1] == "clear"
-    assert not crowded(gateway.seen.tables, gateway.time)
+    assert not crowded(gateway.observations.tables, gateway.time)
 
 
 def test_2696_a_rate_that_is_bad_either_way_fires():
@@ -64,7 +64,7 @@ def test_a_person_is_told_within_seconds_of_a_checker_that_restarts_every_second
     gateway = Gateway(POLICY.replace("rate_s: 60", "rate_s: 3"))
     for _ in range(10):
         send(gateway, "otlp_json", gateway.time + 1, 20, gateway.time + 0.01)
-    assert crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")]
+    assert crowded(gateway.observations.tables, gateway.time) == [gateway.series("errors")]
 
 
 def test_a_drained_hosts_checker_that_begins_to_restart_is_no_recovery_and_pages():
@@ -77,4 +77,6 @@ def test_a_drained_hosts_checker_that_begins_to_restart_is_no_recovery_and_pages
     for _ in range(15):
         send(gateway, "otlp_json", gateway.time + 1, 20, gateway.time + 0.01)
         states.append(gateway.states()["bad"])
-    assert "clear" not in states and crowded(gateway.seen.tables, gateway.time) == [gateway.series("errors")]
+    assert "clear" not in states and crowded(gateway.observations.tables, gateway.time) == [
+        gateway.series("errors")
+    ]

@@ -186,7 +186,11 @@ def test_a_gate_that_restarts_remembers_a_cluster_that_has_fallen_silent():
     site.wait(20)
     restored = Gate(saved := site._gate.checkpoint())
     assert restored.checkpoint() == saved
-    assert restored.shard.seen.clusters.contested == site._gate.shard.seen.clusters.contested != set()
+    assert (
+        restored.shard.observations.clusters.contested
+        == site._gate.shard.observations.clusters.contested
+        != set()
+    )
 
 
 def test_a_fact_is_the_same_before_and_after_its_cluster_is_named():
@@ -195,7 +199,7 @@ def test_a_fact_is_the_same_before_and_after_its_cluster_is_named():
     for match in (), ("cluster=prod",):
         site.reader = SeriesReader(site.world.policy, Directory(), match=match)
         site.sample("remote_write", "burn_in", 1, cluster="prod")
-        kinships |= {fact.kinship for fact in site.seen.facts[site.series("burn_in")]}
+        kinships |= {fact.kinship for fact in site.observations.facts[site.series("burn_in")]}
     assert len(kinships) == 1
 
 
@@ -232,7 +236,7 @@ def test_clusters_and_sums_are_judged_alike_in_any_layout_and_across_restarts(se
             rows = collected.rows(rig.index(), Directory())
             rig.append(Kind.EVENTS, pack_frame([rows]), len(rows.series))
     rig.wait(1)
-    assert rig.gate.shard.seen.clusters.contested
+    assert rig.gate.shard.observations.clusters.contested
     ends = [done for done, entry in enumerate(rig.entries, 1) if ends_round(entry)]
     sliced, start = Gate(shards=3), 0
     for stop in [*sorted(rng.sample(ends[5:-1], 6)), len(rig.entries)]:

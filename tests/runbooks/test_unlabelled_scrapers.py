@@ -81,7 +81,7 @@ def test_a_counter_that_restarts_between_all_scrapes_has_its_true_rate_or_pages(
     for turn in range(16):
         scrape(gateway, 15 * turn, 300 - turn)
     assert gateway.value() == (pytest.approx(19, abs=0.5) if scrape_s else None)
-    assert bool(crowded(gateway.seen.tables, gateway.time)) != bool(scrape_s)
+    assert bool(crowded(gateway.observations.tables, gateway.time)) != bool(scrape_s)
 
 
 @pytest.mark.parametrize(

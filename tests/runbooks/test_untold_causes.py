@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from galewatch.lab.check import api
-from galewatch.lab.check.policy import REFERENCE, Kind, Premise, Signal
+from galewatch_lab.check import api
+from galewatch_lab.check.policy import REFERENCE, Kind, Premise, Signal
 from tests.check.test_stories import Story
 
 

@@ -1,8 +1,8 @@
 import pytest
 
 from galewatch.errors import InvalidInput
-from galewatch.runner.commands import Request, read_commands
-from galewatch.runner.server import Files
+from galewatch.runner.commands import ExecuteRequest, read_commands
+from galewatch.runner.server import RunnerFiles
 
 
 def read(tmp_path, text):
@@ -13,7 +13,7 @@ def read(tmp_path, text):
 def test_text_stays_as_it_was_written(tmp_path):
     words = "0644, 1.10, null, yes, ~, 2027-01-08, 1e3, '', '{}', '${HOME}', '{print $1}', '{{.State}}'"
     (command,) = read(tmp_path, f"commands: {{007: {{argv: [/bin/x, {words}]}}}}").values()
-    arguments = command.arguments(Request("a", 1, 1, "007", "h1"))
+    arguments = command.arguments(ExecuteRequest("a", 1, 1, "007", "h1"))
     assert arguments == ["/bin/x", *(word.strip("'") for word in words.split(", "))]
 
 
@@ -21,7 +21,7 @@ def test_numbers_are_written_as_a_command_expects(tmp_path):
     names = "params.by", "params.share", "params.version", "attempt", "fence", "id", "kind"
     argv = ["/bin/x", *(f"{{{name}}}" for name in names)]
     command = read(tmp_path, f"commands: {{k: {{argv: {argv}, allow: [params.by=3]}}}}")["k"]
-    sent = Request("a", 1, 2**62 + 1, "k", "h1", {"by": 3.0, "share": 0.25, "version": "1.0"})
+    sent = ExecuteRequest("a", 1, 2**62 + 1, "k", "h1", {"by": 3.0, "share": 0.25, "version": "1.0"})
     assert command.arguments(sent)[1:] == ["3", "0.25", "1.0", "1", str(2**62 + 1), "a", "k"]
 
 
@@ -65,4 +65,4 @@ def test_a_bad_file_is_refused_with_the_place_and_the_cause(tmp_path, entry, sai
 def test_a_password_that_nobody_could_send_is_refused(tmp_path, contents, said):
     (tmp_path / "password").write_bytes(contents)
     with pytest.raises(InvalidInput, match=said):
-        Files(tmp_path / "f", tmp_path / "password").read_password()
+        RunnerFiles(tmp_path / "f", tmp_path / "password").read_password()

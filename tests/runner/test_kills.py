@@ -16,7 +16,7 @@ import os, signal
 from galewatch.cli.main import main
 from galewatch.runner.attempts import Attempts
 from galewatch.runner.process import Process
-from galewatch.runner.store import Store
+from galewatch.runner.store import AttemptStore
 
 def die(*_):
     os.kill(os.getpid(), signal.SIGKILL)

@@ -8,7 +8,7 @@ from yarl import URL
 
 from galewatch.actuators import wall_time, webhook
 from galewatch.actuators.base import Attempt, Outcome
-from galewatch.runner.store import Store
+from galewatch.runner.store import AttemptStore
 from tests.runner.rig import PASSWORD
 
 
@@ -48,5 +48,5 @@ def test_a_wall_clock_that_is_corrected_does_not_age_the_record(tmp_path, monkey
     began = time.monotonic()
     with monkeypatch.context() as slow:
         slow.setattr(time, "time", lambda: 0.0)
-        asyncio.run(Store(tmp_path).close())
-    assert Store(tmp_path).age_s <= time.monotonic() - began
+        asyncio.run(AttemptStore(tmp_path).close())
+    assert AttemptStore(tmp_path).age_s <= time.monotonic() - began

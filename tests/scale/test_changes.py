@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 from galewatch.client import Client, Producer
-from galewatch.lab.bench.ports import free_ports
+from galewatch_lab.bench.ports import free_ports
 from tests.cluster import running_cluster, samples, small_inventory, webhook
 from tests.programs import eventually
 

@@ -19,7 +19,7 @@ from galewatch.policy.world import Need
 from galewatch.replica import api
 from galewatch.replica.server import feeder, streams
 from galewatch.replica.server.feeder import Feeder
-from galewatch.replica.server.source import Pass
+from galewatch.replica.server.source import SourcePass
 from galewatch.wire import parcels
 from tests.scale.test_shares import HOSTS, Zone
 
@@ -337,10 +337,10 @@ def test_a_feeder_rests_only_after_an_update_that_was_quick(monkeypatch):
 
     async def passes():
         for work_s, is_midway in (0.2, True), (0.2, True), (0, False), (0, False):
-            yield Pass(SimpleNamespace(index=1, work_s=work_s), None, 0, is_midway)
+            yield SourcePass(SimpleNamespace(index=1, work_s=work_s), None, 0, is_midway)
 
     clock, sleep = SimpleNamespace(now=100.0), AsyncMock()
-    monkeypatch.setattr(feeder, "Shares", Dealt)
+    monkeypatch.setattr(feeder, "WorkerShares", Dealt)
     monkeypatch.setattr(feeder, "time", SimpleNamespace(monotonic=lambda: clock.now))
     monkeypatch.setattr(asyncio, "sleep", sleep)
     source = SimpleNamespace(open=AsyncMock(return_value=()), passes=passes)

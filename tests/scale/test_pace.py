@@ -7,11 +7,11 @@ from unittest import mock
 
 import pytest
 
-from galewatch.bell import Bell
 from galewatch.cluster.config import Port
 from galewatch.gateway.intake import pace as pacing
 from galewatch.gateway.intake.intake import FRAME_EVENTS_MAX
-from galewatch.gateway.intake.pace import WATCH_EVERY_S, WIDE_EVENTS, Pace, Window
+from galewatch.gateway.intake.pace import WATCH_EVERY_S, WIDE_EVENTS, InFlightWindow, IntakePace
+from galewatch.notifier import Notifier
 from galewatch.replica.server.worker import Worker
 from tests.wire.test_rpc import make_site
 
@@ -35,8 +35,8 @@ def test_the_window_slides(slow, monkeypatch):
             await_majority=lambda index, port, *_: folded[index].wait() if port is slow else asyncio.sleep(0),
             ask_any=lambda *_: turns(),
         )
-        bell = Bell()
-        pace = Pace(SimpleNamespace(gates=gates), bell)
+        notifier = Notifier()
+        pace = IntakePace(SimpleNamespace(gates=gates), notifier)
         running = asyncio.create_task(pace.run())
         for index in folded:
             assert pace.has_room
@@ -45,7 +45,7 @@ def test_the_window_slides(slow, monkeypatch):
             await turns()
 
         for reopen in folded[1].set, lambda: pace.sent(quarter, None):
-            waiting = asyncio.create_task(bell.wait(lambda: pace.has_room, 3600))
+            waiting = asyncio.create_task(notifier.wait(lambda: pace.has_room, 3600))
             await turns()
             assert not waiting.done()
             reopen()
@@ -67,7 +67,7 @@ def test_gateways_wait_for_a_members_own_worker_while_it_follows_the_log(tmp_pat
         await turns()
         assert not waiting.done()
         worker._stances.index = 5
-        worker._bell.ring()
+        worker._notifier.notify()
         await waiting
 
     asyncio.run(scene())
@@ -80,7 +80,11 @@ def storm(gateways, shards, rate, capacity, transit_s=0.15, pause_s=0.0):
     For each step of the storm: how long events have waited at a gateway, and how far the gates are behind.
     Then the events that were folded in a second of it.
     """
-    windows, waiting, watched_at = [Window() for _ in range(gateways)], [0] * gateways, [-1] * gateways
+    windows, waiting, watched_at = (
+        [InFlightWindow() for _ in range(gateways)],
+        [0] * gateways,
+        [-1] * gateways,
+    )
     frames, watches, waits, lags = deque(), [], [], []
     head = folded = before = 0
     for step in range(int(END_S / STEP_S)):

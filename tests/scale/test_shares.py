@@ -5,7 +5,7 @@ import pytest
 from galewatch.cluster.config import Machine
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records, work
-from galewatch.gate.api import Seat
+from galewatch.gate.api import WorkerSeat
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.feed import Feeds
 from galewatch.policy.world import Need
@@ -20,12 +20,16 @@ class Zone(Rig):
 
     def __init__(self):
         super().__init__()
-        self.feeds, self.errands, apply = Feeds(self.gate.view), Dispatcher(self.gate.view), self.gate.apply
+        self.feeds, self.child_requests, apply = (
+            Feeds(self.gate.view),
+            Dispatcher(self.gate.view),
+            self.gate.apply,
+        )
 
         def published(entries):
             output = apply(entries)
             self.feeds.publish(output)
-            self.errands.publish(output)
+            self.child_requests.publish(output)
             return output
 
         self.gate.apply = published
@@ -42,7 +46,7 @@ class Zone(Rig):
         return self.gate.memory.roster.workers[name].groups
 
     def work(self, name, after=0, held=()):
-        return self.errands.work(work.WorkWanted(name, after, list(held)))
+        return self.child_requests.work(work.WorkWanted(name, after, list(held)))
 
     def drain_all(self):
         self.fail(*HOSTS)
@@ -62,17 +66,17 @@ def positions(update):
 
 def test_a_remote_feed_holds_every_question_and_each_change_of_seats_and_no_events(zone):
     feed = zone.feeds.open("n1", "s", remote=True, reader="feeder")
-    assert feed.take().seats["a"] == Seat("s", list(zone.groups("a")))
+    assert feed.take().seats["a"] == WorkerSeat("s", list(zone.groups("a")))
     zone.fail(*HOSTS)
     zone.wait(0.1)
     update = feed.take()
     assert {question.need for question in update.questions} >= {Need("drain_host", host) for host in HOSTS}
     assert (update.position, update.samples) == (zone.head, [])
     zone.record(records.Join("a", "next"))
-    assert feed.take().seats == {"a": Seat("next", list(zone.groups("a")))}
+    assert feed.take().seats == {"a": WorkerSeat("next", list(zone.groups("a")))}
     zone.record(records.Enlist(without=["a"]))
     seats = feed.take().seats
-    assert (seats["a"], seats["b"]) == (Seat(None, []), Seat(None, list(zone.groups("b"))))
+    assert (seats["a"], seats["b"]) == (WorkerSeat(None, []), WorkerSeat(None, list(zone.groups("b"))))
 
 
 def test_an_update_ends_where_it_was_taken(zone):

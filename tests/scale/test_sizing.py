@@ -10,7 +10,7 @@ from galewatch.cluster.config import Cluster, Machine, Site, parse_processes
 from galewatch.errors import InvalidInput
 from galewatch.gate.api import Assignment
 from galewatch.node import children
-from galewatch.replica.server.crew import Crew
+from galewatch.replica.server.worker_pool import WorkerPool
 from tests.policy.test_topology import founded
 
 NORTHGALE = 292_000
@@ -45,7 +45,7 @@ def test_spare_slots_do_not_count_toward_a_fleet_s_size():
 
 def test_running_workers_are_not_started_over_for_a_fleet_that_has_barely_grown(monkeypatch):
     monkeypatch.setattr(sizing, "usable_cores", lambda _: 32)
-    crew, full = Crew(site_of(["a"] * 5)), 4 * sizing.SERIES_PER_WORKER
+    crew, full = WorkerPool(site_of(["a"] * 5)), 4 * sizing.SERIES_PER_WORKER
     crew._running = 5  # With the feeder.
     sizes = [
         crew.wanted(Assignment(1, [], 5, series, 1, 0, ""))
@@ -83,7 +83,7 @@ def test_a_crew_starts_and_ends_processes_as_it_is_resized(monkeypatch):
             running.remove(site.number)
 
     async def main():
-        crew = children.Crew("replicas", site_of(["a"] * 5))
+        crew = children.ChildGroup("replicas", site_of(["a"] * 5))
         task = asyncio.create_task(crew.keep_running())
         for count in 1, 4, 2, 3:
             crew.resize(count)

@@ -15,19 +15,19 @@ from unittest import mock
 from unittest.mock import AsyncMock
 
 from galewatch.cluster.config import ZONES
-from galewatch.discovery.follower import Follower
+from galewatch.discovery.follower import SourceFollower
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.record import OperatorRequest, Restore
-from galewatch.lab.fleet.target import MockTarget
-from galewatch.lab.simulation.changes import Changes
-from galewatch.lab.simulation.clients import INVENTORY, Clients
-from galewatch.lab.simulation.disasters import Disasters
-from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
-from galewatch.lab.simulation.process import current
-from galewatch.lab.simulation.run import Scope, simulate
-from galewatch.lab.simulation.stage import PROGRESS_S
-from galewatch.lab.simulation.system_faults import TARGET_PORTS, address
-from galewatch.lab.simulation.timeline import Broken
+from galewatch_lab.check.record import OperatorRequest, Restore
+from galewatch_lab.fleet.target import MockTarget
+from galewatch_lab.simulation.changes import Changes
+from galewatch_lab.simulation.clients import INVENTORY, Clients
+from galewatch_lab.simulation.disasters import Disasters
+from galewatch_lab.simulation.nemesis import RECOVERY_S, Nemesis
+from galewatch_lab.simulation.process import current
+from galewatch_lab.simulation.run import Scope, simulate
+from galewatch_lab.simulation.stage import PROGRESS_S
+from galewatch_lab.simulation.system_faults import TARGET_PORTS, address
+from galewatch_lab.simulation.timeline import Broken
 
 
 async def _until(stage, condition, patience_s=PROGRESS_S):
@@ -178,7 +178,7 @@ async def twins_outrun_executors(stage, _):
 
 async def follower_wakes_late(stage, _):
     """It freezes with a patch in hand, and sends that once its successor has logged later ones."""
-    order, frozen = Follower._order, []
+    order, frozen = SourceFollower._order, []
 
     async def order_late(follower, *what):
         if len(frozen) < 2 and (not frozen or stage.timeline.now > frozen[-1] + 25):
@@ -187,7 +187,7 @@ async def follower_wakes_late(stage, _):
             await asyncio.sleep(0)
         await order(follower, *what)
 
-    with mock.patch.object(Follower, "_order", order_late):
+    with mock.patch.object(SourceFollower, "_order", order_late):
         await _until(stage, lambda: frozen)
         await asyncio.sleep(24)
 
@@ -379,7 +379,7 @@ def simulate_aimed(aimed, seed):
         await aimed(stage, nemesis)
 
     quiet = mock.patch.multiple(Clients, _produce=_one_sample, _operate=AsyncMock(), _churn=AsyncMock())
-    no_quirks = mock.patch("galewatch.lab.simulation.system_stage.Quirk", [])
+    no_quirks = mock.patch("galewatch_lab.simulation.system_stage.Quirk", [])
     with (
         mock.patch.object(Nemesis, "storm", storm),
         quiet if aimed in QUIET else nullcontext(),

@@ -38,8 +38,8 @@ BUGS = [
         "a veto ended without a person",
         "gate/arbiter/vetoes.py",
         {
-            '            if one.hold.until == "recovery":': (
-                '            if one.hold.until == "person" and not level.symptoms:\n'
+            'if one.hold.until == "recovery":': (
+                'if one.hold.until == "person" and not status.symptoms:\n'
                 "                self._end(one)\n"
                 '            elif one.hold.until == "recovery":'
             )
@@ -119,8 +119,12 @@ BUGS = [
         "judge by samples from before the settling time",
         "runbooks",
         "an outcome was wrong",
-        "gate/arbiter/aftermath/trials.py",
-        {"trial.ended.time + settling_s": "trial.ended.time"},
+        "gate/arbiter/aftermath/outcome_checks.py",
+        {
+            'return "did_not_help" if ailed_ts > outcome_check.ended.time + settling_s else None': (
+                'return "did_not_help" if ailed_ts > outcome_check.ended.time else None'
+            )
+        },
     ),
     Bug(
         "take a step without waiting for an outcome",
@@ -142,8 +146,13 @@ BUGS = [
         "a step was repeated",
         "gate/arbiter/edits.py",
         {
-            "step_after(after, one.kind, one.item, earlier)": (
-                'Step("", policy.actions[one.kind].after or "")'
+            (
+                "return step_after(after, one.kind, one.item, earlier)._replace(halt=one.step.halt if "
+                'one.step else "")'
+            ): (
+                'return LadderStep("", policy.actions[one.kind].after or "")._replace(\n'
+                '            halt=one.step.halt if one.step else ""\n'
+                "        )"
             )
         },
     ),
@@ -152,14 +161,18 @@ BUGS = [
         "episodes",
         "a step followed a halt",
         "gate/arbiter/targets.py",
-        {" and not self.halt(state, trial)": ""},
+        {
+            "return outcome_check.calls_for_more and not self.halt(state, outcome_check)": (
+                "return outcome_check.calls_for_more"
+            )
+        },
     ),
     Bug(
         "halt a ladder with no page",
         "episodes",
         "a ladder came to rest with no page",
         "gate/arbiter/aftermath/ladders.py",
-        {"self._targets.admits_a_step(state, trial) and ": ""},
+        {"is_needed = self._targets.admits_a_step(state, outcome_check) and any(": ("is_needed = any(")},
     ),
     Bug(
         "return a host that another kind has drained",
@@ -179,15 +192,19 @@ BUGS = [
         "judge an item by its whole target",
         "runbooks",
         "an outcome",
-        "gate/arbiter/aftermath/trials.py",
-        {".after(trial.item, trial.began)": ""},
+        "gate/arbiter/aftermath/outcome_checks.py",
+        {
+            ("status = self._status(outcome_check, target).after(outcome_check.item, outcome_check.began)"): (
+                "status = self._status(outcome_check, target)"
+            )
+        },
     ),
     Bug(
         "serve only a target's first item",
         "runbooks",
         "a step was never taken",
         "gate/arbiter/turns.py",
-        {"else level.named": "else level.named[:1]"},
+        {"else status.named": "else status.named[:1]"},
     ),
     Bug(
         "send an instance's action with another instance's host",
@@ -267,14 +284,26 @@ BUGS = [
         "log",
         LOSES_A_COMMIT,
         "log/raft/election.py",
-        {"and canvass.end >= state.store.tail.end": ""},
+        {
+            (
+                "granted = (\n"
+                "            vote_request.term == state.term\n"
+                "            and vote_request.end >= state.store.tail.end\n"
+                "            and self._rejoin.may_vote_for(vote_request.end)\n"
+                "        )"
+            ): ("granted = vote_request.term == state.term and self._rejoin.may_vote_for(vote_request.end)")
+        },
     ),
     Bug(
         "vote twice in a term",
         "log",
         "two leaders in one term",
         "log/raft/election.py",
-        {"granted and state.store.promises.vote in (None, canvass.sender)": "granted"},
+        {
+            "granted = granted and state.store.promises.vote in (None, vote_request.sender)": (
+                "granted = granted"
+            )
+        },
     ),
     Bug(
         "serve a read without a quorum",
@@ -334,7 +363,12 @@ BUGS = [
         "sync_fails_while_refilling",
         "a (sync was|commit is) not durable",
         "log/storage/survey.py",
-        {"if testimony and found.promises.doubt is None else 0": "if testimony else 0"},
+        {
+            (
+                "synced_index = witness_record.end.last_index if witness_record and found.promises.doubt "
+                "is None else 0"
+            ): ("synced_index = witness_record.end.last_index if witness_record else 0")
+        },
     ),
     Bug(
         "ignore a record's checksum",
@@ -415,7 +449,16 @@ BUGS = [
         "restores",
         RESTORES_WRONGLY,
         "gate/arbiter/end.py",
-        {"self._answers = Answers(": "memory.receipts.clear(); self._answers = Answers("},
+        {
+            (
+                "self.arbiter = Arbiter(inventory_summary, memory, state)\n"
+                "        self._answers = OrderAnswers(memory.clock, memory.receipts)"
+            ): (
+                "self.arbiter = Arbiter(inventory_summary, memory, state)\n"
+                "        memory.receipts.clear()\n"
+                "        self._answers = OrderAnswers(memory.clock, memory.receipts)"
+            )
+        },
     ),
     Bug(
         "start a session without the gate's evidence",
@@ -568,7 +611,7 @@ BUGS = [
         "follower_wakes_late",
         "the inventory ",
         "gate/dealer/dealer.py",
-        {"if change.session and change.session != self._terms.following:": "if False:"},
+        {"if change.session and change.session != self._control_flags.following:": "if False:"},
     ),
     Bug(
         "doubt every loss",
@@ -582,7 +625,7 @@ BUGS = [
         "system",
         "partitions differ|gates differ",
         "gate/news.py",
-        {"one.levels for one in news)": "one.levels for one in news[:1])"},
+        {"_in_order(one.statuses for one in news),": "_in_order(one.statuses for one in news[:1]),"},
     ),
     Bug(
         "drop the rest of a share's pass",

@@ -1,7 +1,7 @@
 import pytest
 
-from galewatch.lab.simulation.disasters import Disasters
-from galewatch.lab.simulation.run import Scope, simulate
+from galewatch_lab.simulation.disasters import Disasters
+from galewatch_lab.simulation.run import Scope, simulate
 
 
 @pytest.mark.parametrize("disaster", Disasters.ALL, ids=lambda disaster: disaster.__name__)

@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from galewatch.lab.simulation.audit import _check_round
-from galewatch.lab.simulation.log_stage import Driver
-from galewatch.lab.simulation.nemesis import Nemesis
-from galewatch.lab.simulation.run import Scope, simulate
-from galewatch.lab.simulation.timeline import Broken
+from galewatch_lab.simulation.audit import _check_round
+from galewatch_lab.simulation.log_stage import Driver
+from galewatch_lab.simulation.nemesis import Nemesis
+from galewatch_lab.simulation.run import Scope, simulate
+from galewatch_lab.simulation.timeline import Broken
 
 
 @pytest.mark.parametrize("pause_s", [0, 0.2])

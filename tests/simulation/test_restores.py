@@ -2,8 +2,8 @@ from itertools import product
 
 import pytest
 
-from galewatch.lab.simulation.restores import RESTORES
-from galewatch.lab.simulation.run import Scope, simulate
+from galewatch_lab.simulation.restores import RESTORES
+from galewatch_lab.simulation.run import Scope, simulate
 
 BRAKED_THROUGHOUT = Scope.SIGNALS, 2
 """Too little of this fleet is healthy for its brakes to lift. A seventh seed makes up the six that act."""

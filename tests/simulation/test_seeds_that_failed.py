@@ -3,8 +3,8 @@ bugs that were real also have a scripted test, here or among the log's."""
 
 import pytest
 
-from galewatch.lab.simulation.nemesis import Nemesis
-from galewatch.lab.simulation.run import Scope, simulate
+from galewatch_lab.simulation.nemesis import Nemesis
+from galewatch_lab.simulation.run import Scope, simulate
 
 FAILED = {
     "a follower that the leader could not hear never committed": (Scope.LOG, [1682]),

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from galewatch.lab.simulation.run import Scope, simulate
+from galewatch_lab.simulation.run import Scope, simulate
 from tests.simulation.plant import SOURCE
 
 RARE_IN_THE_LOG = [
@@ -68,7 +68,7 @@ def test_a_seed_replays_exactly_in_another_process_with_other_hashes(scope):
     simulate(Scope.LOG, 1)  # An earlier run must leave nothing behind.
     story = []
     outcome = simulate(scope, 0, story.append)
-    program = f"from galewatch.lab.simulation.run import *; print(simulate(Scope('{scope}'), 0).fingerprint)"
+    program = f"from galewatch_lab.simulation.run import *; print(simulate(Scope('{scope}'), 0).fingerprint)"
     environment = os.environ | {"PYTHONHASHSEED": "7", "PYTHONPATH": str(SOURCE)}
     replayed = subprocess.check_output([sys.executable, "-c", program], env=environment, text=True)
     assert replayed.strip() == outcome.fingerprint

@@ -1,7 +1,7 @@
 import pytest
 
-from galewatch.lab.simulation.run import Scope, simulate
-from galewatch.lab.simulation.upgrades import Upgrades
+from galewatch_lab.simulation.run import Scope, simulate
+from galewatch_lab.simulation.upgrades import Upgrades
 
 
 @pytest.mark.parametrize("way", Upgrades.WAYS, ids=lambda way: way.__name__)

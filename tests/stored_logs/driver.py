@@ -8,10 +8,10 @@ import msgspec
 
 from galewatch.capture import sections_in
 from galewatch.evidence import rations
-from galewatch.evidence.deploys import stays, timeline, unlisted
+from galewatch.evidence.deploys import instance_periods, timeline, unlisted
 from galewatch.gate.arbiter import cases, fences, holds
 from galewatch.gate.arbiter.paging import notices
-from galewatch.gate.dealer import outlining
+from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.gate import Gate
 from galewatch.gate.state import pages
 from galewatch.gateway.api.decisions import ActionState
@@ -25,11 +25,11 @@ _LIMITS = {
     "samples of an unlisted instance": (vars(unlisted), "SAMPLES_MAX"),
     "remembered calls": (vars(cases), "CALLED_MAX"),
     "fenced targets": (vars(fences), "TARGETS_MAX"),
-    "unfiled stays": (vars(stays), "UNFILED_MAX"),
+    "unfiled stays": (vars(instance_periods), "UNFILED_MAX"),
     "repeats of a deploy": (vars(timeline), "REPEATS_MAX"),
     "holds with selectors": (vars(holds), "SELECTORS_MAX"),
     "waiting notices": (vars(notices), "WAITING_MAX"),
-    "targets in a piece of the outline": (vars(outlining), "TARGETS_PER_PIECE"),
+    "targets in a piece of the outline": (vars(summarize_inventory), "TARGETS_PER_PIECE"),
     "standing pages": (vars(pages), "STANDING_MAX"),
     "resolved pages": (vars(pages), "RESOLVED_MAX"),
     **{f"spare {subject} slots": (slots.SPARE_MIN, subject) for subject in slots.SPARE_MIN},

@@ -23,15 +23,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from galewatch.backtest import rehearsal
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.lab.replay import rehearsal
-from galewatch.lab.simulation import system_stage
-from galewatch.lab.simulation.run import Scope, simulate
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Mark
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.recovery.remains import entries_in
+from galewatch_lab.simulation import system_stage
+from galewatch_lab.simulation.run import Scope, simulate
 from tests.check.rehearsed import rehearse
 from tests.check.scraped import rehearse_scrapes
 from tests.gate import rig

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES
-from galewatch.lab.bench.ports import free_ports
+from galewatch_lab.bench.ports import free_ports
 from tests.cluster import samples
 from tests.programs import eventually
 

@@ -14,7 +14,7 @@ from galewatch.log.client import LogClient
 from galewatch.policy.parse import default_policy_text
 from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.server.loading import load
-from galewatch.replica.server.source import Source
+from galewatch.replica.server.source import LogSource
 from galewatch.replica.server.streams import WholeStream
 from galewatch.replica.voting.stances import Stances
 from tests.cluster import QUICK, running_cluster, samples, webhook
@@ -70,7 +70,7 @@ class HeldReplica:
     async def catch_up_and_reason(self):
         session = api.Session(self.name, "held", (await self.gates.append(Join(self.name, "held"))).index)
         self.stances = Stances(self.site.machine.zone)
-        await load(self.stances, WholeStream(Source(self.gates, self.log, session), "held"), self.gates)
+        await load(self.stances, WholeStream(LogSource(self.gates, self.log, session), "held"), self.gates)
         for question in filter(None, self.stances.calls.values()):
             self.stances.conclude(question, SeededReasoner(QUICK).think(question)[1])
 

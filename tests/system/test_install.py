@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from galewatch.cluster.config import PORTS_PER_MACHINE
-from galewatch.lab.bench.ports import free_ports
+from galewatch_lab.bench.ports import free_ports
 from tests.cluster import Cluster
 from tests.monitoring import fetch, node_exporter, prometheus
 from tests.programs import eventually, free_port, running
@@ -42,7 +42,9 @@ def built(tmp_path_factory):
 
 def test_the_wheel_holds_every_source_and_data_file(built):
     wheel, sources = built
-    libraries = {f"{package}/native/libkernels.so" for package in ("galewatch", "galewatch_0_5_0")}
+    libraries = {
+        f"{package}/native/libkernels.so" for package in ("galewatch", "galewatch_compat/release_0_5_0")
+    }
     assert sources | libraries <= set(zipfile.ZipFile(wheel).namelist())
 
 

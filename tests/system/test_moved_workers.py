@@ -10,9 +10,9 @@ import pytest
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import Port
-from galewatch.cluster.roster import Roster
+from galewatch.cluster.roster import RosterFile
 from galewatch.gateway.api import machines
-from galewatch.node.peers import Peers
+from galewatch.node.peers import PeerMachines
 from galewatch.wire import machine
 from galewatch.wire.fanout import Fanout
 from tests.system.test_peers import FOUNDERS, RECOVERED, Scene, until
@@ -49,7 +49,7 @@ def test_a_recovery_onto_it_is_noticed_by_a_member_whose_own_list_was_late(tmp_p
     async def run():
         scene.answer(tasks, "n3", listed=newest)
         scene.answer(tasks, "n6", RECOVERED)
-        peers = Peers(scene.sites["n1"])
+        peers = PeerMachines(scene.sites["n1"])
         tasks.append(asyncio.create_task(peers.watch()))
         await until(lambda: moved in peers._links)
         roster.write(scene.sites["n1"], newest)
@@ -99,7 +99,7 @@ def test_another_cluster_from_these_disks_never_dials_the_originals_worker(tmp_p
     ]
     other = replace(site, cluster=msgspec.structs.replace(site.cluster, machines=own), machine=own[0])
     assert {roster.locate(other, one) for one in addresses} == {own[-1]}
-    roster.write(other, Roster(9, own))
+    roster.write(other, RosterFile(9, own))
     assert {roster.locate(other, one) for one in addresses} == {own[-1]}
 
 

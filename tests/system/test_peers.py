@@ -10,13 +10,13 @@ import pytest
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
-from galewatch.cluster.roster import Roster
+from galewatch.cluster.roster import RosterFile
 from galewatch.gateway.api import machines
-from galewatch.lab.bench.ports import free_ports
-from galewatch.node.peers import ANSWER_S, REVIEW_EVERY_S, Peers
+from galewatch.node.peers import ANSWER_S, REVIEW_EVERY_S, PeerMachines
 from galewatch.wire import machine
 from galewatch.wire.fanout import Fanout
 from galewatch.wire.rpc import Link, Server
+from galewatch_lab.bench.ports import free_ports
 from tests.cluster import running_cluster
 from tests.programs import PATIENCE_S, eventually
 from tests.system.repairs import kill_all, new_ports
@@ -40,7 +40,7 @@ class Scene:
         roster.write(self.sites["n1"], self.listing(*FOUNDERS, "n6"))
 
     def listing(self, *names, index=1):
-        return Roster(index, [self.machines[name] for name in names])
+        return RosterFile(index, [self.machines[name] for name in names])
 
     def answer(self, tasks, name, generation=0, listed=None, sighting=None, called=None):
         site = self.sites[name]
@@ -59,7 +59,7 @@ class Scene:
             tasks = []
             for name in others:
                 self.answer(tasks, name, listed=listed)
-            peers = Peers(self.sites["n1"])
+            peers = PeerMachines(self.sites["n1"])
             tasks.append(asyncio.create_task(peers.watch()))
             if meanwhile:
                 await asyncio.sleep(0.3)
@@ -120,7 +120,7 @@ def test_another_name_at_a_listed_address_counts_once_a_majority_lists_it_too(sc
 
 def test_standing_down_outlasts_a_restart_and_ends_only_when_a_newer_list_refutes_it(scene):
     assert scene.hears(recovered="n6", within_s=60) == RECOVERED
-    peers = Peers(scene.sites["n1"])
+    peers = PeerMachines(scene.sites["n1"])
     assert peers.superseded_by == RECOVERED
 
     async def run():
@@ -129,13 +129,13 @@ def test_standing_down_outlasts_a_restart_and_ends_only_when_a_newer_list_refute
         await until(lambda: not peers.superseded_by)
 
     asyncio.run(run())
-    assert Peers(scene.sites["n1"]).sighting is None
+    assert PeerMachines(scene.sites["n1"]).sighting is None
 
 
 @pytest.mark.parametrize(("own", "wanted"), [(FOUNDERS, 0), ((*FOUNDERS, "n6"), RECOVERED)])
 def test_a_peers_sighting_is_judged_by_the_newest_list(scene, own, wanted):
     roster.write(scene.sites["n1"], scene.listing(*own, index=2))
-    peers = Peers(scene.sites["n1"])
+    peers = PeerMachines(scene.sites["n1"])
     seen = machine.LaterGeneration(RECOVERED, scene.machines["n6"], 1, is_borne_out=True)
 
     async def run():
@@ -149,11 +149,11 @@ def test_a_peers_sighting_is_judged_by_the_newest_list(scene, own, wanted):
 
 
 def test_while_all_peers_answer_alike_it_rests_until_one_has_seen_a_recovery(scene, monkeypatch):
-    peers, listed = Peers(scene.sites["n1"]), scene.listing(*FOUNDERS, "n6")
+    peers, listed = PeerMachines(scene.sites["n1"]), scene.listing(*FOUNDERS, "n6")
     seen = machine.LaterGeneration(RECOVERED, scene.machines["n6"], 1, is_borne_out=True)
-    status, rests, wait = [machine.MachineStatus(roster=listed)], [], peers.bell.wait
+    status, rests, wait = [machine.MachineStatus(roster=listed)], [], peers.notifier.wait
     monkeypatch.setattr(Link, "call", lambda *_: asyncio.sleep(0, status[-1]))
-    monkeypatch.setattr(peers.bell, "wait", lambda until, _: rests.append(until) or wait(until, 3600))
+    monkeypatch.setattr(peers.notifier, "wait", lambda until, _: rests.append(until) or wait(until, 3600))
 
     async def run():
         watching = asyncio.create_task(peers.watch())

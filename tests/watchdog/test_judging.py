@@ -6,14 +6,14 @@ import random
 import pytest
 
 from galewatch.watchdog import pulse
-from galewatch.watchdog.watch import LOOK_EVERY_S, Activity, Silence
+from galewatch.watchdog.watch import LOOK_EVERY_S, Activity, MissedBeats
 
 LIMITS = pulse.Limits(blocked_s=15, cpu_s=60)
 
 
 def until_judged(states):
     """Returns the states up to the verdict, and that verdict."""
-    silence, cpu_s, reads = Silence(Activity(0)), 0.0, 0
+    silence, cpu_s, reads = MissedBeats(Activity(0)), 0.0, 0
     for looks, state in enumerate(states, 1):
         cpu_s += {"computing": LOOK_EVERY_S, "throttled": LOOK_EVERY_S / 8}.get(state, 0)
         reads += state == "reading"

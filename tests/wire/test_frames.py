@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.wire import frames
-from galewatch.wire.frames import Call, Failure, FrameReader, Notice, Pulse
+from galewatch.wire.frames import Call, FailureFrame, FrameReader, NoticeFrame, PulseFrame
 
 
 def raw(value):
@@ -18,9 +18,9 @@ def raw(value):
 
 FRAMES = st.lists(
     st.builds(Call, st.integers(0, 2**63), st.text(max_size=9), st.binary(max_size=200).map(raw))
-    | st.builds(Notice, st.text(max_size=9), st.text(max_size=50).map(raw))
-    | st.builds(Failure, st.integers(0, 9), st.just("invalid"), st.text(max_size=50))
-    | st.just(Pulse()),
+    | st.builds(NoticeFrame, st.text(max_size=9), st.text(max_size=50).map(raw))
+    | st.builds(FailureFrame, st.integers(0, 9), st.just("invalid"), st.text(max_size=50))
+    | st.just(PulseFrame()),
     min_size=1,
 )
 
@@ -55,4 +55,4 @@ def test_an_oversized_frame_is_refused_from_its_length_alone(monkeypatch):
         list(FrameReader().feed((frames.GREETING_BYTES_MAX + 1).to_bytes(4, "big")))
     monkeypatch.setattr(frames, "FRAME_BYTES_MAX", 100)
     with pytest.raises(InvalidInput, match="over the limit"):
-        frames.encode(Notice("topic", bytes(100)))
+        frames.encode(NoticeFrame("topic", bytes(100)))

@@ -11,10 +11,10 @@ from galewatch.cluster import roster
 from galewatch.cluster.certificates import make_authority, make_identity
 from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
 from galewatch.errors import Unavailable
-from galewatch.lab.bench.ports import free_ports
 from galewatch.wire import instances
 from galewatch.wire.machine import STATUS, MachineStatus
 from galewatch.wire.rpc import Link, Method, Server
+from galewatch_lab.bench.ports import free_ports
 
 PING = Method("ping", None, None)
 PATIENCE_S = 30
@@ -106,7 +106,7 @@ def test_a_machine_that_was_added_later_is_looked_for_where_the_log_has_it(sites
     server = dataclasses.replace(
         server, cluster=msgspec.structs.replace(server.cluster, machines=[server.machine])
     )
-    roster.write(server, roster.Roster(1, [real.machine]))
+    roster.write(server, roster.RosterFile(1, [real.machine]))
 
     async def run():
         async with serving(server), serving(real), serving(copy):
@@ -129,7 +129,7 @@ def test_a_removed_worker_that_boots_again_is_refused_and_its_successor_is_not(s
     )
     server = listing(server, server.machine, old.machine)
     for index, worker in enumerate([old, new], 1):
-        roster.write(server, roster.Roster(index, [server.machine, worker.machine]))
+        roster.write(server, roster.RosterFile(index, [server.machine, worker.machine]))
 
     async def run():
         async with serving(server), serving(old):
@@ -154,7 +154,7 @@ def test_a_name_that_it_has_no_list_for_is_looked_for_where_others_have_it(sites
     async def run():
         async with (
             serving(server, None, members),
-            serving(peer, roster.Roster(1, listed)),
+            serving(peer, roster.RosterFile(1, listed)),
             serving(real),
             serving(copy),
         ):

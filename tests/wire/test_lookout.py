@@ -5,12 +5,12 @@ import asyncio
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.wire.lookout import Lookout, Silent
+from galewatch.wire.liveness import LivenessProbe, Silent
 
 
 class Rig:
     def __init__(self):
-        self.probes, self.lookout = asyncio.Queue(), Lookout(self.probe)
+        self.probes, self.lookout = asyncio.Queue(), LivenessProbe(self.probe)
 
     def probe(self):
         self.probes.put_nowait(probe := asyncio.Future())

@@ -191,7 +191,7 @@ HELLO = frames.encode(frames.Hello(frames.VERSION, "test", "secret"))
         HELLO + b"\x00\x00\x00\x02\xc1\xc1",
         HELLO + b"\xff\xff\xff\xff",
         HELLO + frames.encode(frames.Call(1, "echo", 1.5)),
-        HELLO + frames.encode(frames.Notice("gossip", 1)),
+        HELLO + frames.encode(frames.NoticeFrame("gossip", 1)),
     ],
 )
 def test_malformed_bytes_close_one_connection_and_nothing_more(tmp_path, stream):
@@ -283,7 +283,9 @@ def test_calls_that_end_together_are_answered_in_one_write(tmp_path, monkeypatch
     writes, send = [], connection.Connection.send_encoded
 
     def counted(self, data):
-        writes.append(sum(isinstance(one, frames.Reply) for one in frames.FrameReader().feed(bytes(data))))
+        writes.append(
+            sum(isinstance(one, frames.ReplyFrame) for one in frames.FrameReader().feed(bytes(data)))
+        )
         send(self, data)
 
     async def scenario():

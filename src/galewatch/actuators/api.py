@@ -15,13 +15,13 @@ class Troubles(msgspec.Struct, frozen=True):
     """By the trouble's key, the machines for which this executor has delivered a page that still stands."""
 
 
-class Credentials(msgspec.Struct, frozen=True):
+class CredentialsRequest(msgspec.Struct, frozen=True):
     name: str
     url: str
 
 
 TROUBLES: Method[None, Troubles] = Method("troubles", None, Troubles)
-CREDENTIALS: Method[str, Credentials] = Method("credentials", str, Credentials)
-KEEP_CREDENTIALS: Method[Credentials, None] = Method("keep_credentials", Credentials, None)
+CREDENTIALS: Method[str, CredentialsRequest] = Method("credentials", str, CredentialsRequest)
+KEEP_CREDENTIALS: Method[CredentialsRequest, None] = Method("keep_credentials", CredentialsRequest, None)
 PROBE: Method[dict[str, str], dict[str, str | None]] = Method("probe", dict[str, str], dict[str, str | None])
 """Takes settings of actuators and of Prometheus, by name. Gives why the machine cannot use each, or None."""

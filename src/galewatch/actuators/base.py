@@ -83,7 +83,7 @@ class Attempt:
 
 
 @dataclass(frozen=True, slots=True)
-class Standing:
+class ActionInForce:
     """An action that has ended, and is in force."""
 
     id: str
@@ -117,7 +117,7 @@ Conflict = Literal["fence", "other", "unclear", "presumed"]
 
 
 @dataclass(frozen=True, slots=True)
-class Reply:
+class ActuatorReply:
     outcome: Outcome
     note: str = ""
     """Why, in the target's own words. It is logged and shown to people, so it must hold no secret."""
@@ -135,16 +135,16 @@ class Reply:
 class Actuator(Protocol):
     """Making one connects to nothing. It reads its credentials when it uses them."""
 
-    async def execute(self, attempt: Attempt, permit: Permit) -> Reply:
+    async def execute(self, attempt: Attempt, permit: Permit) -> ActuatorReply:
         """Send the attempt, once. Never answers `VOID` or `CANNOT_SETTLE`."""
 
-    async def settle(self, attempt: Attempt, permit: Permit) -> Reply:
+    async def settle(self, attempt: Attempt, permit: Permit) -> ActuatorReply:
         """Ask what became of an attempt. Safe to repeat, from any machine, and from several at once.
 
         Never answers `REFUSED` or `DEFERRED`. With `RUNNING`, the note says what the attempt waits for.
         """
 
-    async def abort(self, attempt: Attempt, reason: str) -> Reply:
+    async def abort(self, attempt: Attempt, reason: str) -> ActuatorReply:
         """Like `settle`, but first stop whatever the attempt has yet to do. It undoes nothing.
 
         It is how a stop reaches the target, so it needs no permit.
@@ -152,7 +152,7 @@ class Actuator(Protocol):
         """
 
     async def tend(
-        self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
+        self, in_force: Sequence[ActionInForce], permit: Callable[[ActionInForce], Awaitable[None]]
     ) -> dict[str, str]:
         """Look after these. Returns the id of each that someone else has undone, with a note of how."""
 

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from yarl import URL
 
-from galewatch.actuators.api import Credentials
+from galewatch.actuators.api import CredentialsRequest
 from galewatch.actuators.urls import parse_http_url
 from galewatch.cluster.folder import write_file
 from galewatch.errors import InvalidInput
@@ -32,7 +32,7 @@ _PASSWORD_WITH_SLASH = re.compile(r"://[^/@\s]*:\d*/[^@\s?]*@")
 """Such a user and password read as a host, a port and a path, which would be logged."""
 
 
-def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
+def split(text: str, role: str, name: str) -> tuple[str, CredentialsRequest | None]:
     """The setting for a URL and, if it has credentials, what to keep under `name`."""
     is_receiver = role in ("pager", "receiver")
     urls = _parse(text, role) if is_receiver else [parse_http_url(text, role)]
@@ -57,7 +57,7 @@ def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
         raise InvalidInput(f"only Alertmanagers can be listed, and each URL must end in {ALERTMANAGER_PATH}")
     if not has_credentials:
         return text, None
-    return naming(" ".join(map(str, addresses)), name), Credentials(name, text)
+    return naming(" ".join(map(str, addresses)), name), CredentialsRequest(name, text)
 
 
 def is_alertmanager(url: URL) -> bool:
@@ -85,7 +85,7 @@ def place_of(actuator: str) -> str:
         return address
 
 
-def keep(folder: Path, credentials: Credentials) -> None:
+def keep(folder: Path, credentials: CredentialsRequest) -> None:
     """A name is never used for other content, so a file that exists is a person's, or already right."""
     path = _path(folder, credentials.name)
     if not path.exists():
@@ -93,10 +93,10 @@ def keep(folder: Path, credentials: Credentials) -> None:
         write_file(path, credentials.url.encode() + b"\n")
 
 
-def read(folder: Path, name: str) -> Credentials:
+def read(folder: Path, name: str) -> CredentialsRequest:
     path = _path(folder, name)
     try:
-        return Credentials(name, path.read_text(errors="replace").strip())
+        return CredentialsRequest(name, path.read_text(errors="replace").strip())
     except OSError as error:
         raise InvalidInput(f"cannot read {path}: {error.strerror}") from None
 

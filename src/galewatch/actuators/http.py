@@ -20,8 +20,8 @@ from aiohttp.http import StreamWriter
 from yarl import URL
 
 from galewatch.actuators import url_headers
-from galewatch.actuators.base import Outcome, Permit, Reply, Withheld
-from galewatch.actuators.lookups import Resolver
+from galewatch.actuators.base import ActuatorReply, Outcome, Permit, Withheld
+from galewatch.actuators.lookups import HostResolver
 from galewatch.errors import InvalidInput
 
 CONNECT_TIMEOUT_S = 3.0
@@ -37,7 +37,7 @@ _RUN = re.compile(r"[A-Za-z0-9]+")
 
 
 @dataclass(frozen=True, slots=True)
-class Answer:
+class HttpResponse:
     status: int
     body: bytes
     retry_after_s: float
@@ -92,7 +92,7 @@ class NoAnswer(Exception):
 
     def __init__(self, outcome: Outcome, why: str) -> None:
         super().__init__(why)
-        self.outcome, self.reply = outcome, Reply(outcome, why)
+        self.outcome, self.reply = outcome, ActuatorReply(outcome, why)
 
 
 class _PermittedBody(aiohttp.BytesPayload):
@@ -197,7 +197,7 @@ class Caller:
         address: str | None = None,
         permit: Permit | None = None,
         on_status: Callable[[int], None] = lambda _: None,
-    ) -> Answer:
+    ) -> HttpResponse:
         """Send `body` as JSON, or a form as it is. `address` is one of the URL's host's. Raises `NoAnswer`.
 
         With a `permit`, no byte is sent until that has returned, and its `Withheld` is passed on.
@@ -227,7 +227,7 @@ class Caller:
                     server_hostname=tls_name,
                 ) as response,
             ):
-                head = Answer(
+                head = HttpResponse(
                     response.status,
                     b"",
                     retry_after_s(response.headers),
@@ -257,7 +257,7 @@ class Caller:
 
     def _new_session(self) -> aiohttp.ClientSession:
         connector = aiohttp.TCPConnector(
-            force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls, resolver=Resolver()
+            force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls, resolver=HostResolver()
         )
         connecting = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S)
         if not self._status_suffices:

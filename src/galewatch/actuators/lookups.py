@@ -35,7 +35,7 @@ def _look_up(host: str) -> list[str]:
     )
 
 
-class Resolver(AbstractResolver):
+class HostResolver(AbstractResolver):
     async def resolve(self, host: str, port: int = 0, family: int = socket.AF_UNSPEC) -> list[ResolveResult]:
         return [
             ResolveResult(

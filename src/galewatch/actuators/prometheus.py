@@ -13,7 +13,7 @@ from aiohttp import FormData
 from yarl import URL
 
 from galewatch.actuators import url_headers
-from galewatch.actuators.http import Answer, Caller
+from galewatch.actuators.http import Caller, HttpResponse
 from galewatch.errors import InvalidInput
 from galewatch.policy.promql_text import union_of
 
@@ -41,7 +41,7 @@ class _Failure(msgspec.Struct):
     error: str
 
 
-async def request(caller: Caller, base: URL, path: str, parameters: Mapping[str, str]) -> Answer:
+async def request(caller: Caller, base: URL, path: str, parameters: Mapping[str, str]) -> HttpResponse:
     """Sends a GET, which is all that a read-only proxy takes, or a POST if the URL would be too long."""
     url = (base / path).with_query({**_WHOLE_ANSWERS, **base.query, **parameters})
     if _bytes_sent(url) <= GET_BYTES_MAX:
@@ -121,7 +121,7 @@ def _unless_long(quotation: re.Match[str]) -> str:
     return quotation[0] if len(quotation[0]) <= _QUOTATION_MAX else '"..."'
 
 
-def read_answer(answer: Answer, base: URL, read: Callable[[bytes], T]) -> T:
+def read_answer(answer: HttpResponse, base: URL, read: Callable[[bytes], T]) -> T:
     """What `read` makes of the body. Raises `InvalidInput`, whose text has none of the secrets of `base`."""
     answer = replace(answer, url=base)  # The query's own words must stay readable.
     if answer.status != 200:

@@ -11,16 +11,16 @@ from yarl import URL
 
 from galewatch.actuators import wall_time
 from galewatch.actuators.base import (
+    ActionInForce,
+    ActuatorReply,
     Attempt,
     Conflict,
     Outcome,
     Permit,
-    Reply,
-    Standing,
     Started,
     unconditionally,
 )
-from galewatch.actuators.http import Answer, Caller, NoAnswer
+from galewatch.actuators.http import Caller, HttpResponse, NoAnswer
 from galewatch.errors import InvalidInput
 
 EXECUTE_TIMEOUT_S = 300.0
@@ -62,7 +62,7 @@ class Webhook:
         self._rejected: Attempt | None = None
         """One that this machine was not allowed to settle."""
 
-    async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
+    async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
         fields = "id", "attempt", "fence", "kind", "target", "params"
         body = {name: getattr(attempt, name) for name in fields}
         headers = {EXPIRES_HEADER: str(int(wall_time.seconds()) + EXPIRES_AFTER_S)}
@@ -77,7 +77,9 @@ class Webhook:
             return error.reply
         if answer.status in (200, 202):
             # A target that streams its progress sends its 200 first, and is done when the body ends.
-            return Reply(Outcome.DONE if answer.status == 200 and not answer.hung else Outcome.RUNNING)
+            return ActuatorReply(
+                Outcome.DONE if answer.status == 200 and not answer.hung else Outcome.RUNNING
+            )
         if answer.status == _FENCED:
             refusal = _quoting(Outcome.REFUSED, answer)
             return dataclasses.replace(refusal, is_fenced=True, conflict=_conflict_in(answer.body))
@@ -85,17 +87,17 @@ class Webhook:
             return _quoting(Outcome.DEFERRED, answer)
         return _quoting(Outcome.REFUSED if 400 <= answer.status < 500 else Outcome.LOST, answer)
 
-    async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
+    async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
         return await self._settle(attempt, permit)
 
-    async def abort(self, attempt: Attempt, reason: str) -> Reply:
+    async def abort(self, attempt: Attempt, reason: str) -> ActuatorReply:
         """It rides on `settle`, so a target that cannot abort needs no new route, and simply answers."""
         reply = await self._settle(attempt, abort=reason)
         # A target that allows no unknown field turns the question down.
         return await self._settle(attempt) if reply.outcome is Outcome.CANNOT_SETTLE else reply
 
     async def tend(
-        self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
+        self, in_force: Sequence[ActionInForce], permit: Callable[[ActionInForce], Awaitable[None]]
     ) -> dict[str, str]:
         """The contract has no route for this."""
         return {}
@@ -119,7 +121,7 @@ class Webhook:
         await self._patient.close()
         await self._prompt.close()
 
-    async def _settle(self, attempt: Attempt, permit: Permit | None = None, **more: str) -> Reply:
+    async def _settle(self, attempt: Attempt, permit: Permit | None = None, **more: str) -> ActuatorReply:
         try:
             answer = await self._call(
                 "POST", "settle", {"id": attempt.id, "attempt": attempt.attempt} | more, permit
@@ -136,17 +138,17 @@ class Webhook:
                 told = msgspec.json.decode(answer.body, type=_Settlement)
                 note = answer.redact(told.note) if isinstance(told.note, str) else ""
                 if told.state != "unknown":
-                    return Reply(
+                    return ActuatorReply(
                         Outcome(told.state), note, remembers_s=told.remembers_s, conflict=told.conflict
                     )
                 if note:
-                    return Reply(Outcome.CANNOT_SETTLE, note)
+                    return ActuatorReply(Outcome.CANNOT_SETTLE, note)
         # A redirect or a login page will be the same next time, so a person must look.
         return _quoting(Outcome.CANNOT_SETTLE, answer)
 
     async def _call(
         self, method: str, route: str, body: object = None, permit: Permit | None = None, **options: Any
-    ) -> Answer:
+    ) -> HttpResponse:
         try:
             url = self._url()
         except InvalidInput as error:
@@ -169,6 +171,8 @@ def _conflict_in(body: bytes) -> Conflict:
     return "presumed"
 
 
-def _quoting(outcome: Outcome, answer: Answer) -> Reply:
+def _quoting(outcome: Outcome, answer: HttpResponse) -> ActuatorReply:
     is_denied = answer.status in (*_CALLER_REJECTED, _FORBIDDEN)
-    return Reply(outcome, f"the target answered {answer.quoted}", answer.retry_after_s, is_denied=is_denied)
+    return ActuatorReply(
+        outcome, f"the target answered {answer.quoted}", answer.retry_after_s, is_denied=is_denied
+    )

@@ -13,17 +13,17 @@ from rich.progress import Progress
 from typer import Argument, Option
 from yarl import URL
 
+from galewatch.backtest.backtest import backtest
+from galewatch.backtest.prometheus import base_url
+from galewatch.backtest.trial import Findings, Trial, last_seconds, read_entries, read_world
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.durations import duration_option
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
 from galewatch.client.answers import as_answer_to
 from galewatch.ingest import site_match
-from galewatch.lab.replay.backtest import backtest
-from galewatch.lab.replay.prometheus import base_url
-from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
 from galewatch.policy.caps import implied_caps
-from galewatch.policy.difference import Change, inventory_changes, policy_changes
+from galewatch.policy.difference import FieldChange, inventory_changes, policy_changes
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.json_schema import json_schema
 from galewatch.policy.parse import check_as_written, default_policy_text, parse_accepted_policy, parse_policy
@@ -224,7 +224,7 @@ def _world_and_generation(cluster: Path, token: str | None) -> tuple[World, int 
     return asyncio.run(read())
 
 
-def _edits(world: World, new: Policy, text: bytes) -> list[Change]:
+def _edits(world: World, new: Policy, text: bytes) -> list[FieldChange]:
     check_as_written(new, text, world.policy)
     return policy_changes(world.policy, new)
 
@@ -232,7 +232,7 @@ def _edits(world: World, new: Policy, text: bytes) -> list[Change]:
 def _apply(
     what: str,
     text: bytes,
-    compare: Callable[[World], list[Change]],
+    compare: Callable[[World], list[FieldChange]],
     yes: bool,
     cluster: Path,
     token: str | None,
@@ -259,7 +259,7 @@ def _apply(
     say(f"The {what} is in force, as version {asyncio.run(put())['version']}.")
 
 
-def _say_changes(changes: list[Change]) -> None:
+def _say_changes(changes: list[FieldChange]) -> None:
     def show(value: object) -> str:
         return msgspec.json.format(msgspec.json.encode(value), indent=0).decode()
 

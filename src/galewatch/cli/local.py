@@ -48,11 +48,11 @@ def stop_locally(cluster: Path, reason: str) -> None:
     raise typer.Exit(1)
 
 
-def _ask(cluster: Cluster, machine: Machine, reason: str) -> local_stop.Answer:
+def _ask(cluster: Cluster, machine: Machine, reason: str) -> local_stop.StopReply:
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(local_stop.PATIENCE_S)
         connection.connect(local_stop.address(cluster, machine))
         with connection.makefile("rb") as lines:
             proof = local_stop.proof(cluster, lines.readline(local_stop.LINE_BYTES_MAX))
-            connection.sendall(msgspec.json.encode(local_stop.Request(proof, reason)) + b"\n")
-            return msgspec.json.decode(lines.readline(local_stop.LINE_BYTES_MAX), type=local_stop.Answer)
+            connection.sendall(msgspec.json.encode(local_stop.StopRequest(proof, reason)) + b"\n")
+            return msgspec.json.decode(lines.readline(local_stop.LINE_BYTES_MAX), type=local_stop.StopReply)

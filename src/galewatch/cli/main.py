@@ -64,7 +64,7 @@ COMMANDS = {
         "simulate": ("lab.simulate:simulate", "Run the code on a simulated network, disk and clock."),
     },
 }
-"""By panel of the help: each command's function or group in this package, and its line in the list."""
+"""By panel of the help: each command's function or group, and its line in the list."""
 
 
 def _say_version(asked: bool) -> None:
@@ -79,6 +79,12 @@ def _options(
     pass
 
 
+def _in_full(place: str) -> str:
+    """The harness's commands are in its own package, and the rest are in this one."""
+    in_lab = place.removeprefix("lab.")
+    return f"galewatch.cli.{place}" if in_lab == place else f"galewatch_lab.cli.{in_lab}"
+
+
 def application(chosen: str | None) -> typer.Typer:
     """Every command but the chosen one is only a line in the help."""
     app = typer.Typer(
@@ -90,7 +96,7 @@ def application(chosen: str | None) -> typer.Typer:
     app.callback()(_options)
     for panel, commands in COMMANDS.items():
         for name, (place, summary) in commands.items():
-            command = pkgutil.resolve_name(f"galewatch.cli.{place}") if name == chosen else lambda: None
+            command = pkgutil.resolve_name(_in_full(place)) if name == chosen else lambda: None
             if isinstance(command, typer.Typer):
                 app.add_typer(command, name=name, short_help=summary, rich_help_panel=panel)
             else:

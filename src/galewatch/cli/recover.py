@@ -19,7 +19,7 @@ from galewatch.gate.records import is_outlet
 from galewatch.log.entries import Entry
 from galewatch.recovery.backup import back_up
 from galewatch.recovery.lock import locked
-from galewatch.recovery.logged import Logged, logged_in
+from galewatch.recovery.logged import LoggedCluster, logged_in
 from galewatch.recovery.rebuild import left_behind, operators_grant, rebuild
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import Salvage, salvage
@@ -148,7 +148,7 @@ def recover(
         typer.echo(f"Old machines {reach}. Keep them off, or change the actuator's credentials.")
 
 
-def _as_drill(cluster: Cluster, found: Salvage, logged: Logged) -> Cluster:
+def _as_drill(cluster: Cluster, found: Salvage, logged: LoggedCluster) -> Cluster:
     archives = found.ledger_at_end().archives
     addresses = {archives.current, *archives.former, cluster.archive, logged.settings.get("archive")}
     addresses.update(cluster.originals_archives or ())
@@ -175,7 +175,7 @@ def _load(folder: Path, remains: list[Remains]) -> Cluster:
 
 
 def _machines(
-    folder: Path, old: Cluster, addresses: list[str] | None, logged: Logged, found: Salvage
+    folder: Path, old: Cluster, addresses: list[str] | None, logged: LoggedCluster, found: Salvage
 ) -> list[Machine]:
     """DIR is rewritten at every change, so it may be newer than a backup. A machine's copy of it is newer
     only if a recovery wrote it since."""
@@ -193,7 +193,7 @@ def _machines(
     return machines
 
 
-def _report(found: Salvage, machines: list[Machine], logged: Logged) -> str:
+def _report(found: Salvage, machines: list[Machine], logged: LoggedCluster) -> str:
     lines = [f"Using {one.data}, which reaches position {one.latest().last.last}." for one in found.sources]
     lines += [
         f"Ignoring {one.data}, which is from before a later recovery or restore." for one in found.outdated
@@ -229,7 +229,7 @@ def _when(entry: Entry) -> str:
     return f"{datetime.fromtimestamp(entry.time, UTC):%Y-%m-%d at %H:%M:%S} UTC"
 
 
-def _gather_credentials(folder: Path, paths: list[Path], logged: Logged) -> list[str]:
+def _gather_credentials(folder: Path, paths: list[Path], logged: LoggedCluster) -> list[str]:
     """Into DIR, from backups and from the folders that hold the data folders. It says which are missing."""
     places = [place for path in paths for place in (path, path.parent.parent)]
     complaints = []

@@ -10,7 +10,7 @@ from typer import Argument, Option
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.node.logs import start_logging
-from galewatch.runner.server import Files, serve
+from galewatch.runner.server import RunnerFiles, serve
 
 _ADDRESS = re.compile(r"(?:\[(?P<v6>[0-9a-fA-F:.]+)\]|(?P<host>[\w.-]+)):(?P<port>\d{1,5})", re.ASCII)
 
@@ -35,4 +35,4 @@ def runner(
             f"{host} is not loopback, so the password needs a certificate: give --cert and --key"
         )
     start_logging(listen, "runner")
-    asyncio.run(serve(Files(file, password_file, cert, key), data, host, port))
+    asyncio.run(serve(RunnerFiles(file, password_file, cert, key), data, host, port))

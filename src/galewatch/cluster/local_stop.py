@@ -1,8 +1,8 @@
 """The exchange on a machine's local socket, which stops the agent and takes nothing else.
 
-The supervisor sends a challenge, the caller answers with a `Request`, and the supervisor with an `Answer`.
-Each is one line. The socket is abstract: it needs no room on a disk, and no copy of a folder trips over it.
-Any local user can connect to it, so the caller proves that it can read `cluster.json`.
+The supervisor sends a challenge, the caller answers with a `StopRequest`, and the supervisor with an
+`StopReply`. Each is one line. The socket is abstract: it needs no room on a disk, and no copy of a folder
+trips over it. Any local user can connect to it, so the caller proves that it can read `cluster.json`.
 """
 
 import hashlib
@@ -18,12 +18,12 @@ REASON_MAX = 1000
 PATIENCE_S = 10.0
 
 
-class Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class StopRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     proof: str
     reason: Annotated[str, msgspec.Meta(max_length=REASON_MAX)]
 
 
-class Answer(msgspec.Struct, frozen=True):
+class StopReply(msgspec.Struct, frozen=True):
     outcome: Literal["stopped", "halted", "refused"]
     """`halted`: the log has not taken the stop yet, so only this machine has stopped acting."""
     detail: str = ""

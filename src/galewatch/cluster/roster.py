@@ -9,7 +9,7 @@ _RETIRED_MAX = 256
 """Besides the entries of this machine's folder. They are kept for peers, whose folders may be older."""
 
 
-class Roster(msgspec.Struct, frozen=True):
+class RosterFile(msgspec.Struct, frozen=True):
     index: int
     """Of a log entry at which this was the whole list. 0 if it is only the folder's."""
     machines: list[Machine]
@@ -19,14 +19,14 @@ class Roster(msgspec.Struct, frozen=True):
     """Entries that the log has listed and no longer does, the oldest first. `write` adds to them."""
 
 
-def read(site: Site) -> Roster:
+def read(site: Site) -> RosterFile:
     try:
-        return msgspec.json.decode(site.roster.read_bytes(), type=Roster)
+        return msgspec.json.decode(site.roster.read_bytes(), type=RosterFile)
     except (OSError, msgspec.DecodeError):
-        return Roster(0, site.cluster.machines)
+        return RosterFile(0, site.cluster.machines)
 
 
-def write(site: Site, roster: Roster) -> None:
+def write(site: Site, roster: RosterFile) -> None:
     last = read(site)
     known = [*roster.retired, *last.retired, *last.machines] if last.index else roster.retired
     listed, in_folder = set(roster.machines), set(site.cluster.machines)

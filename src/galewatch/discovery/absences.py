@@ -1,8 +1,8 @@
 """Which targets a list of Prometheus's lacks, and what its subjects are with and without them. No IO.
 
-A missing target is either late or gone, and the list does not say which. So `Witnesses` reads each subject
-both ways for ten minutes. The inventory takes the reading in which the targets are late, and carries the
-other beside it wherever they differ. The gate then takes no action that either forbids.
+A missing target is either late or gone, and the list does not say which. So `SubjectTargets` reads each
+subject both ways for ten minutes. The inventory takes the reading in which the targets are late, and carries
+the other beside it wherever they differ. The gate then takes no action that either forbids.
 
 A follower remembers the targets that it has seen. Its successor is told only what `handover.py` holds. That
 matters, since a Prometheus that is slow to restart also makes another machine take over.
@@ -14,13 +14,13 @@ from collections.abc import Callable, Container, Iterator, Mapping
 from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
-from galewatch.discovery.handover import Handover
+from galewatch.discovery.handover import HandoverNotes
 from galewatch.discovery.source import UNLISTED_S, Subject, agreed_labels, standing_label
-from galewatch.discovery.targets import Target
+from galewatch.discovery.targets import ScrapeTarget
 from galewatch.policy.source_labels import OTHER_VALUE_PREFIX, own_labels
 
 Value = TypeVar("Value")
-Read = Callable[[list[Target]], Value | None]
+Read = Callable[[list[ScrapeTarget]], Value | None]
 """Returns what some targets say of their subject, or None if they do not say."""
 Key = tuple[str | None, ...]
 
@@ -32,11 +32,11 @@ class Stories(NamedTuple, Generic[Value]):
     gone: Value
 
 
-class Sighting(NamedTuple):
+class TargetSighting(NamedTuple):
     """A target, as a list gave it."""
 
     key: Key
-    target: Target
+    target: ScrapeTarget
     subjects: tuple[Subject, ...]
     instance: str | None
     came_at: float
@@ -47,7 +47,7 @@ class Sighting(NamedTuple):
 class Absences:
     """What one follower knows of the targets, from list to list."""
 
-    def __init__(self, inherited: Handover | None = None) -> None:
+    def __init__(self, inherited: HandoverNotes | None = None) -> None:
         """`inherited` is from the follower before, if it left notes."""
         self.job_sizes: dict[str, int] = {}
         """How many targets each job has, with those that are missing."""
@@ -58,18 +58,18 @@ class Absences:
         self.server_started_at = -math.inf
         """When Prometheus started, on the clock of `now`, if it says so."""
         self.now = 0.0
-        self.before: dict[Key, Sighting] = {}
+        self.before: dict[Key, TargetSighting] = {}
         """The targets that were listed or missing at the list before."""
         self._began_at = math.inf
-        self._known: dict[Key, Sighting] = {}
-        self._of = defaultdict[Subject, list[Sighting]](list)
+        self._known: dict[Key, TargetSighting] = {}
+        self._of = defaultdict[Subject, list[TargetSighting]](list)
 
     @property
     def may_lack_any(self) -> bool:
         """Says whether a young Prometheus may have yet to list targets that no follower has ever seen."""
         return self.is_uninformed and self.now - self.server_started_at < UNLISTED_S
 
-    def take(self, listed: list[Sighting], called: Callable[[Subject], Subject], now: float) -> None:
+    def take(self, listed: list[TargetSighting], called: Callable[[Subject], Subject], now: float) -> None:
         """Begins a new list. `called` gives the present name of a subject."""
         self.before, self._known, self._of = self._known, {}, defaultdict(list)
         self.now, self._began_at = now, min(now, self._began_at)
@@ -90,7 +90,7 @@ class Absences:
         self.short_jobs = {job: size for job, size in self.short_jobs.items() if sizes[job] < size}
         self.job_sizes = dict(sorted({**sizes, **self.short_jobs}.items()))
 
-    def _file(self, sighting: Sighting) -> None:
+    def _file(self, sighting: TargetSighting) -> None:
         self._known[sighting.key] = sighting
         for subject in sighting.subjects:
             self._of[subject].append(sighting)
@@ -103,18 +103,20 @@ class Absences:
             if job in self.short_jobs:
                 self.short_jobs[job] -= 1
 
-    def handover(self) -> Handover | None:
+    def handover(self) -> HandoverNotes | None:
         """Returns None while its own lists may have been partial, so that a successor doubts its own too."""
-        return None if self.may_lack_any else Handover(self.job_sizes)
+        return None if self.may_lack_any else HandoverNotes(self.job_sizes)
 
-    def of(self, subject: Subject) -> "Witnesses":
-        return Witnesses(self, self._of.get(subject, []), self._known)
+    def of(self, subject: Subject) -> "SubjectTargets":
+        return SubjectTargets(self, self._of.get(subject, []), self._known)
 
 
-class Witnesses:
+class SubjectTargets:
     """One subject's targets."""
 
-    def __init__(self, absences: Absences, sightings: list[Sighting], may_return: Container[Key]) -> None:
+    def __init__(
+        self, absences: Absences, sightings: list[TargetSighting], may_return: Container[Key]
+    ) -> None:
         self._absences = absences
         self._listed = [sighting for sighting in sightings if sighting.lacking_since == math.inf]
         self._missing = [
@@ -125,7 +127,7 @@ class Witnesses:
         self.targets = [sighting.target for sighting in self._listed]
         self._all_targets = [*self.targets, *(sighting.target for sighting in self._missing)]
 
-    def replaced(self, instances: Container[str]) -> Iterator[Sighting]:
+    def replaced(self, instances: Container[str]) -> Iterator[TargetSighting]:
         """Yields a service's missing targets that will not return.
 
         Their job lists their instance at another address, or it has left by Kubernetes's word or for a newer.
@@ -205,5 +207,5 @@ class Witnesses:
         )
 
 
-def _standing(name: str, was: str | None, targets: list[Target]) -> str | None:
+def _standing(name: str, was: str | None, targets: list[ScrapeTarget]) -> str | None:
     return standing_label({target.labels.get(name) for target in targets}, was)

@@ -20,7 +20,7 @@ class DiscoveryStatus(msgspec.Struct, frozen=True):
     troubles: list[Trouble]
 
 
-class Acceptance(msgspec.Struct, frozen=True):
+class LossAcceptance(msgspec.Struct, frozen=True):
     author: str
     key: str
     """A repeat gets the first answer."""
@@ -29,5 +29,5 @@ class Acceptance(msgspec.Struct, frozen=True):
 
 
 STATUS: Method[None, DiscoveryStatus] = Method("discovery.status", None, DiscoveryStatus)
-ACCEPT: Method[Acceptance, str] = Method("discovery.accept", Acceptance, str)
+ACCEPT: Method[LossAcceptance, str] = Method("discovery.accept", LossAcceptance, str)
 """Has the follower remove what it holds back. Answers with what that was."""

@@ -16,11 +16,11 @@ from typing import NoReturn
 import msgspec
 
 from galewatch.discovery import node_conditions
-from galewatch.discovery.api import Acceptance
-from galewatch.discovery.guard import Guard, missing_from
-from galewatch.discovery.handover import Handover
-from galewatch.discovery.source import Deploy, Found, Source, SourceFailed, Subject
-from galewatch.discovery.table import Table
+from galewatch.discovery.api import LossAcceptance
+from galewatch.discovery.guard import LossGuard, missing_from
+from galewatch.discovery.handover import HandoverNotes
+from galewatch.discovery.source import Deploy, Found, InventorySource, SourceFailed, Subject
+from galewatch.discovery.table import InventoryTable
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
@@ -30,7 +30,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Batch, Kind
+from galewatch.log.entries import FrameBatch, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Patch, parse_patch
 from galewatch.policy.schema import Signal
@@ -53,7 +53,11 @@ class _Logged:
 
     def __init__(self, packed_world: bytes) -> None:
         world = World.unpack(packed_world)
-        self.fleet, self.policy, self.version = Table(world.topology.inventory()), world.policy, world.version
+        self.fleet, self.policy, self.version = (
+            InventoryTable(world.topology.inventory()),
+            world.policy,
+            world.version,
+        )
         self.deploy_signal = world.deploy_signal
         self.signals = {
             name: Signal(one.of, one.role) if one.role == "deploy" else one
@@ -65,7 +69,7 @@ class _Logged:
         """It has been compared with the whole of the source, so it differs only by what changes next."""
 
 
-class Follower:
+class SourceFollower:
     def __init__(
         self,
         session: str,
@@ -75,7 +79,7 @@ class Follower:
         now: Callable[[], float] = time.time,
     ) -> None:
         """`notes` are those that the turn before left in the log. `now` gives Unix time."""
-        self.session, self.guard = session, Guard(notes)
+        self.session, self.guard = session, LossGuard(notes)
         self.is_current = False
         self.stepped_at = time.monotonic()
         """When it last finished a step, well or not."""
@@ -93,10 +97,12 @@ class Follower:
         self._reported_handover = self.guard.handover
         self._changes, self._conditions = 0, node_conditions.NodeConditions()
         self._writing = asyncio.Lock()
-        self._accepted: dict[Acceptance, str] = {}
+        self._accepted: dict[LossAcceptance, str] = {}
 
     async def run(
-        self, open_source: Callable[[Handover | None], Source], configured_version: Callable[[], int]
+        self,
+        open_source: Callable[[HandoverNotes | None], InventorySource],
+        configured_version: Callable[[], int],
     ) -> NoReturn:
         # Its imports may be slow, and peers want an answer.
         source = await asyncio.to_thread(open_source, self.guard.handover)
@@ -112,7 +118,7 @@ class Follower:
         finally:
             await source.close()
 
-    async def accept(self, acceptance: Acceptance) -> str:
+    async def accept(self, acceptance: LossAcceptance) -> str:
         async with self._writing:
             if acceptance not in self._accepted:
                 if not (self.is_current and self._logged and self._found):
@@ -134,7 +140,7 @@ class Follower:
             log.warning("the inventory is not being followed: %s", cause)
         self.is_current, self.failure = False, (self.failure[0] if self.failure else time.monotonic(), cause)
 
-    async def _step(self, source: Source, version: int) -> None:
+    async def _step(self, source: InventorySource, version: int) -> None:
         async with self._writing:
             logged = self._logged
             if not logged or logged.version < version or time.monotonic() - logged.read_at > REREAD_EVERY_S:
@@ -233,7 +239,9 @@ class Follower:
         index = SeriesIndex(Catalog(), logged.signals, logged.policy.labels)
         for start in range(0, len(events), FRAME_EVENTS):
             rows = index.rows(events[start : start + FRAME_EVENTS])
-            await self._log.append(Kind.EVENTS, pack_frame([rows]), [Batch(len(rows.series))], resend=True)
+            await self._log.append(
+                Kind.EVENTS, pack_frame([rows]), [FrameBatch(len(rows.series))], resend=True
+            )
 
     async def _order(self, patch: bytes, author: str) -> None:
         """It is sent until it is answered, since a copy that arrived after a later change would undo that."""

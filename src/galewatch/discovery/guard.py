@@ -17,9 +17,9 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from galewatch.discovery.handover import Handover
+from galewatch.discovery.handover import HandoverNotes
 from galewatch.discovery.source import ALIASES_MAX, UNLISTED_S, Subject
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Inventory, Service, hosts_of
 from galewatch.policy.schema import Target
@@ -52,10 +52,10 @@ class _Notes(NamedTuple):
     unlisted_since: dict[Subject, float]
     losses: tuple[str, ...] | None = None
     """None in the notes of 0.7.0 and earlier, which named no loss."""
-    handover: Handover | None = None
+    handover: HandoverNotes | None = None
 
 
-class Guard:
+class LossGuard:
     def __init__(self, notes: bytes = b"") -> None:
         """`notes` are those of the follower before."""
         self.held: str | None = None
@@ -90,7 +90,9 @@ class Guard:
         """The inventory has something that the source lacks, so the next finding must be admitted too."""
         return bool(self.held or self._missing_since)
 
-    def admit(self, found: Table, logged: Table, acted_on: Collection[Subject], now: float) -> Table:
+    def admit(
+        self, found: InventoryTable, logged: InventoryTable, acted_on: Collection[Subject], now: float
+    ) -> InventoryTable:
         """The inventory to log. `acted_on` includes those under a hold, and `now` is Unix time."""
         is_inferred, self.handover = found.is_inferred, found.handover
         renamed = _renamed(found, logged) if is_inferred else {}
@@ -115,7 +117,7 @@ class Guard:
         kept = [one for one, since in self._missing_since.items() if now - since < waits_s[one]]
         return _with_kept(kept, found, logged) if kept else found
 
-    def without_loss(self, found: Table, logged: Table) -> Table:
+    def without_loss(self, found: InventoryTable, logged: InventoryTable) -> InventoryTable:
         """The inventory to log if the held loss is accepted. `found` is the list that was last admitted.
 
         What the list lacked before that loss is no part of it, and stays for the rest of its ten minutes.
@@ -123,7 +125,7 @@ class Guard:
         found, kept = _with_ids(found, self._kept_ids), self._unlisted_since
         hosts = found.hosts.keys() | {name for of, name in kept if of == "host"}
         old = logged.inventory()
-        left = Table(replace(old, services=[_only_on(hosts, one) for one in old.services]))
+        left = InventoryTable(replace(old, services=[_only_on(hosts, one) for one in old.services]))
         return _with_kept([one for one in missing_from(found, logged) if one in kept], found, left)
 
     def check_acceptance(self, name: str | None) -> str:
@@ -151,7 +153,7 @@ class Guard:
         """The losses so far were real, since the source announced each."""
         self.held, self._sizes, self._missing_since, self._unlisted_since = None, {}, {}, {}
 
-    def _suspect_loss(self, logged: Table, new: Table, now: float) -> str | None:
+    def _suspect_loss(self, logged: InventoryTable, new: InventoryTable, now: float) -> str | None:
         before, after = _surviving(logged, logged), _surviving(logged, new)
         step, first = int(now // REMEMBERED_STEP_S), (now - REMEMBERED_S) // REMEMBERED_STEP_S
         self._sizes = {at: size for at, size in self._sizes.items() if at >= first}
@@ -167,7 +169,7 @@ class Guard:
         return ", ".join(f"{had - left:,} of {had:,} {what}" for what, _, had, left in counts if left < had)
 
 
-def missing_from(found: Table, logged: Table) -> list[Subject]:
+def missing_from(found: InventoryTable, logged: InventoryTable) -> list[Subject]:
     gaps: dict[Target, set[str]] = {
         "host": logged.hosts.keys() - found.hosts.keys(),
         "tenant": logged.tenants.keys() - found.tenants.keys(),
@@ -176,7 +178,7 @@ def missing_from(found: Table, logged: Table) -> list[Subject]:
     return [(of, name) for of, names in gaps.items() for name in sorted(names)]
 
 
-def _name_of_loss(logged: Table, found: Table) -> str:
+def _name_of_loss(logged: InventoryTable, found: InventoryTable) -> str:
     """Instances go in by number, as the guard counts them, so one that is replaced changes no name."""
     doubted = sorted((logged.services.keys() & found.services.keys()) - found.vouched_for)
     narrowed = [(name, lost) for name in doubted if (lost := _lost(logged, found, name))]
@@ -184,7 +186,7 @@ def _name_of_loss(logged: Table, found: Table) -> str:
     return xxhash.xxh64_hexdigest(content)[:LOSS_NAME_CHARACTERS]
 
 
-def _without(subjects: Container[Subject], table: Table) -> Table:
+def _without(subjects: Container[Subject], table: InventoryTable) -> InventoryTable:
     """Only for counting: a service may be left without its host."""
     rest = copy.copy(table)
     rest.hosts = {name: one for name, one in table.hosts.items() if ("host", name) not in subjects}
@@ -193,13 +195,13 @@ def _without(subjects: Container[Subject], table: Table) -> Table:
     return rest
 
 
-def _renamed(found: Table, logged: Table) -> dict[str, str]:
+def _renamed(found: InventoryTable, logged: InventoryTable) -> dict[str, str]:
     """For each host whose id is now the alias of a new one: that one's id."""
     new = (host for host in found.hosts.values() if host.id not in logged.hosts)
     return {alias: host.id for host in new for alias in host.aliases if alias in logged.hosts}
 
 
-def _with_ids(found: Table, ids: dict[str, str]) -> Table:
+def _with_ids(found: InventoryTable, ids: dict[str, str]) -> InventoryTable:
     """Gives hosts other ids. Their names become aliases."""
     if not ids:
         return found
@@ -219,7 +221,7 @@ def _with_ids(found: Table, ids: dict[str, str]) -> Table:
         new.services[at] = replace(
             service, hosts=called(service.hosts), gone=called(service.gone), instances=instances
         )
-    return Table(new)
+    return InventoryTable(new)
 
 
 def _only_on(hosts: Container[str], service: Service) -> Service:
@@ -236,15 +238,15 @@ def _largest(sizes: Iterable[Size]) -> Size:
     return Size(*map(max, zip(_NOTHING, _NOTHING, *sizes, strict=True)))
 
 
-def _width(table: Table, service: str) -> int:
+def _width(table: InventoryTable, service: str) -> int:
     return len(table.instances.get(service) or table.services[service].hosts)
 
 
-def _lost(old: Table, new: Table, service: str) -> int:
+def _lost(old: InventoryTable, new: InventoryTable, service: str) -> int:
     return max(0, _width(old, service) - _width(new, service)) if service in old.services else 0
 
 
-def _surviving(old: Table, new: Table) -> Size:
+def _surviving(old: InventoryTable, new: InventoryTable) -> Size:
     """Newcomers make up for nothing, or another fleet's list could pass. But an instance may be replaced."""
     services = old.services.keys() & new.services.keys()
     return Size(
@@ -255,7 +257,7 @@ def _surviving(old: Table, new: Table) -> Size:
     )
 
 
-def _with_kept(kept: list[Subject], found: Table, logged: Table) -> Table:
+def _with_kept(kept: list[Subject], found: InventoryTable, logged: InventoryTable) -> InventoryTable:
     """A service keeps its hosts and its tenant, and is unconfirmed, since nobody sees its instances any more.
 
     What is kept gives up the aliases that others now have.
@@ -276,17 +278,19 @@ def _with_kept(kept: list[Subject], found: Table, logged: Table) -> Table:
     new.services.extend(
         replace(_without_aliases(service, taken), unlisted=True, unconfirmed=True) for service in services
     )
-    return Table(new)
+    return InventoryTable(new)
 
 
-def _with_instances_kept(found: Table, logged: Table, vouched_for: set[str]) -> Table:
+def _with_instances_kept(
+    found: InventoryTable, logged: InventoryTable, vouched_for: set[str]
+) -> InventoryTable:
     new = found.inventory()
     taken = _instance_aliases(new)
     for at, service in enumerate(new.services):
         if service.id not in vouched_for and (lost := _lost(logged, found, service.id)):
             was = _without_aliases(logged.whole_service(service.id), taken)
             new.services[at] = _widened(service, was, lost)
-    return Table(new)
+    return InventoryTable(new)
 
 
 def _widened(new: Service, old: Service, lost: int) -> Service:

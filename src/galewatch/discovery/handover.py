@@ -6,7 +6,7 @@ The targets themselves would take megabytes. Their number is enough to tell that
 import msgspec
 
 
-class Handover(msgspec.Struct, frozen=True, array_like=True):
+class HandoverNotes(msgspec.Struct, frozen=True, array_like=True):
     """The notes of 0.9.0 have a second item, which the decoder skips."""
 
     job_sizes: dict[str, int]

@@ -20,12 +20,12 @@ from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
 from typing import NamedTuple
 
 from galewatch.discovery.source import UNLISTED_S
-from galewatch.discovery.targets import Target
+from galewatch.discovery.targets import ScrapeTarget
 from galewatch.ingest.subjects import first
 from galewatch.policy.inventory import Instance
 from galewatch.policy.schema import Labels
 
-Placed = list[tuple[str, Target]]
+Placed = list[tuple[str, ScrapeTarget]]
 """Targets, each with its host."""
 REPLACED_S = 30.0
 """How long a list that has an instance's peers or successors may be taken to be late with that one."""
@@ -47,20 +47,23 @@ class RollCall(NamedTuple):
     """Some that are not ready may be serving."""
 
 
-class Listing:
+class ServiceTargets:
     """One service's targets by instance. With no pods, each host is one. A pod has a target for each port."""
 
     def __init__(self, placed: Placed, names: Labels, has_pods: bool) -> None:
         self.hosts: dict[str, str] = {}
         self.has_pods = has_pods
-        self.own, self.probes = defaultdict[str, list[Target]](list), defaultdict[str, list[Target]](list)
+        self.own, self.probes = (
+            defaultdict[str, list[ScrapeTarget]](list),
+            defaultdict[str, list[ScrapeTarget]](list),
+        )
         for host, target in placed:
             if name := instance_of(target, host, names, has_pods):
                 self.hosts[name] = min(host, self.hosts.get(name, host))
                 (self.probes if target.is_probe else self.own)[name].append(target)
 
 
-def instance_of(target: Target, host: str, names: Labels, has_pods: bool) -> str | None:
+def instance_of(target: ScrapeTarget, host: str, names: Labels, has_pods: bool) -> str | None:
     """The id of a target's instance. A probe that names no pod is of none, if its service has pods."""
     labels = target.labels
     if pod := first(names.pod, labels):
@@ -78,7 +81,7 @@ class Roll:
 
     def __init__(
         self,
-        listing: Listing,
+        listing: ServiceTargets,
         logged: Mapping[str, Instance],
         before: Mapping[str, Seen],
         is_awaited: Callable[[Hashable, float], bool],
@@ -134,7 +137,7 @@ class Roll:
             for one in self._targets.get(name, ())
         )
 
-    def _seen(self, name: str, targets: list[Target]) -> Seen:
+    def _seen(self, name: str, targets: list[ScrapeTarget]) -> Seen:
         jobs = {one.job for one in targets}
         if name not in self._logged:
             return Seen(jobs, self._now if self._logged else -math.inf)
@@ -176,7 +179,7 @@ class Roll:
         )
 
 
-def ready_among(listed: Mapping[str, Sequence[Target]], logged: Mapping[str, bool]) -> set[str]:
+def ready_among(listed: Mapping[str, Sequence[ScrapeTarget]], logged: Mapping[str, bool]) -> set[str]:
     """Those with a target that serves, and those that were ready and have one whose health is unknown.
 
     If that leaves none, the scrapes are the likelier fault. Those that were ready stay so, or else all count.

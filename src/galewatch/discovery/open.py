@@ -9,11 +9,11 @@ from yarl import URL
 
 from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
 from galewatch.actuators.urls import parse_http_url
-from galewatch.discovery.handover import Handover
+from galewatch.discovery.handover import HandoverNotes
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.polled import FileSource, UrlSource
-from galewatch.discovery.source import Source, SourceFailed
-from galewatch.discovery.table import Table
+from galewatch.discovery.source import InventorySource, SourceFailed
+from galewatch.discovery.table import InventoryTable
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
@@ -35,9 +35,9 @@ def check_source(setting: str) -> None:
 def open_source(
     setting: str,
     url: Callable[[], URL],
-    handover: Handover | None = None,
+    handover: HandoverNotes | None = None,
     now: Callable[[], float] = time.time,
-) -> Source:
+) -> InventorySource:
     """It connects to nothing until it is read. `url` gives an HTTP source's, with its credentials.
 
     `handover` is what the follower before noted, if the source is a Prometheus.
@@ -53,7 +53,7 @@ def open_source(
 async def read_once(address: str, policy: Policy) -> Inventory:
     source = open_source(address, lambda: parse_http_url(address, "inventory"))
     try:
-        return (await source.read(Table(), policy)).fleet.inventory()
+        return (await source.read(InventoryTable(), policy)).fleet.inventory()
     except SourceFailed as error:
         raise InvalidInput(f"cannot read the inventory's source: {error}") from None
     finally:

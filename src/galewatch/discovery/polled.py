@@ -12,10 +12,10 @@ from yarl import URL
 from galewatch.actuators.http import Caller, NoAnswer
 from galewatch.discovery import prometheus, targets
 from galewatch.discovery.absences import Absences
-from galewatch.discovery.handover import Handover
+from galewatch.discovery.handover import HandoverNotes
 from galewatch.discovery.reading import read_file
 from galewatch.discovery.source import BUSY_WAIT_MAX_S, Found, SourceFailed
-from galewatch.discovery.table import Changed, Table
+from galewatch.discovery.table import Changed, InventoryTable
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, parse_inventory
 from galewatch.policy.schema import Policy
@@ -26,16 +26,16 @@ class _Polled(abc.ABC):
 
     def __init__(self) -> None:
         self._due = 0.0
-        self._last: tuple[bytes, Table, Table] | None = None
+        self._last: tuple[bytes, InventoryTable, InventoryTable] | None = None
         """The text, the inventory that it was read beside, and what was made of it."""
 
     @abc.abstractmethod
     async def _fetch(self) -> bytes: ...
 
-    def _parse(self, text: bytes, logged: Table, policy: Policy) -> Table:
-        return Table(parse_inventory(text))
+    def _parse(self, text: bytes, logged: InventoryTable, policy: Policy) -> InventoryTable:
+        return InventoryTable(parse_inventory(text))
 
-    async def read(self, logged: Table, policy: Policy) -> Found:
+    async def read(self, logged: InventoryTable, policy: Policy) -> Found:
         await asyncio.sleep(self._due - time.monotonic())
         try:
             text = await self._fetch()
@@ -68,10 +68,10 @@ class FileSource(_Polled):
 class UrlSource(_Polled):
     every_s = 5.0
 
-    def __init__(self, url: Callable[[], URL], handover: Handover | None = None) -> None:
+    def __init__(self, url: Callable[[], URL], handover: HandoverNotes | None = None) -> None:
         super().__init__()
         self._url, self._caller = url, Caller(bytes_max=INVENTORY_BYTES_MAX)
-        self._memory = prometheus.Memory(Absences(handover))
+        self._memory = prometheus.ListMemory(Absences(handover))
         self._has_asked_start = False
         self._busy: tuple[float, str] | None = None
         """Until when the server last asked to be left alone, and its words."""
@@ -109,10 +109,12 @@ class UrlSource(_Polled):
                 break
         self._has_asked_start = True
 
-    def _parse(self, text: bytes, logged: Table, policy: Policy) -> Table:
+    def _parse(self, text: bytes, logged: InventoryTable, policy: Policy) -> InventoryTable:
         if not self._is_prometheus:
             return super()._parse(text, logged, policy)
-        fleet = Table(prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic()))
+        fleet = InventoryTable(
+            prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic())
+        )
         fleet.is_inferred, fleet.scrape_intervals_s = True, self._memory.intervals_s
         fleet.handover = self._memory.absences.handover()
         return fleet

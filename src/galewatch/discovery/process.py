@@ -11,9 +11,9 @@ from typing import NoReturn
 from galewatch.actuators import credentials
 from galewatch.cluster.config import Port, Site
 from galewatch.discovery import api
-from galewatch.discovery.follower import Follower
+from galewatch.discovery.follower import SourceFollower
 from galewatch.discovery.open import open_source
-from galewatch.discovery.turns import Turns
+from galewatch.discovery.turns import FollowerTurns
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
@@ -48,15 +48,15 @@ class DiscoveryServer:
         self._log = LogClient(site)
         self._gates = GateClient(site, self._log)
         self._peers = Fanout(site, Port.DISCOVERY)
-        self._settings: gate_api.Settings
-        self._turns = Turns(self._name, time.monotonic())
-        self._follower: Follower | None = None
+        self._settings: gate_api.ClusterSettings
+        self._turns = FollowerTurns(self._name, time.monotonic())
+        self._follower: SourceFollower | None = None
         self._failure: tuple[float, str] | None = None
         """Of this machine's turns. It stands until some machine's turn succeeds."""
 
     async def run(self) -> None:
         self._settings = await self._next_settings(None)
-        self._turns = Turns(self._name, time.monotonic())
+        self._turns = FollowerTurns(self._name, time.monotonic())
         server = Server(self._site)
         server.on(api.STATUS, self._status)
         server.on(api.ACCEPT, self._accept)
@@ -71,7 +71,7 @@ class DiscoveryServer:
         while True:
             self._settings = await self._next_settings(self._settings)
 
-    async def _next_settings(self, old: gate_api.Settings | None) -> gate_api.Settings:
+    async def _next_settings(self, old: gate_api.ClusterSettings | None) -> gate_api.ClusterSettings:
         while True:
             try:
                 known = (old.index, old.version) if old else ((await self._log.barrier()).index, -1)
@@ -105,7 +105,7 @@ class DiscoveryServer:
         self._turns.see(turn, time.monotonic())
         url = partial(credentials.resolve, self._site.folder, turn.source)
         now = self._log.clock.time
-        follower = self._follower = Follower(
+        follower = self._follower = SourceFollower(
             turn.session, self._settings.controls.source_notes, self._log, self._gates, now
         )
         task = tasks.create_task(
@@ -132,7 +132,7 @@ class DiscoveryServer:
             await asyncio.sleep(ASK_EVERY_S)
         task.cancel()
         self._follower = None
-        self._turns = Turns(self._name, time.monotonic())  # The others go first.
+        self._turns = FollowerTurns(self._name, time.monotonic())  # The others go first.
 
     async def _status(self, _: None) -> api.DiscoveryStatus:
         now, follower, troubles = time.monotonic(), self._follower, []
@@ -150,7 +150,7 @@ class DiscoveryServer:
         heard = api.Heard(follower.session, 0, follower.is_current) if follower else self._turns.heard(now)
         return api.DiscoveryStatus(heard, troubles)
 
-    async def _accept(self, acceptance: api.Acceptance) -> str:
+    async def _accept(self, acceptance: api.LossAcceptance) -> str:
         if self._follower is None:
             raise Unavailable(f"{self._name} does not follow the inventory's source just now")
         return await self._follower.accept(acceptance)

@@ -18,11 +18,19 @@ from functools import partial
 from msgspec.structs import replace
 
 from galewatch.actuators.kubernetes import is_protected
-from galewatch.discovery.absences import Absences, Sighting, Stories, Witnesses
-from galewatch.discovery.instances import Listing, Placed, Roll, RollCall, Seen, instance_of, ready_among
+from galewatch.discovery.absences import Absences, Stories, SubjectTargets, TargetSighting
+from galewatch.discovery.instances import (
+    Placed,
+    Roll,
+    RollCall,
+    Seen,
+    ServiceTargets,
+    instance_of,
+    ready_among,
+)
 from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S, Subject
-from galewatch.discovery.table import Table
-from galewatch.discovery.targets import Target, intervals_of, parse_targets
+from galewatch.discovery.table import InventoryTable
+from galewatch.discovery.targets import ScrapeTarget, intervals_of, parse_targets
 from galewatch.evidence.frames.provenance import BEFORE_ADDRESS
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
@@ -30,7 +38,7 @@ from galewatch.policy.schema import Labels
 from galewatch.policy.source_labels import READY_IN_DOUBT, with_ready_in_doubt
 
 
-class Memory:
+class ListMemory:
     """What one list leaves for the reading of the next."""
 
     def __init__(self, absences: Absences | None = None) -> None:
@@ -43,29 +51,29 @@ class Memory:
 
 
 def inventory_of(
-    text: bytes, logged: Table, names: Labels, memory: Memory | None = None, now: float = 0
+    text: bytes, logged: InventoryTable, names: Labels, memory: ListMemory | None = None, now: float = 0
 ) -> Inventory:
     """A target that is down still counts: it is a part of the fleet that fails. It updates `memory`."""
-    memory = memory or Memory()
-    reading = _Reading(logged, names, memory, now)
+    memory = memory or ListMemory()
+    reading = _ListReader(logged, names, memory, now)
     inventory = reading.inventory(targets := parse_targets(text))
     reading.note_intervals(intervals_of(targets))
     vars(memory).update(vars(reading.after))
     return inventory
 
 
-class _Reading:
-    def __init__(self, logged: Table, names: Labels, before: Memory, now: float) -> None:
+class _ListReader:
+    def __init__(self, logged: InventoryTable, names: Labels, before: ListMemory, now: float) -> None:
         self._logged, self._names, self._now = logged, names, now
-        self._before, self.after = before, Memory(before.absences)
+        self._before, self.after = before, ListMemory(before.absences)
         self._absences = before.absences
         self._directory = Directory()
         self._subjects = Subjects(names, self._directory)
 
-    def inventory(self, targets: list[Target]) -> Inventory:
+    def inventory(self, targets: list[ScrapeTarget]) -> Inventory:
         names, directory = self._names, self._directory
         directory.update(self._aliases_of_hosts(targets), {})
-        on_host = defaultdict[str, list[Target]](list)
+        on_host = defaultdict[str, list[ScrapeTarget]](list)
         by_name = defaultdict[str, defaultdict[str, Placed]](lambda: defaultdict(list))
         everywhere = [
             (directory.host(one.named_host(names) or first(names.address, one.labels) or ""), one)
@@ -102,7 +110,7 @@ class _Reading:
         return Inventory(hosts, self._tenants(targets, services), services)
 
     def _note_sightings(
-        self, everywhere: Placed, by_service: Mapping[str, Placed], listings: Mapping[str, Listing]
+        self, everywhere: Placed, by_service: Mapping[str, Placed], listings: Mapping[str, ServiceTargets]
     ) -> None:
         names, sightings = self._names, []
         service_of = {id(target): name for name, placed in by_service.items() for _, target in placed}
@@ -118,12 +126,12 @@ class _Reading:
                 instance = instance_of(target, host, names, listings[service].has_pods)
                 if instance and logged[service] and instance not in logged[service]:
                     came_at = self._now
-            sightings.append(Sighting(target.key(names), target, subjects, instance, came_at))
+            sightings.append(TargetSighting(target.key(names), target, subjects, instance, came_at))
         self._absences.take(
             sightings, lambda one: ("host", self._called(one[1])) if one[0] == "host" else one, self._now
         )
 
-    def _tenant_of(self, target: Target) -> str:
+    def _tenant_of(self, target: ScrapeTarget) -> str:
         return self._subjects.take("tenant", dict(target.labels))[2] or ""
 
     def note_intervals(self, listed: dict[str, float]) -> None:
@@ -135,7 +143,7 @@ class _Reading:
         }
         self.after.intervals_s = lacking | listed
 
-    def _aliases_of_hosts(self, targets: list[Target]) -> dict[str, list[str]]:
+    def _aliases_of_hosts(self, targets: list[ScrapeTarget]) -> dict[str, list[str]]:
         """One target may name a host that another gives only by its address. The name outlasts it."""
         names, logged = self._names, self._logged.hosts
         hosts, claimants = set[str](), defaultdict[str, set[str]](set)
@@ -163,15 +171,15 @@ class _Reading:
                 aliases[host].append(alias)
         return {host: sorted(its)[:ALIASES_MAX] for host, its in aliases.items()}
 
-    def _hosts(self, on_host: Mapping[str, list[Target]]) -> list[Host]:
+    def _hosts(self, on_host: Mapping[str, list[ScrapeTarget]]) -> list[Host]:
         logged = {self._called(name): host for name, host in self._logged.hosts.items()}
         logged.update(self._logged.hosts)  # One that was known by its address may have been given a name.
         scraped = {host: [one for one in its if not one.is_probe] for host, its in on_host.items()}
         ready = ready_among(scraped, {name: logged[name].ready for name in on_host if name in logged})
         return [self._host(name, on_host[name], logged.get(name), name in ready) for name in sorted(on_host)]
 
-    def _host(self, name: str, targets: list[Target], was: Host | None, is_ready: bool) -> Host:
-        def protection(speakers: list[Target]) -> bool | None:
+    def _host(self, name: str, targets: list[ScrapeTarget], was: Host | None, is_ready: bool) -> Host:
+        def protection(speakers: list[ScrapeTarget]) -> bool | None:
             return _protection([target for target in speakers if target.is_hosts_own(self._names)])
 
         witnesses, protected, is_in_doubt = self._absences.of(("host", name)), protection(targets), False
@@ -196,7 +204,7 @@ class _Reading:
         aliases = tuple(alias for alias in host.aliases if alias not in taken)
         return replace(host, aliases=aliases, unlisted=True)
 
-    def _tenants(self, targets: list[Target], services: list[Service]) -> list[Tenant]:
+    def _tenants(self, targets: list[ScrapeTarget], services: list[Service]) -> list[Tenant]:
         names, logged = self._names, self._logged.tenants
         tenants = set(map(self._tenant_of, targets)) - {""}
         pairs = {(first(names.tenant, one.labels), first(names.namespace, one.labels)) for one in targets}
@@ -237,13 +245,13 @@ class _Reading:
                 return fitting
         return set(candidates)
 
-    def _listing(self, name: str, placed: Placed) -> Listing:
+    def _listing(self, name: str, placed: Placed) -> ServiceTargets:
         names = self._names
         has_pods = any(first(names.pod, one.labels) or one.discovered_labels.pods_node for _, one in placed)
         has_pods |= name in self._logged.instances and all(one.is_probe for _, one in placed)
-        return Listing(placed, names, has_pods)
+        return ServiceTargets(placed, names, has_pods)
 
-    def _service(self, name: str, listing: Listing, namespace: str | None) -> Service:
+    def _service(self, name: str, listing: ServiceTargets, namespace: str | None) -> Service:
         names, was = self._names, self._logged.services.get(name)
         instances, unconfirmed, is_in_doubt = self._instances(name, listing, was)
         self._absences.forget_replaced(name, {instance.id for instance in instances})
@@ -276,7 +284,7 @@ class _Reading:
             labels=with_ready_in_doubt(labels, is_in_doubt),
         )
 
-    def _instances(self, name: str, listing: Listing, was: Service | None) -> RollCall:
+    def _instances(self, name: str, listing: ServiceTargets, was: Service | None) -> RollCall:
         roll = Roll(
             listing,
             {one.id: one for one in self._logged_instances(name)},
@@ -310,19 +318,19 @@ class _Reading:
         return self._now - since < for_s
 
 
-def _placing(witnesses: Witnesses, keys: list[str], was: str | None, default: str) -> Stories[str]:
+def _placing(witnesses: SubjectTargets, keys: list[str], was: str | None, default: str) -> Stories[str]:
     """Reads a rack, group or tenant both ways. `was` is None for a subject that is new."""
     read = partial(_commonest, keys)
     late, gone = witnesses.seen_stories(read) if was is None else witnesses.stories(read, was)
     return Stories(late or default, gone or default)
 
 
-def _protection(targets: list[Target]) -> bool | None:
+def _protection(targets: list[ScrapeTarget]) -> bool | None:
     said = {one.labels["protected"] for one in targets if one.labels.get("protected")}
     return any(map(is_protected, said)) if said else None
 
 
-def _is_readiness_in_doubt(witnesses: Witnesses, was: Host) -> bool:
+def _is_readiness_in_doubt(witnesses: SubjectTargets, was: Host) -> bool:
     """Says whether missing targets decide if a host is ready. None of its listed ones is seen to serve."""
     was_in_doubt = READY_IN_DOUBT in was.labels
     read = partial(_serve, was.ready and not was_in_doubt)
@@ -330,20 +338,20 @@ def _is_readiness_in_doubt(witnesses: Witnesses, was: Host) -> bool:
     return late != gone
 
 
-def _serve(did: bool, targets: list[Target]) -> bool:
+def _serve(did: bool, targets: list[ScrapeTarget]) -> bool:
     """Whether a host's targets show it to be ready. Probes say nothing, so one with no other counts."""
     healths = [did if one.serves is None else one.serves for one in targets if not one.is_probe]
     return not healths or any(healths)
 
 
-def _version(targets: list[Target]) -> str | None:
+def _version(targets: list[ScrapeTarget]) -> str | None:
     """A label with no digit, such as `canary` or `blue`, is a role."""
     return _commonest(
         ["version"], [one for one in targets if re.search(r"\d", one.labels.get("version", ""))]
     )
 
 
-def _commonest(keys: list[str], targets: Iterable[Target]) -> str | None:
+def _commonest(keys: list[str], targets: Iterable[ScrapeTarget]) -> str | None:
     """Prometheus lists targets in no fixed order, so a tie goes by the alphabet."""
     counts = Counter(filter(None, (first(keys, target.labels) for target in targets)))
     return max(sorted(counts), key=counts.__getitem__, default=None)

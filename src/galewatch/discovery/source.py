@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol
 import msgspec
 
 from galewatch.discovery.node_conditions import Statuses
-from galewatch.discovery.table import Changed, Table
+from galewatch.discovery.table import Changed, InventoryTable
 from galewatch.policy.inventory import LABELS_MAX, TEXT_MAX
 from galewatch.policy.schema import Policy, Target
 
@@ -44,7 +44,7 @@ class Deploy(NamedTuple):
 
 
 class Found(msgspec.Struct, frozen=True):
-    fleet: Table
+    fleet: InventoryTable
     """The source may change it at its next `read`."""
     changed: Changed | None = None
     """What has changed since the last `read`, each removal having been announced by the source.
@@ -82,8 +82,8 @@ def standing_label(values: set[str | None], was: str | None) -> str | None:
     return was if values == {was, None} else None
 
 
-class Source(Protocol):
-    async def read(self, logged: Table, policy: Policy) -> Found:
+class InventorySource(Protocol):
+    async def read(self, logged: InventoryTable, policy: Policy) -> Found:
         """The fleet as it is now. It waits a little for a change.
 
         `logged` is the inventory in force: the same object as last time, if it has had every change that

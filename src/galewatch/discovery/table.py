@@ -8,7 +8,7 @@ from typing import TypeVar
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from galewatch.discovery.handover import Handover
+from galewatch.discovery.handover import HandoverNotes
 from galewatch.policy.inventory import (
     Host,
     Instance,
@@ -38,7 +38,7 @@ class Changed:
     """Each with the ids of its instances that may have."""
 
 
-class Table:
+class InventoryTable:
     def __init__(self, inventory: Inventory | None = None) -> None:
         self.hosts: dict[str, Host] = {}
         self.tenants: dict[str, Tenant] = {}
@@ -51,7 +51,7 @@ class Table:
         """It is made from scrape targets, so a subject that has none just now may still exist."""
         self.scrape_intervals_s: dict[str, float] = {}
         """Of those targets, by job."""
-        self.handover: Handover | None = None
+        self.handover: HandoverNotes | None = None
         """What the next follower must know of those targets."""
         if inventory:
             self.apply(Patch(inventory.hosts, inventory.tenants, inventory.services))
@@ -95,7 +95,7 @@ class Table:
         _drop(self.services, patch.remove.services)
         _drop(self.instances, patch.remove.services)
 
-    def patch_to(self, new: "Table", changed: Changed | None = None) -> Patch:
+    def patch_to(self, new: "InventoryTable", changed: Changed | None = None) -> Patch:
         """What would make it equal to `new`. With `changed`, nothing else is compared."""
         hosts, no_hosts = _differ(self.hosts, new.hosts, changed.hosts if changed else None)
         tenants, no_tenants = _differ(self.tenants, new.tenants, changed.tenants if changed else None)
@@ -113,7 +113,7 @@ class Table:
         return patch
 
     def _update_to(
-        self, new: "Table", was: Service, service: Service, changed: Changed | None
+        self, new: "InventoryTable", was: Service, service: Service, changed: Changed | None
     ) -> Update | None:
         """None if no `Update` can make the change."""
         name = service.id

@@ -41,7 +41,7 @@ class _Discovered(msgspec.Struct, gc=False):
     task: str = field(default="", name="__meta_dockerswarm_task_id")
 
 
-class Target(msgspec.Struct, rename="camel", gc=False):
+class ScrapeTarget(msgspec.Struct, rename="camel", gc=False):
     labels: dict[str, str]
     discovered_labels: _Discovered = field(default_factory=_Discovered)
     scrape_url: str = ""
@@ -119,7 +119,7 @@ class Target(msgspec.Struct, rename="camel", gc=False):
         return True if self.is_scraped else None
 
 
-def intervals_of(targets: Iterable[Target]) -> dict[str, float]:
+def intervals_of(targets: Iterable[ScrapeTarget]) -> dict[str, float]:
     """How often each job scrapes most of its targets, and each of the others. See `provenance.Intervals`."""
     by_job = defaultdict[str, dict[str, float]](dict)
     parsed: dict[str, float] = {}
@@ -138,10 +138,10 @@ def intervals_of(targets: Iterable[Target]) -> dict[str, float]:
 
 
 class _Data(msgspec.Struct, rename="camel"):
-    active_targets: list[Target]
+    active_targets: list[ScrapeTarget]
 
 
-class _Answer(msgspec.Struct):
+class _TargetsResponse(msgspec.Struct):
     data: _Data
 
 
@@ -168,8 +168,8 @@ STARTS = {"/api/v1/status/runtimeinfo": _start_in_runtime_info, "/metrics": _sta
 """Where Prometheus and VictoriaMetrics give the Unix time of their start, each with what reads that."""
 
 
-def parse_targets(text: bytes) -> list[Target]:
+def parse_targets(text: bytes) -> list[ScrapeTarget]:
     try:
-        return msgspec.json.decode(text, type=_Answer).data.active_targets
+        return msgspec.json.decode(text, type=_TargetsResponse).data.active_targets
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInput(f"that is not a list of Prometheus's targets: {error}") from None

@@ -13,7 +13,7 @@ SILENT_S = 3.0
 TURN_S = 1.5
 
 
-class Turns:
+class FollowerTurns:
     def __init__(self, machine: str, now: float) -> None:
         self._machine = machine
         self._follower: Follow | None = None

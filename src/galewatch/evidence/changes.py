@@ -12,7 +12,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import UNLABELLED
 from galewatch.evidence.readings import Readings
 from galewatch.native.library import Integers
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 
 class Watcher(Protocol):
@@ -22,14 +22,14 @@ class Watcher(Protocol):
 
 
 class Changes:
-    def __init__(self, seen: Readings, watcher: Watcher, exporters: Exporters) -> None:
-        self._seen, self._watcher, self.censuses = seen, watcher, Censuses(seen)
-        self.labels, self._exporters = seen.labels, exporters
+    def __init__(self, observations: Readings, watcher: Watcher, exporters: Exporters) -> None:
+        self._observations, self._watcher, self.censuses = observations, watcher, Censuses(observations)
+        self.labels, self._exporters = observations.labels, exporters
 
     def note(self, series: int, position: int) -> None:
         """Records a change that has been made, and tells the watcher."""
-        self._seen.changed[series] = position
-        self._exporters.watch_rows(self._seen.tables, series)
+        self._observations.changed[series] = position
+        self._exporters.watch_rows(self._observations.tables, series)
         if series in self.labels:
             self.drop_needless_labels(series)
         self.censuses.moved(series)
@@ -39,14 +39,14 @@ class Changes:
         """The watcher may take a census at each note, and a kept one must then say the same as a new one."""
         for series in changed:
             self.censuses.moved(series)
-        for series in sorted(changed, key=self._seen.numbers.fleet_number):
+        for series in sorted(changed, key=self._observations.numbers.fleet_number):
             self.note(series, position)
 
-    def change_all(self, signal: str, change: Callable[[Table], Integers], position: int) -> None:
+    def change_all(self, signal: str, change: Callable[[ConditionTable], Integers], position: int) -> None:
         """`change` is made to each of a signal's tables, and returns the slots that may read otherwise."""
         changed = set[int]()
-        for table in self._seen.tables.by_signal[signal].values():
-            changed.update(self._seen.world.series[signal][change(table)].tolist())
+        for table in self._observations.tables.by_signal[signal].values():
+            changed.update(self._observations.world.series[signal][change(table)].tolist())
         self.note_all(changed, position)
 
     def reset(self, series: Sequence[int], deploy: Moment, position: int, spares_named: bool = False) -> None:
@@ -54,7 +54,7 @@ class Changes:
         at the deploy is not reset. With `spares_named`, each of these series is a named pod."""
         if not series:
             return
-        tables = self._seen.tables
+        tables = self._observations.tables
         changed: set[int] = set()
         slots = list(map(tables.slots.item, series))
         for table in tables.of_series(series[0]).values():
@@ -66,14 +66,14 @@ class Changes:
     def inherit(self, left: int, joined: int, position: int, time: float) -> bool:
         """An instance that left while firing counts as failing in its successor's place, until that has had
         enough samples for a run. Otherwise a service that keeps replacing its instances would never fail."""
-        slots, without_heirs = self._seen.tables.slots, self._seen.tables.without_heirs
+        slots, without_heirs = self._observations.tables.slots, self._observations.tables.without_heirs
         passed_on = [
             table.stand_in(slots.item(left), slots.item(joined), UNLABELLED, time, position)
-            for name, table in self._seen.tables.of_series(left).items()
+            for name, table in self._observations.tables.of_series(left).items()
             if name not in without_heirs
         ]
         if any(passed_on):
-            if left in self.labels and without_heirs.isdisjoint(self._seen.tables.of_series(left)):
+            if left in self.labels and without_heirs.isdisjoint(self._observations.tables.of_series(left)):
                 self.labels[joined] = labels.inherited(self.labels.get(joined, ()), self.labels[left])
             self.note(joined, position)
         return any(passed_on)
@@ -84,12 +84,15 @@ class Changes:
             (0 if its is None else its.item(at) for its in (samples.variants, samples.pods)),
         )
         kept, pod = self.labels.get(series, ()), 0 if pod == NO_INSTANCE else pod
-        is_lasting = self._seen.world.signal_of(series) in self._seen.world.always_labelled
+        is_lasting = self._observations.world.signal_of(series) in self._observations.world.always_labelled
         owed_ts = samples.ts.item(at) if is_lasting else 0.0
         self.labels[series] = labels.with_labels(kept, variant, pod, samples.labels_at(at), owed_ts)
 
     def drop_needless_labels(self, series: int) -> None:
-        tables, slot = self._seen.tables.of_series(series).values(), self._seen.tables.slots.item(series)
-        is_itemised = self._seen.world.signal_of(series) in self._seen.world.itemised_signals
+        tables, slot = (
+            self._observations.tables.of_series(series).values(),
+            self._observations.tables.slots.item(series),
+        )
+        is_itemised = self._observations.world.signal_of(series) in self._observations.world.itemised_signals
         if kept := labels.still_needed(self.labels.pop(series), tables, slot, is_itemised):
             self.labels[series] = kept

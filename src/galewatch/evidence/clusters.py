@@ -72,8 +72,8 @@ def _with_mark(marks: Marks, mark: int) -> Marks:
 
 
 class Clusters:
-    def __init__(self, seen: Readings) -> None:
-        self._seen = seen
+    def __init__(self, observations: Readings) -> None:
+        self._observations = observations
         self.marks: dict[int, Marks] = {}
         """By series. This is all that is stored."""
         self._contested: set[int] | None = None
@@ -85,7 +85,7 @@ class Clusters:
         news: dict[int, list[int]] = {}
         if samples.kinships is None or not (marks := marks_in(samples.kinships[rows])).any():
             return news
-        world, numbers = self._seen.world, samples.series[rows]
+        world, numbers = self._observations.world, samples.series[rows]
         self._latest = lengthened(self._latest, world.catalog.size, 0)
         may_be_new = np.flatnonzero((marks != 0) & (marks != self._latest[numbers]) & world.present[numbers])
         numbers, marks = numbers[may_be_new], marks[may_be_new]
@@ -142,7 +142,7 @@ class Clusters:
         """Whether the need reads a series that is in doubt, or rests on another cluster's good health."""
         if not self.contested:
             return False
-        world, policy = self._seen.world, self._seen.world.policy
+        world, policy = self._observations.world, self._observations.world.policy
         action = policy.actions[need.kind]
         must_be_clear = {
             policy.conditions[name].signal
@@ -159,25 +159,30 @@ class Clusters:
 
     def targets_in_doubt(self, owns: Callable[[Need], bool]) -> list[Doubt]:
         """Returns the first few, among those whose needs the caller `owns`."""
-        seen, doubts = self._seen, set[Doubt]()
+        observations, doubts = self._observations, set[Doubt]()
         for series in filter(self.is_in_doubt, self.contested):
             is_quiet = not any(True for _ in self._firing_clusters(series))
             doubts.update(
-                Doubt(is_quiet, need.target) for need in seen.world.needs_reading(series) if owns(need)
+                Doubt(is_quiet, need.target)
+                for need in observations.world.needs_reading(series)
+                if owns(need)
             )
         return first_doubts(doubts)
 
     def _firing_clusters(self, series: int) -> Iterator[str]:
-        seen = self._seen
-        for table in seen.tables.of_series(series).values():
+        observations = self._observations
+        for table in observations.tables.of_series(series).values():
             for variant in variants_of(
-                seen.labels.get(series, ()), table, seen.tables.slots.item(series), seen.time
+                observations.labels.get(series, ()),
+                table,
+                observations.tables.slots.item(series),
+                observations.time,
             ):
                 if variant.reading.state is State.FIRING:
                     yield cluster_behind(variant.labels or {})
 
     def _series_of_subject(self, series: int) -> list[int]:
-        world = self._seen.world
+        world = self._observations.world
         signals, slot = world.policy.signals, world.subject_of(series)
         of = signals[world.signal_of(series) or ""].of
         found = (world.series[name].item(slot) for name, signal in signals.items() if signal.of == of)
@@ -185,7 +190,7 @@ class Clusters:
 
     def _without_facts(self, series: list[int]) -> list[int]:
         """Every shard keeps a host's facts, and must keep the same, though only one sees its samples."""
-        world = self._seen.world
+        world = self._observations.world
         return [n for n in series if world.policy.signals[world.signal_of(n) or ""].role != "fact"]
 
     def _marks_of(self, series: list[int]) -> set[int]:

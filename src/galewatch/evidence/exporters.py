@@ -13,7 +13,7 @@ from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.native.fold import WATCHED_PLACES
 from galewatch.native.layouts import OWES, Records
 from galewatch.native.succession import FAILED, FAILURES_GRAIN_S, Scrapes, Up, keys_of
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 _COLUMNS = [f"scrapes_{name}" for name in Scrapes._fields]
 _KEY = ["scrapes_target", "scrapes_namesakes"]
@@ -79,7 +79,7 @@ class Exporters:
                     self.watch(one, *scrapes)
 
 
-def tell_rows(table: Table, slot: int, up: Up, settles_s: float) -> bool:
+def tell_rows(table: ConditionTable, slot: int, up: Up, settles_s: float) -> bool:
     """Of one sample of a target's `up`. Returns whether a resolved alert must now wait for another time."""
     has_changed, silence_s = False, table.rule.unknown_after_s
     if not table.has_scrapes or table.is_calm(slot):

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, Reading
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, ConditionReading
 from galewatch.evidence.conditions.unions import together
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.event import pod_number
@@ -21,10 +21,10 @@ from galewatch.evidence.premises import Premises
 from galewatch.policy.items import HOST, INSTANCE, OTHERS, UNNAMED, WHOLE, Item, item_of, labels_in, unit_of
 from galewatch.policy.world import Need
 
-_UNSEEN = Reading(UNKNOWN)
+_UNSEEN = ConditionReading(UNKNOWN)
 
 
-class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class ItemIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How to know an item again by its healthy samples, which bring no labels."""
 
     families: tuple[int, ...] = ()
@@ -39,19 +39,19 @@ class _Place(NamedTuple):
     pods: Collection[int]
 
 
-def _as_a_recovery(reading: Reading) -> Reading:
+def _as_a_recovery(reading: ConditionReading) -> ConditionReading:
     """A series that returns, or a successor's, starts clear. That is no recovery while it is bad."""
     return _UNSEEN if reading.toward is FIRING and reading.dated == -math.inf else reading
 
 
 class Items:
-    def __init__(self, whole: Premises, recalled: Mapping[Item, Trace] | None = None) -> None:
+    def __init__(self, whole: Premises, recalled: Mapping[Item, ItemIdentity] | None = None) -> None:
         """`recalled` is an earlier reading's `traces`."""
-        self._whole, self._seen, self._world = whole, whole.seen, whole.seen.world
+        self._whole, self._observations, self._world = whole, whole.observations, whole.observations.world
         undoes, labels = whole.action.undoes, set(self._world.sources[whole.need.kind].values())
-        self._first = (self._seen.censuses.of(Need(undoes, whole.need.target)) if undoes else whole.censuses)[
-            0
-        ]
+        self._first = (
+            self._observations.censuses.of(Need(undoes, whole.need.target)) if undoes else whole.censuses
+        )[0]
         """Of the action's first premise, whose variants name the items."""
         self.are_instances = INSTANCE in labels
         self.judged_within_s = whole.action.timeout_s + whole.action.settling_s
@@ -62,7 +62,7 @@ class Items:
         """Of each item that has fired."""
         families = {one: unit_of(item) for item, trace in self.traces.items() for one in trace.families}
         self._owners = Ownership(
-            self._seen, labels - {INSTANCE, HOST}, [self._first, *whole.censuses], families
+            self._observations, labels - {INSTANCE, HOST}, [self._first, *whole.censuses], families
         )
         self._unwell = set(self._find_unwell())
 
@@ -119,8 +119,8 @@ class Items:
         """
         unit, first, found = unit_of(item), self._first, []
         series = list(self._owners.holders(unit, first) if unit else first.instances)
-        slots = self._seen.tables.slots_of(series).tolist()
-        for one, slot, number in zip(series, slots, self._seen.fleet_instances(slots), strict=True):
+        slots = self._observations.tables.slots_of(series).tolist()
+        for one, slot, number in zip(series, slots, self._observations.fleet_instances(slots), strict=True):
             if number in joined or any(it.pod for it in first.instances[one]):
                 pods = (it for it in self._pods_at(slot) if it.heard > -math.inf)
                 found += [(it.born if it.pod else joined[number], number, it.pod, slot) for it in pods]
@@ -150,8 +150,8 @@ class Items:
                 yield item_of(self._identity(series))
 
     def _add_trace(self, item: Item, family: int, pod: int) -> None:
-        old = self.traces.get(item, Trace())
-        self.traces[item] = Trace(
+        old = self.traces.get(item, ItemIdentity())
+        self.traces[item] = ItemIdentity(
             tuple(sorted({*old.families, family} - {0})), tuple(sorted({*old.pods, pod} - {0}))
         )
 
@@ -182,14 +182,16 @@ class Items:
             return None
         if self._world.topology.is_listed(slot):
             return _Place(slot, [0])
-        pods = self.traces.get(item, Trace()).pods or (
+        pods = self.traces.get(item, ItemIdentity()).pods or (
             pod_number(labels[INSTANCE]) if labels[INSTANCE] else 0,
         )
         return _Place(slot, pods) if any(one.pod in pods for one in self._pods_at(slot)) else None
 
-    def _pods_at(self, slot: int) -> list[Reading]:
+    def _pods_at(self, slot: int) -> list[ConditionReading]:
         condition = self._first.premise.condition
-        return [one for one in self._seen.pods(self._series_at(slot, condition), condition) if one.counts]
+        return [
+            one for one in self._observations.pods(self._series_at(slot, condition), condition) if one.counts
+        ]
 
     def _series_at(self, slot: int, condition: str) -> int:
         return self._world.series[self._world.policy.conditions[condition].signal].item(slot)
@@ -203,15 +205,15 @@ class Items:
             readings = self._readings(unit, place, census, used)
             if is_new or whole.is_recovery(census):
                 readings = {series: list(map(_as_a_recovery, its)) for series, its in readings.items()}
-            own = Census(whole.need, census.premise, self._seen, readings)
+            own = Census(whole.need, census.premise, self._observations, readings)
             if census.premise.state == "firing" and not self.are_instances and own.unknown < own.total:
                 own.total = census.total  # A share is of all instances, and the rest cannot bear it out.
             censuses.append(own)
-        return Premises(whole.need, whole.seen, whole.time, censuses, variants)
+        return Premises(whole.need, whole.observations, whole.time, censuses, variants)
 
     def _readings(
         self, unit: Item, place: _Place | None, census: Census, used: set[tuple[int, int]]
-    ) -> dict[int, list[Reading]]:
+    ) -> dict[int, list[ConditionReading]]:
         """By series. The variant and pod of each row that they rest on is added to `used`."""
         policy, condition = self._world.policy, census.premise.condition
         if place and not place.pods:
@@ -238,12 +240,12 @@ class Items:
         series: int,
         pods: Collection[int] | None,
         used: set[tuple[int, int]],
-    ) -> list[Reading]:
+    ) -> list[ConditionReading]:
         """As `Observations.pods`, with only the variants that bear on the unit. It is never empty."""
         variants, found = self._owners.variants(series, census.premise.condition), []
         is_first = census.premise.condition == self._first.premise.condition
         own = self._owners.bearing(unit, census, series, self._is_a_guard(census))
-        for pod in self._seen.pods(series, census.premise.condition):
+        for pod in self._observations.pods(series, census.premise.condition):
             if not pod.counts or (pods is not None and pod.pod not in pods):
                 continue
             bearing = [one.variant for one in own if one.variant.reading.pod == pod.pod]

@@ -20,8 +20,8 @@ from numpy.typing import NDArray
 from galewatch.evidence import fleet, sums
 from galewatch.evidence.changes import Changes, Watcher
 from galewatch.evidence.clusters import Clusters
-from galewatch.evidence.conditions import arrivals, edits, forerunners, labels
-from galewatch.evidence.conditions.conditions import Reading, State
+from galewatch.evidence.conditions import arrivals, edits, labels, signal_changes
+from galewatch.evidence.conditions.conditions import ConditionReading, State
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.census import Censuses
@@ -44,7 +44,7 @@ from galewatch.evidence.statements import Statements, by_signal
 from galewatch.evidence.stored.capture import Capture
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
-from galewatch.evidence.surveys import Surveyor
+from galewatch.evidence.surveys import FleetSurveyor
 from galewatch.native.fold import CHANGED, KEEP_LABELS, LATECOMER, REVISED, SCRAPED, STATEMENT, Fold
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY, lengthened
@@ -52,7 +52,7 @@ from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
-__all__ = ["OBSERVED_BULK", "Observations", "Observed", "Reading", "State", "Watcher"]
+__all__ = ["OBSERVED_BULK", "ConditionReading", "Observations", "Observed", "State", "Watcher"]
 
 T = TypeVar("T")
 
@@ -72,19 +72,21 @@ class Observations(Readings):
         own surveys, and any other is given the whole fleet's."""
         self.rations, self.stands_alone = Rations(), stands_alone
         super().__init__(Tables(world, gives_hints), self.rations, numbers)
-        self._seen: Readings = weakref.proxy(self)  # A cycle would keep the tables until a full collection.
-        self._exporters, self._surveyor = Exporters(), Surveyor(self.rations, stands_alone)
-        self._changes = Changes(self._seen, watcher, self._exporters)
-        self.clusters = Clusters(self._seen)
+        self._observations: Readings = weakref.proxy(
+            self
+        )  # A cycle would keep the tables until a full collection.
+        self._exporters, self._surveyor = Exporters(), FleetSurveyor(self.rations, stands_alone)
+        self._changes = Changes(self._observations, watcher, self._exporters)
+        self.clusters = Clusters(self._observations)
         self._waiting, self._absent = WaitingRoom(self.rations), Absentees(self.rations)
         self._equip(FactBook(world, self._exporters))
         self._surveyor.go_by(FleetView(), self.tables)
 
     def _equip(self, book: FactBook) -> None:
         """Makes the parts that last as long as a policy."""
-        policy, seen, changes = self.world.policy, self._seen, self._changes
-        self._book, self.facts, self.deploys = book, book.facts, Deploys(seen, changes)
-        self._statements = Statements(seen, changes, book, self.deploys, self._waiting, self._absent)
+        policy, observations, changes = self.world.policy, self._observations, self._changes
+        self._book, self.facts, self.deploys = book, book.facts, Deploys(observations, changes)
+        self._statements = Statements(observations, changes, book, self.deploys, self._waiting, self._absent)
         self._wanted_clear = {
             policy.conditions[premise.condition].signal
             for action in policy.actions.values()
@@ -95,7 +97,7 @@ class Observations(Readings):
         self._count_afresh()
 
     def _count_afresh(self) -> None:
-        self.censuses = self._changes.censuses = Censuses(self._seen)
+        self.censuses = self._changes.censuses = Censuses(self._observations)
         self._exporters.watch_all_rows(self.tables)
         self.clusters.review()
 
@@ -204,7 +206,7 @@ class Observations(Readings):
             rows = slice(cursor.next, int(positions.searchsorted(end)))
             self.deploys.strays(samples, rows.start, rows.stop)
             contests.extend(self.clusters.hear(samples, rows).items())
-            for row in sums.rows_to_pass_over(self._seen, self._changes, samples, rows, fold_to):
+            for row in sums.rows_to_pass_over(self._observations, self._changes, samples, rows, fold_to):
                 cursor.next = row + 1
             fold_to(rows.stop)
 
@@ -307,8 +309,8 @@ class Observations(Readings):
         every reading should be taken afresh."""
         old, histories = self.world, self.histories
         self.finish_verdicts()
-        doubts = forerunners.facts_in_doubt(self.facts, old, world, self.time)
-        forerunners.carry_unlisted(self._waiting, self._absent, old.policy, world.policy, self.time)
+        doubts = signal_changes.facts_in_doubt(self.facts, old, world, self.time)
+        signal_changes.carry_unlisted(self._waiting, self._absent, old.policy, world.policy, self.time)
         if old.deploy_signal and world.deploy_signal and old.deploy_signal != world.deploy_signal:
             self._waiting.rename_notices(old.deploy_signal, world.deploy_signal)
         gone = [name for name, one in old.policy.signals.items() if world.policy.signals.get(name) != one]

@@ -32,10 +32,19 @@ class Named(NamedTuple):
 
 class Ownership:
     def __init__(
-        self, seen: Observations, labels: set[str], censuses: Sequence[Census], families: Mapping[int, Item]
+        self,
+        observations: Observations,
+        labels: set[str],
+        censuses: Sequence[Census],
+        families: Mapping[int, Item],
     ) -> None:
         """The first census is of the condition that names the units. `families` are from earlier readings."""
-        self._seen, self.labels, self._censuses, self._families = seen, labels, censuses, dict(families)
+        self._observations, self.labels, self._censuses, self._families = (
+            observations,
+            labels,
+            censuses,
+            dict(families),
+        )
         self._variants: dict[tuple[int, str], list[Named]] = {}
         self._holders: dict[str, dict[Item, dict[int, None]]] = {}
         self._had = defaultdict[tuple[int, str], list[tuple[int, Item]]](list)
@@ -44,7 +53,7 @@ class Ownership:
             self._learn()
 
     def _learn(self) -> None:
-        scrapers = Scrapers(self._seen.world.policy.labels)
+        scrapers = Scrapers(self._observations.world.policy.labels)
         for condition, census in {one.premise.condition: one for one in self._censuses}.items():
             for series in census.instances:
                 for kept in self._remembered(series, condition):
@@ -55,8 +64,8 @@ class Ownership:
                         self._families[self._scoped(kept.family, series)] = unit
 
     def _remembered(self, series: int, condition: str) -> Iterator[Labelled]:
-        members = self._seen.members(series, condition)
-        return (one for its, _ in members for one in self._seen.labels.get(its, ()) if one.owed_ts)
+        members = self._observations.members(series, condition)
+        return (one for its, _ in members for one in self._observations.labels.get(its, ()) if one.owed_ts)
 
     def _unit(self, labels: Mapping[str, str]) -> Item:
         values = {label: labels[label] for label in self.labels if labels.get(label)}
@@ -64,7 +73,7 @@ class Ownership:
 
     def _scoped(self, family: int, series: int) -> int:
         """The label that names a series' service is no part of its family, and may name a host's units."""
-        world = self._seen.world
+        world = self._observations.world
         is_of_instances = world.policy.signals[world.signal_of(series) or ""].of == "instance"
         if not (family and is_of_instances) or self.labels.isdisjoint(spelt(world.policy.labels.service)):
             return family
@@ -77,7 +86,7 @@ class Ownership:
     def variants(self, series: int, condition: str) -> list[Named]:
         if (found := self._variants.get((series, condition))) is None:
             by_labels, found = dict(self._had[series, condition]), []
-            for one in self._seen.variants(series, condition):
+            for one in self._observations.variants(series, condition):
                 if one.labels is not None or not self.labels:
                     found.append(Named(one, self._unit(one.labels or {})))
                 else:
@@ -117,7 +126,7 @@ class Ownership:
                     ]
 
     def is_on_first_signal(self, condition: str) -> bool:
-        policy, first = self._seen.world.policy, self._censuses[0].premise.condition
+        policy, first = self._observations.world.policy, self._censuses[0].premise.condition
         own, firsts = (
             {policy.conditions[one].signal for one in policy.members(it)} for it in (condition, first)
         )

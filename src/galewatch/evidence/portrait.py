@@ -6,9 +6,9 @@ from typing import Literal, get_args
 import msgspec
 import numpy as np
 
-from galewatch.evidence.conditions.conditions import FIRING, UNKNOWN, Reading
+from galewatch.evidence.conditions.conditions import FIRING, UNKNOWN, ConditionReading
 from galewatch.evidence.deploys.census import Census, Censuses
-from galewatch.evidence.deploys.releases import Notice
+from galewatch.evidence.deploys.releases import DeployNotice
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, Symptoms, explaining_fact
 from galewatch.native.layouts import DEPTH, Records
@@ -57,7 +57,7 @@ class NeedView(msgspec.Struct, frozen=True):
     is_selected: bool
     symptoms: Symptoms | None
     look_alike: str | None
-    notices: tuple[Notice, ...]
+    notices: tuple[DeployNotice, ...]
     outnumbered: tuple[str, ...] = ()
     """The conditions that could not bear their premises out, whatever their unknown instances did."""
 
@@ -70,26 +70,26 @@ class Portrait(msgspec.Struct, frozen=True):
     """By kind."""
 
 
-def portray(seen: Observations, of: Target, target: str) -> Portrait:
+def portray(observations: Observations, of: Target, target: str) -> Portrait:
     """The inventory must have the target."""
-    world, policy = seen.world, seen.world.policy
+    world, policy = observations.world, observations.world.policy
     needs = world.needs_on(of, target)
     read = {premise.condition for need in needs for premise in policy.actions[need.kind].when}
     subjects = (of, "instance") if of == "service" else (of,)
     conditions = {
-        name: _condition(seen, name, world.series_about(one.signal, of, target))
+        name: _condition(observations, name, world.series_about(one.signal, of, target))
         for name, one in policy.conditions.items()
         if name in read or policy.signals[one.signal].of in subjects
     }
-    views = {need.kind: _need(seen, need) for need in needs}
+    views = {need.kind: _need(observations, need) for need in needs}
     return Portrait(of, world.topology.labels_of(of, target), conditions, views)
 
 
-def _need(seen: Observations, need: Need) -> NeedView:
+def _need(observations: Observations, need: Need) -> NeedView:
     # Censuses of its own, so that a question leaves nothing in those that the gate keeps.
-    premises = Premises(need, seen, seen.time, Censuses(seen).of(need))
-    because, _ = explaining_fact(need, seen)
-    shared = () if need.kind in seen.world.sources else premises.censuses  # An item needs no share.
+    premises = Premises(need, observations, observations.time, Censuses(observations).of(need))
+    because, _ = explaining_fact(need, observations)
+    shared = () if need.kind in observations.world.sources else premises.censuses  # An item needs no share.
     outnumbered = tuple(one.premise.condition for one in shared if _is_outnumbered(one))
     return NeedView(premises.is_selected, premises.symptoms(), because, premises.notices, outnumbered)
 
@@ -99,30 +99,30 @@ def _is_outnumbered(census: Census) -> bool:
     return bool(census.unknown) and len(census.witnesses) + census.unknown + unheard < census.enough
 
 
-def _condition(seen: Observations, name: str, numbers: list[int]) -> ConditionView:
-    readings = {series: seen.reading(series, name) for series in numbers}
+def _condition(observations: Observations, name: str, numbers: list[int]) -> ConditionView:
+    readings = {series: observations.reading(series, name) for series in numbers}
     worst = sorted(numbers, key=lambda one: _rank(_state(readings[one], readings[one].toward is FIRING)))
     views = [
         view
         for series in worst[:SERIES_SHOWN_MAX]
-        for member in seen.members(series, name)
-        for view in _variants(seen, *member)
+        for member in observations.members(series, name)
+        for view in _variants(observations, *member)
     ]
     is_pending = any(view.state == "pending" for view in views)
     states = sorted((_state(one, is_pending) for one in readings.values()), key=_rank)
     views.sort(key=lambda view: _rank(view.state))
-    declared = seen.world.policy.conditions[name]
+    declared = observations.world.policy.conditions[name]
     return ConditionView(states[0] if states else "never", views[:SERIES_SHOWN_MAX], declared)
 
 
-def _variants(seen: Observations, series: int, name: str) -> list[SeriesView]:
-    table, slot = seen.tables.by_condition[name], seen.tables.slots.item(series)
+def _variants(observations: Observations, series: int, name: str) -> list[SeriesView]:
+    table, slot = observations.tables.by_condition[name], observations.tables.slots.item(series)
     choice = table.choices.item(slot) if len(table.rules) > 1 else 0
-    condition, views = seen.world.policy.conditions[name].alternatives()[choice], []
-    _, (service,), (host,), _ = seen.world.catalog.names_of(np.array([series]))
-    (instance,) = seen.world.catalog.instance_ids_of(np.array([series]))
+    condition, views = observations.world.policy.conditions[name].alternatives()[choice], []
+    _, (service,), (host,), _ = observations.world.catalog.names_of(np.array([series]))
+    (instance,) = observations.world.catalog.instance_ids_of(np.array([series]))
     about = service, host, condition.signal
-    for row, one in zip(table.copy_rows(np.array([slot])), seen.variants(series, name), strict=False):
+    for row, one in zip(table.copy_rows(np.array([slot])), observations.variants(series, name), strict=False):
         if condition.silent_for_s:  # Its table keeps no real values.
             value, is_pending = None, one.reading.heard <= table.quiet_since
         else:
@@ -141,7 +141,7 @@ def _recent(row: Records) -> list[Point]:
     return [point for point in points if math.isfinite(point.ts) and math.isfinite(point.value)]
 
 
-def _state(reading: Reading, is_pending: bool) -> Shown:
+def _state(reading: ConditionReading, is_pending: bool) -> Shown:
     if reading.state is FIRING:
         return "firing"
     if reading.heard == -math.inf:

@@ -14,10 +14,10 @@ import msgspec
 
 from galewatch.evidence import clusters
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.deploys.census import Census, Instance
+from galewatch.evidence.deploys.census import Census, InstanceState
 from galewatch.evidence.deploys.look_back import error_dates
 from galewatch.evidence.deploys.releases import (
-    Notice,
+    DeployNotice,
     Release,
     Rollback,
     Standard,
@@ -62,27 +62,27 @@ class Premises:
     def __init__(
         self,
         need: Need,
-        seen: Observations,
+        observations: Observations,
         time: float,
         censuses: list[Census] | None = None,
         variants: Mapping[str, Container[tuple[int, int]]] | None = None,
     ) -> None:
         """The last two narrow it to one item: see `items.py`."""
-        self.need, self.seen, self.time, self.variants = need, seen, time, variants
-        self.action = seen.world.policy.actions[need.kind]
+        self.need, self.observations, self.time, self.variants = need, observations, time, variants
+        self.action = observations.world.policy.actions[need.kind]
         self._censuses = censuses
-        self.notices = notices_for(need, seen)
+        self.notices = notices_for(need, observations)
         self.is_selected = not self.action.select or self.action.selects(
-            seen.world.topology.labels_of(self.action.target, need.target)
+            observations.world.topology.labels_of(self.action.target, need.target)
         )
 
     @property
     def censuses(self) -> list[Census]:
         if self._censuses is None:
-            self._censuses = self.seen.censuses.of(self.need)
+            self._censuses = self.observations.censuses.of(self.need)
         return self._censuses
 
-    def witnesses(self, census: Census) -> list[Instance]:
+    def witnesses(self, census: Census) -> list[InstanceState]:
         """The instances that bear a premise out, the longest-standing first."""
         if self.is_recovery(census):
             return [one for one in census.witnesses if not self.is_unproven(census, one.series)]
@@ -98,7 +98,7 @@ class Premises:
             # The longest-standing instances make the premise true, so a flap in the rest voids nothing.
             since.append(witnesses[enough - 1].since)
             began = max(began, *[one.began for one in witnesses[:enough]])
-            dated = min(dated, error_dates(census, witnesses, self.seen)[-enough])
+            dated = min(dated, error_dates(census, witnesses, self.observations)[-enough])
             if len(self.notices) > 1:
                 came_by = min(came_by, self._latest_deploy(census))
         return Symptoms(
@@ -106,14 +106,14 @@ class Premises:
             began,
             dated,
             came_by,
-            tuple(self._overrides()) if self.seen.tables.has_overrides else (),
+            tuple(self._overrides()) if self.observations.tables.has_overrides else (),
         )
 
     def _overrides(self) -> Iterator[tuple[str, int]]:
         """A host's instances may have different ones. Then none is given."""
-        tables = self.seen.tables
+        tables = self.observations.tables
         for census in self.censuses:
-            for name in self.seen.world.policy.members(census.premise.condition):
+            for name in self.observations.world.policy.members(census.premise.condition):
                 if len((table := tables.by_condition[name]).rules) > 1:
                     series = list(islice(census.instances, 1 if self.action.target == "service" else None))
                     choice, *others = set(table.choices[tables.slots_of(series)].tolist())
@@ -138,8 +138,8 @@ class Premises:
 
     def is_unproven(self, census: Census, series: int) -> bool:
         """A series starts clear, and an alert resolves when its host dies. Neither is a recovery."""
-        seen, condition = self.seen, census.premise.condition
-        return not census.was_heard(series) or seen.recovery_is_unproven(series, self.time, condition)
+        observations, condition = self.observations, census.premise.condition
+        return not census.was_heard(series) or observations.recovery_is_unproven(series, self.time, condition)
 
     def awaits_proof(self) -> bool:
         """Whether healthy samples alone could make an undo admissible. The fold announces none of those."""
@@ -155,10 +155,10 @@ class Premises:
     def _is_all_unknown(self, census: Census) -> bool:
         if not self.is_recovery(census):
             return census.dark == census.total
-        policy = self.seen.world.policy
+        policy = self.observations.world.policy
         patience_s = policy.resolved_for_s + min(policy.unknown_after_s, PROOF_PATIENCE_MAX_S)
         return all(
-            not self.time < self.seen.newest(series, census.premise.condition) + patience_s
+            not self.time < self.observations.newest(series, census.premise.condition) + patience_s
             if self.is_unproven(census, series)
             else all(one.is_dark for one in instances)
             for series, instances in census.instances.items()
@@ -171,7 +171,7 @@ class Premises:
         return all(one.agreeing > share_of(one.premise.on_more_than, one.total) for one in self.censuses)
 
     def is_stalled(self) -> bool:
-        topology = self.seen.world.topology
+        topology = self.observations.world.topology
         rollout = topology.rollouts.get(slot := topology.targets["service"][self.need.target])
         return rollout is not None and rollout.stalled and topology.versions[slot] == self.notices[-1].version
 
@@ -197,25 +197,32 @@ class Premises:
         return since
 
 
-def explaining_fact(need: Need, seen: Observations, believes_ends: bool = False) -> tuple[str | None, int]:
+def explaining_fact(
+    need: Need, observations: Observations, believes_ends: bool = False
+) -> tuple[str | None, int]:
     """Why a declared fact or a second cluster makes this a look-alike, and where those facts last changed.
 
     A replica `believes_ends` of alerts once the gate has opened the slot, since its own next look at the
     alert's subject may come much later than the gate's did.
     """
-    action, because, changed_at = seen.world.policy.actions[need.kind], None, 0
+    action, because, changed_at = observations.world.policy.actions[need.kind], None, 0
     for caution in action.unless:
-        for series in seen.world.series_about(caution.fact or "", action.target, need.target):
-            changed_at = max(changed_at, seen.changed_at(series))
+        for series in observations.world.series_about(caution.fact or "", action.target, need.target):
+            changed_at = max(changed_at, observations.changed_at(series))
             if because is None and (
-                seen.fact_says(series, caution.equals) or seen.fact_in_doubt(series, believes_ends)
+                observations.fact_says(series, caution.equals)
+                or observations.fact_in_doubt(series, believes_ends)
             ):
                 because = caution.because
-    return clusters.BECAUSE if seen.clusters.bear_on(need) else because, changed_at
+    return clusters.BECAUSE if observations.clusters.bear_on(need) else because, changed_at
 
 
-def notices_for(need: Need, seen: Observations) -> tuple[Notice, ...]:
-    return seen.notices(need.target) if seen.world.policy.actions[need.kind].reverts_deploy_within_s else ()
+def notices_for(need: Need, observations: Observations) -> tuple[DeployNotice, ...]:
+    return (
+        observations.notices(need.target)
+        if observations.world.policy.actions[need.kind].reverts_deploy_within_s
+        else ()
+    )
 
 
 class Turn(NamedTuple):
@@ -281,7 +288,7 @@ _NO_TURN = Turn(WHOLE, {})
 
 
 def plan(
-    kind: str, action: Action, standing: Standing, notices: Sequence[Notice], time: float
+    kind: str, action: Action, standing: Standing, notices: Sequence[DeployNotice], time: float
 ) -> Plan | None:
     """None if past decisions or deploys rule the action out, whatever the symptoms."""
     item, filled = standing.turns.get(kind, _NO_TURN)

@@ -55,7 +55,7 @@ RATIONS = {
     "variants": Ration(1 << 20),
 }
 OF_LINES = "failing", "deployed", "repeats", "redeploys"
-"""These are spent on working out levels, and the others on folding evidence."""
+"""These are spent on working out needs' statuses, and the others on folding evidence."""
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -8,11 +8,17 @@ from msgspec.structs import replace
 
 from galewatch.evidence.answers import Answers
 from galewatch.evidence.conditions import silence, unions
-from galewatch.evidence.conditions.conditions import CLEAR, UNKNOWN, Reading, reading_of, readings_of_each
+from galewatch.evidence.conditions.conditions import (
+    CLEAR,
+    UNKNOWN,
+    ConditionReading,
+    reading_of,
+    readings_of_each,
+)
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.histories import Histories
-from galewatch.evidence.deploys.releases import Notice
+from galewatch.evidence.deploys.releases import DeployNotice
 from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.native.library import Floats, Integers
@@ -45,7 +51,7 @@ class Readings:
         ]
         return found or [(series, condition)]
 
-    def _as_member(self, condition: str, it: Reading) -> Reading:
+    def _as_member(self, condition: str, it: ConditionReading) -> ConditionReading:
         """`any` leaves out a member that has never reported, as RAID does on a host that has none. While the
         member's query fails, nobody knows whether it has anything to report."""
         answered = self.answers.get(self.world.policy.conditions[condition].signal)
@@ -53,7 +59,7 @@ class Readings:
             return replace(it, state=UNKNOWN, since=answered.failing_since, began=answered.failing_since)
         return it
 
-    def reading(self, series: int, condition: str, time: float | None = None) -> Reading:
+    def reading(self, series: int, condition: str, time: float | None = None) -> ConditionReading:
         """All of a series' pods that count, taken together."""
         if condition in self.tables.unions:
             members = self.members(series, condition)
@@ -63,13 +69,13 @@ class Readings:
         table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
         return reading_of(table.read(slot, self.time if time is None else time))
 
-    def pods(self, series: int, condition: str, time: float | None = None) -> list[Reading]:
+    def pods(self, series: int, condition: str, time: float | None = None) -> list[ConditionReading]:
         """One or more. Those whose `counts` is true are the series' instances, and at least one is."""
         return self.pods_of_each((series,), condition, time)[0]
 
     def pods_of_each(
         self, series: Sequence[int], condition: str, time: float | None = None
-    ) -> list[list[Reading]]:
+    ) -> list[list[ConditionReading]]:
         tables = self.tables
         if condition in tables.unions:
             return [
@@ -93,19 +99,19 @@ class Readings:
         return not [pod for pods in each for pod in pods if pod.state is not CLEAR and pod.counts]
 
     def run_dated(self, series: int, condition: str) -> float:
-        """`Reading.dated`, as it stood when the series last reported."""
+        """`ConditionReading.dated`, as it stood when the series last reported."""
         newest = self.newest(series)
         return self.reading(series, condition, 0.0 if math.isnan(newest) else newest).dated
 
     def run_dates(self, series: Integers, pods: Integers, condition: str) -> Floats:
-        """`Reading.dated` of many pods at once."""
+        """`ConditionReading.dated` of many pods at once."""
         if condition in self.tables.unions:
             dates = ({it.pod: it.dated for it in self.pods(one, condition)} for one in series.tolist())
             return np.array([its.get(pod, -math.inf) for its, pod in zip(dates, pods.tolist(), strict=True)])
         pods = np.ascontiguousarray(pods, np.int64)
         return self.tables.by_condition[condition].dates(self.tables.slots_of(series), pods, self.time)
 
-    def _any_reading(self, series: int, time: float, condition: str) -> Reading:
+    def _any_reading(self, series: int, time: float, condition: str) -> ConditionReading:
         if condition in self.tables.unions:
             return self.reading(series, condition, time)
         table = self.tables.any_of(self.world.signal_of(series) or "")
@@ -166,7 +172,7 @@ class Readings:
 
     # Deploys and changes
 
-    def notices(self, service: str) -> tuple[Notice, ...]:
+    def notices(self, service: str) -> tuple[DeployNotice, ...]:
         """In order of `ts`, and never empty: a service starts with the version that it joined with."""
         return self.histories.of(service)
 

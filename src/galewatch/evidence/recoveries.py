@@ -27,18 +27,20 @@ def has_recovered_since(found: Premises, since: float, retractions: Iterable[Ret
     """
     retracted_to: dict[int, float] = {}
     for retraction in retractions:
-        for series in found.seen.own_series(retraction.series):
+        for series in found.observations.own_series(retraction.series):
             retracted_to[series] = max(retracted_to.get(series, -math.inf), retraction.last_time)
     each = [_when_false(census, found, since, retracted_to) for census in symptom.censuses(found)]
     return bool(reduce(_overlaps, each)) if symptom.must_all_clear(found.action) else any(each)
 
 
 def _when_false(census: Census, found: Premises, since: float, retracted_to: dict[int, float]) -> list[Span]:
-    tables, opposite = found.seen.tables, CLEAR if census.premise.state == "firing" else FIRING
-    seen, spans = found.seen, []
+    tables, opposite = found.observations.tables, CLEAR if census.premise.state == "firing" else FIRING
+    observations, spans = found.observations, []
     for subject in census.instances:
-        members = seen.members(subject, census.premise.condition)
-        for series, name in [one for one in members if not math.isnan(seen.newest(one[0]))] or members:
+        members = observations.members(subject, census.premise.condition)
+        for series, name in [
+            one for one in members if not math.isnan(observations.newest(one[0]))
+        ] or members:
             table, slot = tables.by_condition[name], tables.slots.item(series)
             retracted = retracted_to.get(series, -math.inf)
             own = [

@@ -24,7 +24,7 @@ from galewatch.native.layouts import (
     STRETCH,
     UNKNOWN,
 )
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 
 class Retraction(msgspec.Struct, frozen=True):
@@ -53,7 +53,7 @@ class Retraction(msgspec.Struct, frozen=True):
         return self.overlaps(proof) and dated <= self.last_time
 
 
-def retract_from(table: Table, slot: int, retraction: Retraction, position: int) -> bool:
+def retract_from(table: ConditionTable, slot: int, retraction: Retraction, position: int) -> bool:
     """Of one series, when the log is at `position`. Returns whether it may now read otherwise."""
     owing = table.owing.item(slot)
     for row in table.rows_of(slot):

@@ -12,7 +12,7 @@ from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.deploys.ledger import BLANK
-from galewatch.evidence.deploys.releases import UNKNOWN, Notice
+from galewatch.evidence.deploys.releases import UNKNOWN, DeployNotice
 from galewatch.evidence.facts import facts, renames
 from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.facts.book import FactBook
@@ -36,18 +36,18 @@ def by_signal(world: World, slots: dict[Subject, list[int]]) -> list[tuple[str, 
 class Statements:
     def __init__(
         self,
-        seen: Readings,
+        observations: Readings,
         changes: Changes,
         book: FactBook,
         deploys: Deploys,
         waiting: WaitingRoom,
         absent: Absentees,
     ) -> None:
-        self._seen, self._changes, self._book, self._deploys = seen, changes, book, deploys
-        self._world, self._waiting, self._absent = seen.world, waiting, absent
+        self._observations, self._changes, self._book, self._deploys = observations, changes, book, deploys
+        self._world, self._waiting, self._absent = observations.world, waiting, absent
         self._subjects_of_facts: set[Subject] = {"host"}  # A host that is renamed takes its instances' along.
         self._subjects_of_facts.update(
-            one.of for one in seen.world.policy.signals.values() if one.role == "fact"
+            one.of for one in observations.world.policy.signals.values() if one.role == "fact"
         )
 
     def set_facts(self, series: int, new: Facts, position: int) -> None:
@@ -89,23 +89,23 @@ class Statements:
         return None
 
     def _end_answer(self, signal: str, end: Early) -> None:
-        seen, position, spared_from = self._seen, end.position, end.sent_ts
-        was = now = seen.answers.get(signal, Answered())
+        observations, position, spared_from = self._observations, end.position, end.sent_ts
+        was = now = observations.answers.get(signal, Answered())
         if not math.isnan(end.value):
             now = (
                 Answered(was.ts, was.failing_since or position)
                 if end.value == FAILED
                 else Answered(end.sent_ts)
             )
-            seen.answers = dict(sorted((seen.answers | {signal: now}).items()))
+            observations.answers = dict(sorted((observations.answers | {signal: now}).items()))
             spared_from = math.inf
         numbers, changed = self._world.series[signal], set[int]()
         members = {name for one in self._world.policy.conditions.values() for name in one.any}
-        for name, table in seen.tables.by_signal[signal].items():
+        for name, table in observations.tables.by_signal[signal].items():
             changed.update(numbers[table.end_unanswered(spared_from, end.time, position)].tolist())
             if name in members and was.failing_since != now.failing_since:  # See `Readings._as_member`.
                 present = numbers[self._world.present[numbers]].tolist()
-                changed.update(one for one in present if math.isnan(seen.newest(one)))
+                changed.update(one for one in present if math.isnan(observations.newest(one)))
         self._changes.note_all(changed, position)
 
     def _key_of(self, series: int) -> Key | None:
@@ -122,11 +122,11 @@ class Statements:
             if event.is_notice:
                 self._deploys.hole(series, Hole(event.ts, event.position, event.sent_ts), position)
         elif declared.role == "deploy" and event.version:
-            notice = Notice(event.version, event.ts, event.position, event.sent_ts)
-            review_at = self._seen.histories.ledgers.get(series, BLANK).review_at
+            notice = DeployNotice(event.version, event.ts, event.position, event.sent_ts)
+            review_at = self._observations.histories.ledgers.get(series, BLANK).review_at
             if not self._deploys.take_if_idle(series, notice, position):
                 self._deploys.notice(series, notice, position)
-                backlog.put_off(series, review_at, self._seen)
+                backlog.put_off(series, review_at, self._observations)
         elif declared.role == "fact" and self._book.hear(series, signal, event):
             self._changes.note(series, position)
 
@@ -172,7 +172,7 @@ class Statements:
         if not (self._waiting or self._absent):
             return
         for signal, slots in by_signal(world, touched.joined):
-            if signal not in self._seen.tables.by_signal:
+            if signal not in self._observations.tables.by_signal:
                 self._admit(world.series[signal][slots], True, position, time)
         hosts = sorted(renames.realiased_hosts(touched, world))
         for signal in (name for name, rules in self._book.rules.items() if hosts and rules.of_host):

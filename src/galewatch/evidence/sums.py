@@ -42,7 +42,7 @@ _SERIES_LATELY = "galewatch_series_lately"
 
 
 def rows_to_pass_over(
-    seen: Readings, changes: Changes, samples: Samples, rows: slice, fold_to: Callable[[int], None]
+    observations: Readings, changes: Changes, samples: Samples, rows: slice, fold_to: Callable[[int], None]
 ) -> Iterator[int]:
     """Yields those of these rows that must not count, each once `fold_to` has taken the fold up to it."""
     if samples.kinships is None:
@@ -50,13 +50,18 @@ def rows_to_pass_over(
     counted, unfolded = rows.start + np.flatnonzero(samples.kinships[rows] & COUNTED), set[tuple[int, Key]]()
     for row, series in zip(counted.tolist(), samples.series[counted].tolist(), strict=True):
         key = _key_at(samples, row)
-        if (series, key) in unfolded or series in seen.labels:  # An earlier row may have made it fire.
+        if (
+            series,
+            key,
+        ) in unfolded or series in observations.labels:  # An earlier row may have made it fire.
             fold_to(row)
             unfolded.clear()
         unfolded.add((series, key))
-        kept = seen.labels.get(series, ())
+        kept = observations.labels.get(series, ())
         place = next((n for n, labelled in enumerate(kept) if (labelled.identity, labelled.pod) == key), None)
-        if place is None or not (verdicts := _fires_again(seen, series, key, samples.value.item(row))):
+        if place is None or not (
+            verdicts := _fires_again(observations, series, key, samples.value.item(row))
+        ):
             continue
         labels, while_bad = samples.labels_at(row), msgspec.msgpack.decode(kept[place].packed)
         if not all(verdicts) and _lacks_bad_series(labels, while_bad):
@@ -95,14 +100,14 @@ def _after_bad_value(kept: dict[str, str], labels: Mapping[str, str]) -> dict[st
     return kept
 
 
-def _fires_again(seen: Readings, series: int, key: Key, value: float) -> list[bool]:
+def _fires_again(observations: Readings, series: int, key: Key, value: float) -> list[bool]:
     """Says whether a value meets `fires`, for each condition to which its variant owes a healthy run."""
-    slot, verdicts = seen.tables.slots.item(series), []
-    for name, table in seen.tables.of_series(series).items():
+    slot, verdicts = observations.tables.slots.item(series), []
+    for name, table in observations.tables.of_series(series).items():
         rows = table.copy_rows(np.array([slot]))
         is_variant = (identity_of(rows["variant"]) == key[0]) & (rows["pod"] == key[1])
         if (is_variant & (rows["flags"] & OWES != 0)).any():
-            rules = seen.world.policy.conditions[condition_of(name)].alternatives()
+            rules = observations.world.policy.conditions[condition_of(name)].alternatives()
             rule = rules[table.choices.item(slot) if len(rules) > 1 else 0]
             verdicts.append(rule.fires.met_by(value))
     return verdicts

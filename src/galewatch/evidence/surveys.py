@@ -7,7 +7,7 @@ import numpy as np
 
 from galewatch.evidence.conditions import silence
 from galewatch.evidence.conditions.arrivals import Arrivals
-from galewatch.evidence.conditions.forerunners import silence_carried_on
+from galewatch.evidence.conditions.signal_changes import silence_carried_on
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.rations import Rations
@@ -18,7 +18,7 @@ from galewatch.policy.schema import Policy
 from galewatch.policy.topology import Touched
 
 
-class Surveyor:
+class FleetSurveyor:
     def __init__(self, rations: Rations, stands_alone: bool) -> None:
         self._rations, self._stands_alone = rations, stands_alone
         self._view, self.signs = FleetView(), silence.SignsOfLife({})

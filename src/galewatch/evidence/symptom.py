@@ -38,7 +38,7 @@ def premises_of(action: Action, policy: Policy) -> list[Premise]:
 def censuses(found: Premises) -> list[Census]:
     if len(every := found.censuses) == 1:
         return every
-    premises = premises_of(found.action, found.seen.world.policy)
+    premises = premises_of(found.action, found.observations.world.policy)
     return [census for census in every if census.premise in premises]
 
 
@@ -68,7 +68,8 @@ def _has_runs(census: Census, found: Premises, since: float) -> bool:
     if found.variants is not None or found.notices or census.premise.state != "firing":
         return True
     return not any(
-        _hides_a_variant(found.seen.variants(one, census.premise.condition)) for one in census.instances
+        _hides_a_variant(found.observations.variants(one, census.premise.condition))
+        for one in census.instances
     )
 
 

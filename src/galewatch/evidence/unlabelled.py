@@ -1,6 +1,6 @@
 """Lets a series go on from the row that it shared with others when 0.6.0 or an earlier release stored it.
 
-The gate calls it while it folds that release's last entries, so it is not under `gate/upgrade/`.
+The gate calls it while it folds that release's last entries, so it is not under `galewatch_compat/`.
 """
 
 from collections.abc import Iterable
@@ -29,7 +29,7 @@ def awaited_slots(world: World, needs: Iterable[Need], state: str) -> dict[str, 
     return slots
 
 
-def await_labels(seen: Observations, time: float, undos: Iterable[Need] = ()) -> None:
+def await_labels(observations: Observations, time: float, undos: Iterable[Need] = ()) -> None:
     """Up to 0.6.0 all plain events had one variant, and so had all OTLP scopes. So a row's sender may come
     under another from now on. The first takes the row, unless that is still heard after the hand-over, or
     fires after it.
@@ -37,8 +37,8 @@ def await_labels(seen: Observations, time: float, undos: Iterable[Need] = ()) ->
     The log does not say which scope ran up a debt. So where paying it would allow one of `undos`, no scope
     takes the row, and a person is paged.
     """
-    until, guarded = time + HANDOVER_S, awaited_slots(seen.world, undos, "clear")
-    for _, condition, table in seen.tables:
+    until, guarded = time + HANDOVER_S, awaited_slots(observations.world, undos, "clear")
+    for _, condition, table in observations.tables:
         table.announce()
         rows = table.rows[: table.native.used]
         is_plain = (rows["variant"] == PLAIN) & (rows["pod"] == 0)
@@ -47,19 +47,19 @@ def await_labels(seen: Observations, time: float, undos: Iterable[Need] = ()) ->
         rows["until"][may_be_pooled & (rows["pod"] == 0)] = until
         owes = may_be_pooled & ~is_plain & (rows["pod"] == 0) & (rows["flags"] & OWES != 0)
         rows["flags"][owes & np.isin(rows["slot"], guarded.get(condition, []))] |= HEIR
-    for series, its in seen.facts.items():
-        seen.facts[series] = tuple(msgspec.structs.replace(one, unscoped_until=until) for one in its)
+    for series, its in observations.facts.items():
+        observations.facts[series] = tuple(msgspec.structs.replace(one, unscoped_until=until) for one in its)
 
 
-def await_scopes(seen: Observations, time: float) -> None:
+def await_scopes(observations: Observations, time: float) -> None:
     """As `await_labels`, for the debts and facts that arose in what the earlier release stored after its last
     confirmed entry. It stored no kinships, which tells them from those of an upgraded gateway.
 
     Nothing has been decided on these debts yet. So each is guarded if paying it could ever allow an undo.
     """
-    until, actions = time + HANDOVER_S, seen.world.policy.actions.values()
+    until, actions = time + HANDOVER_S, observations.world.policy.actions.values()
     guarded = {one.condition for its in actions if its.undoes for one in its.when if one.state == "clear"}
-    for _, condition, table in seen.tables:
+    for _, condition, table in observations.tables:
         table.announce()
         rows = table.rows[: table.native.used]
         is_old = (origin_of(rows["variant"]) == Origin.SCRAPE) & (rows["kinship"] == 0)
@@ -68,8 +68,8 @@ def await_scopes(seen: Observations, time: float) -> None:
         rows["until"][is_new_debt & (rows["pod"] == 0)] = until
         if condition in guarded:
             rows["flags"][is_new_debt & (rows["pod"] == 0)] |= HEIR
-    for series, its in seen.facts.items():
+    for series, its in observations.facts.items():
         if not all(one.kinship or one.unscoped_until for one in its):
-            seen.facts[series] = tuple(
+            observations.facts[series] = tuple(
                 one if one.kinship else msgspec.structs.replace(one, unscoped_until=until) for one in its
             )

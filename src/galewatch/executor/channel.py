@@ -16,15 +16,15 @@ from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterator, 
 from dataclasses import replace
 from functools import cached_property, partial
 
-from galewatch.actuators.receivers.messages import Identity, Notice, Page, episode_name
+from galewatch.actuators.receivers.messages import Identity, NoticeMessage, PageMessage, episode_name
 from galewatch.actuators.receivers.open import open_sender
 from galewatch.actuators.receivers.sender import NotTaken, Sender
 from galewatch.actuators.receivers.setting import parse
 from galewatch.cluster.config import ZONES, Site
 from galewatch.errors import InvalidInput
-from galewatch.executor.deliveries import UNLISTED_PATIENCE_S, Deliveries, Delivery, Step
+from galewatch.executor.deliveries import UNLISTED_PATIENCE_S, Deliveries, PageDelivery, Step
 from galewatch.executor.notices import NoticeQueue
-from galewatch.executor.traces import Trace, Traces
+from galewatch.executor.traces import ReceiverTrace, ReceiverTraces
 from galewatch.gate import work
 from galewatch.gate.records import Taken, TroubleIncident, setting_digest
 from galewatch.gate.state.actions import number_of
@@ -55,8 +55,8 @@ class Channel:
         site: Site,
         name: str,
         place: str,
-        save: Callable[[Trace], Awaitable[None]],
-        on_paged: Callable[["Channel", Page], None],
+        save: Callable[[ReceiverTrace], Awaitable[None]],
+        on_paged: Callable[["Channel", PageMessage], None],
     ) -> None:
         """`name` is a receiver's or `pager`. A pager whose `place` is empty takes every page."""
         self._site, self.name, self.place, self._save, self._on_paged = site, name, place, save, on_paged
@@ -67,16 +67,16 @@ class Channel:
         self._of_gate = Deliveries((site.machine.zone + 1) / ZONES)
         self._leftovers = Deliveries(1, needs_listing=True)
         """It sends each resolve once, as its first step. A leftover's id stands in for its number."""
-        self._leftover_pages: dict[int, Page] = {}
+        self._leftover_pages: dict[int, PageMessage] = {}
         self._of_machine = Deliveries(1)
         self._notices = NoticeQueue()
-        self.traces = Traces(self._identity, self._keeps_incidents)
-        self._unlogged: dict[Deliveries, list[Delivery]] = {}
+        self.traces = ReceiverTraces(self._identity, self._keeps_incidents)
+        self._unlogged: dict[Deliveries, list[PageDelivery]] = {}
         """What the gate takes for undelivered."""
         self._edited: int | None = None
         self._copied_in: int | None = None
-        self._standing: Mapping[Identity, Page] = {}
-        self._standing_troubles: dict[Identity, Page] = {}
+        self._standing: Mapping[Identity, PageMessage] = {}
+        self._standing_troubles: dict[Identity, PageMessage] = {}
         self._shown_at, self._stale_since = -math.inf, math.inf
         self._locks = weakref.WeakValueDictionary[Identity, asyncio.Lock]()
         self._failing_since, self._failed_at, self._failure = math.inf, -math.inf, ""
@@ -117,13 +117,13 @@ class Channel:
             else self
         )
 
-    def _identity(self, page: Page) -> Identity:
+    def _identity(self, page: PageMessage) -> Identity:
         return (page.key, page.episode) if self._keeps_incidents else page.identity
 
     def _name_of(self, episode: Episode) -> str:
         return "" if episode.generation == UNRECORDED else episode_name(self._site.cluster.id, *episode)
 
-    def _may_be_originals(self, page: Page) -> bool:
+    def _may_be_originals(self, page: PageMessage) -> bool:
         """A copy may send a page of the gate's that it inherited, but must not take that back."""
         return self._copied_in is not None and _episode_of(page).generation < self._copied_in
 
@@ -152,14 +152,14 @@ class Channel:
         return [one.page.number for one in self._unlogged.get(deliveries, ()) if one.taken]
 
     def show(
-        self, listing: work.Pages, console: str, turn: Callable[[str], int], now: float
-    ) -> dict[Identity, Page]:
+        self, listing: work.ExecutorPages, console: str, turn: Callable[[str], int], now: float
+    ) -> dict[Identity, PageMessage]:
         """Takes a listing that was true at `now`. Returns the pages that should be open here."""
 
         def wait_s(key: str) -> float:
             return TURN_S * (turn(key) + ZONES * listing.is_reserve)
 
-        def owe(deliveries: Deliveries, page: Page, stands: bool = True) -> None:
+        def owe(deliveries: Deliveries, page: PageMessage, stands: bool = True) -> None:
             delivery = deliveries.show(page, now, wait_s=wait_s(page.key), stands=stands)
             self._unlogged.setdefault(deliveries, []).append(delivery)
 
@@ -170,7 +170,7 @@ class Channel:
             self._start_afresh(self._of_gate)
         for listed in listing.own if self.setting is not None else ():
             episode = self._name_of(listed.incidents.get(name, listed.episode))
-            page = Page(
+            page = PageMessage(
                 listed.key, listed.summary, listed.time, listed.details, listed.number, episode=episode
             )
             page = self._labelled(page, listed.labels, _link(console, listed.decision))
@@ -184,7 +184,7 @@ class Channel:
         for id_, left in listing.leftovers.items():
             if (left.opened.receiver, left.opened.place) == (name, self.place):
                 episode = self._name_of(left.opened.episode)
-                page = Page(left.key, left.summary, left.time, {}, left.opened.number, episode=episode)
+                page = PageMessage(left.key, left.summary, left.time, {}, left.opened.number, episode=episode)
                 page = self._leftover_pages[id_] = self._labelled(page, left.labels, _link(console, 0))
                 if left.due is None:
                     standing.append(page)
@@ -193,7 +193,7 @@ class Channel:
         self._of_gate.keep_only_shown(now, set(listing.others))
         self._leftovers.keep_only_shown(now, set())
         notices = {
-            number: Notice(one.action, one.summary, one.labels, _link(console, number))
+            number: NoticeMessage(one.action, one.summary, one.labels, _link(console, number))
             for one in (listing.notices.get(name, ()) if self.setting else ())
             for number in [number_of(one.action)]
         }
@@ -201,7 +201,7 @@ class Channel:
         self._shown_at, self._stale_since = time.monotonic(), math.inf
         return {self._identity(page): page for page in standing}
 
-    def compare(self, standing: Mapping[Identity, Page], now: float) -> None:
+    def compare(self, standing: Mapping[Identity, PageMessage], now: float) -> None:
         """Call it after `show`, with all that should be open at its `destination`."""
         self._standing = standing
         if sender := self.sender:
@@ -209,10 +209,10 @@ class Channel:
         owed = (self._message(sort, one) for sort, some in self._unlogged.items() for one in some)
         self.traces.judge(False, standing, now, set(map(self._identity, owed)))
 
-    def _labelled(self, page: Page, labels: dict[str, str], link: str) -> Page:
+    def _labelled(self, page: PageMessage, labels: dict[str, str], link: str) -> PageMessage:
         return page if self._is_pager else replace(page, labels=labels, link=link)
 
-    def _message(self, deliveries: Deliveries, delivery: Delivery) -> Page:
+    def _message(self, deliveries: Deliveries, delivery: PageDelivery) -> PageMessage:
         page = delivery.page
         return self._leftover_pages.get(page.number, page) if deliveries is self._leftovers else page
 
@@ -235,7 +235,7 @@ class Channel:
                     self._site.machine.name, page.key, self.name, self.place, *_episode_of(page)
                 )
 
-    def show_troubles(self, standing: list[Page], console: str, now: float, *, is_all: bool) -> None:
+    def show_troubles(self, standing: list[PageMessage], console: str, now: float, *, is_all: bool) -> None:
         """Only if that `is_all` of them is any other resolved."""
         pages = [self._labelled(page, _TROUBLE_LABELS, _link(console, 0)) for page in standing]
         self._standing_troubles = {self._identity(page): page for page in pages}
@@ -267,7 +267,7 @@ class Channel:
         for batch in self._notices.start(now, self._sender.notices_at_once) if self._notices else ():
             yield self._tell(self._notices, batch)
 
-    async def _deliver(self, deliveries: Deliveries, delivery: Delivery, step: Step) -> None:
+    async def _deliver(self, deliveries: Deliveries, delivery: PageDelivery, step: Step) -> None:
         page, call, refusal = self._message(deliveries, delivery), self._call_for(deliveries, step), None
         is_originals = call == "resolve" and deliveries is self._of_gate and self._may_be_originals(page)
         if call and self.place and not is_originals:
@@ -292,7 +292,7 @@ class Channel:
             return None
         return step if step == "page" or not self._keeps_incidents else None
 
-    async def _correct(self, trace: Trace, page: Page) -> None:
+    async def _correct(self, trace: ReceiverTrace, page: PageMessage) -> None:
         def is_wrong() -> bool:
             return not trace.is_corrected and trace.opens != self._stands(page, trace.is_trouble)
 
@@ -304,11 +304,11 @@ class Channel:
     def _gives_up(self, refusal: NotTaken, earlier_failures: int) -> bool:
         return self.setting is None and refusal.is_final and earlier_failures + 1 >= FORMER_TRIES
 
-    def _stands(self, page: Page, is_trouble: bool) -> bool:
+    def _stands(self, page: PageMessage, is_trouble: bool) -> bool:
         return self._identity(page) in (self._standing_troubles if is_trouble else self._standing)
 
     async def _send(
-        self, call: Step, page: Page, is_trouble: bool, is_wanted: Callable[[], bool]
+        self, call: Step, page: PageMessage, is_trouble: bool, is_wanted: Callable[[], bool]
     ) -> NotTaken | None:
         """Every page and resolve leaves through here. Returns why it was not taken."""
         opens = call != "resolve"
@@ -338,7 +338,7 @@ class Channel:
         now = time.monotonic()
         return now - self._shown_at <= FRESH_S or (opens and now - self._stale_since >= UNLISTED_PATIENCE_S)
 
-    async def _try(self, step: Step, page: Page) -> NotTaken | None:
+    async def _try(self, step: Step, page: PageMessage) -> NotTaken | None:
         if cluster_name := self._site.cluster.name:
             page = replace(page, summary=f"[{cluster_name}] {page.summary}")
         try:
@@ -348,7 +348,7 @@ class Channel:
             return self._note(refusal)
         return self._note(None) if step == "page" or sender.keeps_pages else None
 
-    async def _tell(self, queue: NoticeQueue, batch: dict[int, Notice]) -> None:
+    async def _tell(self, queue: NoticeQueue, batch: dict[int, NoticeMessage]) -> None:
         try:
             await self._sender.tell(list(batch.values()))
         except NotTaken as refusal:
@@ -377,7 +377,7 @@ class Channel:
         return [Trouble(self.name, f"The {self.name} takes nothing: {self._failure}")] * is_recent
 
 
-def _episode_of(page: Page) -> Episode:
+def _episode_of(page: PageMessage) -> Episode:
     if not page.episode:
         return Episode(UNRECORDED, page.number)
     _, generation, number = page.episode.rsplit("/", 2)

@@ -22,14 +22,14 @@ from typing import Literal
 import msgspec
 import xxhash
 
-from galewatch.actuators.base import BLOCKED, Attempt, Outcome, Reply
+from galewatch.actuators.base import BLOCKED, ActuatorReply, Attempt, Outcome
 from galewatch.actuators.fence import given_at
 from galewatch.actuators.receivers.messages import shorten
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.records import Claim, Learnt, Result
-from galewatch.gate.state.actions import Act
-from galewatch.gate.work import Work
+from galewatch.gate.state.actions import ActionRecord
+from galewatch.gate.work import ExecutorWork
 
 TURN_S = 0.5
 """Executors take turns, so that an action usually costs one claim and not one for each zone."""
@@ -55,7 +55,7 @@ Verb = Literal["execute", "settle", "abort"]
 
 
 @dataclass(frozen=True)
-class Call:
+class ActuatorCall:
     verb: Verb
     attempt: Attempt
     actuator: str
@@ -69,8 +69,8 @@ class Call:
 
 
 @dataclass
-class Job:
-    act: Act
+class ExecutorJob:
+    act: ActionRecord
     heard: float
     """When an executor was last known to be at work on this action."""
     due: float
@@ -112,7 +112,7 @@ class Job:
 class Executor:
     def __init__(self, machine: Machine, incarnation: str) -> None:
         self._machine, self._incarnation = machine, incarnation
-        self._jobs: dict[str, Job] = {}
+        self._jobs: dict[str, ExecutorJob] = {}
         self._zones: list[int] = []
         self._settings: set[str] = set()
         self._setting_for: Callable[[str], str] = lambda kind: ""
@@ -141,7 +141,7 @@ class Executor:
         return any(map(_is_running, self._jobs.values()))
 
     @property
-    def showing_loss(self) -> Act | None:
+    def showing_loss(self) -> ActionRecord | None:
         """An action whose refusal has shown that the log must begin a new generation."""
         return next((job.act for job in self._jobs.values() if job.act.ends_generation is not None), None)
 
@@ -164,7 +164,7 @@ class Executor:
             return ZONES
         return (zones.index(zone) + xxhash.xxh32_intdigest(key.encode()) - tries) % len(zones)
 
-    def see(self, work: Work, now: float) -> None:
+    def see(self, work: ExecutorWork, now: float) -> None:
         self._zones, self._log_offset_s = work.zones, work.time - now
         self._settings, self._setting_for = set(work.actuators.values()), work.actuator_for
         if work.whole:
@@ -180,7 +180,7 @@ class Executor:
                 backoff_s = min(2.0 ** min(rounds - 2, 16), RETRY_BACKOFF_MAX_S)
                 backoff_s = backoff_s if job and act.state == "pending" else 0
                 self._tickets += 1
-                self._jobs[act.id] = Job(act, now, now + self._turn_s(act) + backoff_s, self._tickets)
+                self._jobs[act.id] = ExecutorJob(act, now, now + self._turn_s(act) + backoff_s, self._tickets)
             else:
                 # The gate also tells of an action that has not changed, and of orders about it.
                 if (act.claimant, act.reported_position) != (job.act.claimant, job.act.reported_position):
@@ -190,13 +190,13 @@ class Executor:
                 job.act, job.rests_until = act, -math.inf
                 job.result = None if job.result and _has_taken_effect(job.result, act) else job.result
 
-    def step(self, now: float, usable: Container[str]) -> tuple[list[Claim | Result], list[Call]]:
+    def step(self, now: float, usable: Container[str]) -> tuple[list[Claim | Result], list[ActuatorCall]]:
         """`usable` holds the actuators that this machine can reach."""
         records: list[Claim | Result] = []
-        calls: list[Call] = []
+        calls: list[ActuatorCall] = []
         for job in [job for job in self._jobs.values() if job.rests_until <= now]:
             step = self._next(job, now, self._actuator_of(job.act) in usable)
-            if isinstance(step, Call):
+            if isinstance(step, ActuatorCall):
                 if step.verb == "execute":
                     job.executing_since = now
                 else:
@@ -213,7 +213,7 @@ class Executor:
         """For so long, a step does nothing unless there is news."""
         return min((job.rests_until for job in self._jobs.values()), default=math.inf) - now
 
-    def still_wants(self, call: Call) -> bool:
+    def still_wants(self, call: ActuatorCall) -> bool:
         """Asked before a call, and again before each of its effects. A call that had none is `UNSENT`."""
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket or job.act.off_limits:
@@ -223,7 +223,7 @@ class Executor:
             return False
         return call.verb == "abort" or not job.act.abort
 
-    def learn(self, call: Call, reply: Reply, now: float) -> None:
+    def learn(self, call: ActuatorCall, reply: ActuatorReply, now: float) -> None:
         self._calling -= 1
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket:
@@ -234,7 +234,9 @@ class Executor:
             and job.deferred is None
             and reply.remembers_s < self._age_s(job, now)
         ):
-            reply = Reply(Outcome.CANNOT_SETTLE, "the target's record began after this attempt was sent")
+            reply = ActuatorReply(
+                Outcome.CANNOT_SETTLE, "the target's record began after this attempt was sent"
+            )
         outcome, note, was_lost = reply.outcome, shorten(reply.note, NOTE_MAX), job.answer_lost
         if call.verb == "abort":
             job.abort_due = now + max(ABORT_PATIENCE_S, min(reply.wait_s, TARGET_WAIT_MAX_S))
@@ -269,13 +271,13 @@ class Executor:
         if not (job.result and result.outcome in ("unknown", "started")):
             job.result, job.due = result, now
 
-    def _age_s(self, job: Job, now: float) -> float:
+    def _age_s(self, job: ExecutorJob, now: float) -> float:
         """The longest ago that its attempt can have been sent."""
         act = job.act
         since = act.waiting_since if act.may_hide_attempts else act.claimed_at
         return now + self._log_offset_s + VIEW_LAG_S - since
 
-    def _next(self, job: Job, now: float, usable: bool) -> Claim | Result | Call | None:
+    def _next(self, job: ExecutorJob, now: float, usable: bool) -> Claim | Result | ActuatorCall | None:
         act, ours = job.act, job.act.claimant == self._claimant(job)
         if act.off_limits or act.ends_generation is not None:
             return None
@@ -290,7 +292,7 @@ class Executor:
         if usable and self._abort_is_overdue(job, now, ours):
             return replace(self._call(job, "abort"), is_unlogged=True)
         if job.result is None and job.started and job.executing_since is not None and not act.started:
-            job.result, job.due = self._result_of(job, act.attempt, Reply(Outcome.RUNNING)), now
+            job.result, job.due = self._result_of(job, act.attempt, ActuatorReply(Outcome.RUNNING)), now
         if job.result is not None:
             if now < job.due:
                 return None
@@ -318,7 +320,7 @@ class Executor:
         job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
         return self._call(job, verb)
 
-    def _end_of_rest(self, job: Job, now: float) -> float:
+    def _end_of_rest(self, job: ExecutorJob, now: float) -> float:
         """Of a job that has nothing to do now. Only the two usual waits of a claimed action count as rest."""
         act = job.act
         if act.state != "claimed" or act.abort or job.result or job.note:
@@ -329,13 +331,13 @@ class Executor:
             return min(job.renewed + RENEW_S, job.executing_since + EXECUTE_PATIENCE_S)
         return -math.inf
 
-    def _may_be_unsent(self, job: Job, now: float) -> bool:
+    def _may_be_unsent(self, job: ExecutorJob, now: float) -> bool:
         """Its claimant has not reacted to an abort, and so may be paused with the call still in hand."""
         act = job.act
         is_untouched = act.state == "claimed" and not (act.started or act.settling or job.forestalled)
         return is_untouched and now >= job.abort_heard + TURN_S + self._turn_s(act)
 
-    def _abort_is_overdue(self, job: Job, now: float, ours: bool) -> bool:
+    def _abort_is_overdue(self, job: ExecutorJob, now: float, ours: bool) -> bool:
         if job.act.state != "claimed" or job.abort_answered or job.asking == "abort":
             return False
         if job.result and job.result.outcome != "started":  # It has ended, or the target cannot be told.
@@ -343,7 +345,7 @@ class Executor:
         patience_s = ABORT_PATIENCE_S + (0 if ours else ABANDONED_AFTER_S + self._turn_s(job.act))
         return now >= max(job.abort_heard + patience_s, job.abort_due)
 
-    def _result_of(self, job: Job, attempt: int, reply: Reply) -> Result | None:
+    def _result_of(self, job: ExecutorJob, attempt: int, reply: ActuatorReply) -> Result | None:
         outcome, note = reply.outcome, reply.note
         if outcome is Outcome.VOID and (job.started or job.act.started):
             outcome, note = Outcome.CANNOT_SETTLE, "the target started it, and later said that it had not"
@@ -357,13 +359,13 @@ class Executor:
         conflict = "other" if job.started else reply.conflict  # The log may not have heard of its start.
         return Result(job.act.id, attempt, self._claimant(job), told, note, reply.is_fenced, conflict)
 
-    def _claim(self, job: Job, now: float, *, to_settle: bool = False) -> Claim:
+    def _claim(self, job: ExecutorJob, now: float, *, to_settle: bool = False) -> Claim:
         act, job.due = job.act, now + RESEND_S
         return Claim(
             act.id, act.attempt, self._claimant(job), act.releases, to_settle, self._actuator_of(act)
         )
 
-    def _call(self, job: Job, verb: Verb) -> Call:
+    def _call(self, job: ExecutorJob, verb: Verb) -> ActuatorCall:
         act = job.act
         attempt = Attempt(
             act.id,
@@ -384,15 +386,15 @@ class Executor:
             act.ailed_ts or math.inf,
             act.cluster,
         )
-        return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
+        return ActuatorCall(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 
-    def _actuator_of(self, act: Act) -> str:
+    def _actuator_of(self, act: ActionRecord) -> str:
         return act.actuator if act.actuator and act.state != "pending" else self._setting_for(act.kind)
 
-    def _claimant(self, job: Job) -> str:
+    def _claimant(self, job: ExecutorJob) -> str:
         return f"{self._machine.name}/{self._incarnation}/{job.ticket}"
 
-    def _turn_s(self, act: Act) -> float:
+    def _turn_s(self, act: ActionRecord) -> float:
         return TURN_S * self.turn(act.id, act.attempt - 1 + act.releases)
 
 
@@ -408,11 +410,11 @@ _TOLD: dict[Outcome, Learnt] = {
 }
 
 
-def _is_running(job: Job) -> bool:
+def _is_running(job: ExecutorJob) -> bool:
     return job.act.state != "pending" and not (job.act.abort or job.act.off_limits)
 
 
-def _has_taken_effect(result: Result, act: Act) -> bool:
+def _has_taken_effect(result: Result, act: ActionRecord) -> bool:
     """Or never will. The other results end the job, so while the job lasts they have not."""
     if act.may_run_despite(result.outcome, result.attempt):
         return True

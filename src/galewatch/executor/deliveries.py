@@ -8,7 +8,7 @@ import math
 from dataclasses import dataclass
 from typing import Literal
 
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import PageMessage
 
 REPEAT_EVERY_S = 60.0
 RETRY_MAX_S = 15.0
@@ -21,8 +21,8 @@ Step = Literal["page", "repeat", "resolve"]
 
 
 @dataclass
-class Delivery:
-    page: Page
+class PageDelivery:
+    page: PageMessage
     first_shown: float
     due: float
     taken: bool = False
@@ -42,22 +42,22 @@ class Deliveries:
         With `needs_listing`, every try waits for a new listing: for messages that do harm if they are stale.
         """
         self._first_repeat_s, self._needs_listing = REPEAT_EVERY_S * phase, needs_listing
-        self._all: dict[tuple[str, int], Delivery] = {}
+        self._all: dict[tuple[str, int], PageDelivery] = {}
         self._listed: set[tuple[str, int]] = set()
         self._listed_at = self._queued_at = -math.inf
-        self._queue: list[Delivery] = []
+        self._queue: list[PageDelivery] = []
         """Those that were due at `_queued_at`, the most urgent last. It saves a search for each send."""
         self._sending = 0
 
     def show(
-        self, page: Page, now: float, *, wait_s: float = 0, taken: bool = False, stands: bool = True
-    ) -> Delivery:
+        self, page: PageMessage, now: float, *, wait_s: float = 0, taken: bool = False, stands: bool = True
+    ) -> PageDelivery:
         """Lists a page, or says what has become of it. `wait_s` leaves it to another machine at first."""
         name = page.key, page.number
         self._listed.add(name)
         if name in self._all and self._all[name].page.time != page.time:  # A trouble has come back.
             del self._all[name]
-        delivery = self._all.setdefault(name, Delivery(page, now, now + wait_s))
+        delivery = self._all.setdefault(name, PageDelivery(page, now, now + wait_s))
         if not (delivery.taken or delivery.failures):  # Its turn comes sooner once the zones have been heard.
             delivery.due = min(delivery.due, delivery.first_shown + wait_s)
         before = delivery.step
@@ -79,7 +79,7 @@ class Deliveries:
                 delivery.stands, delivery.due = False, now
         self._listed, self._listed_at, self._queued_at = set(), now, -math.inf
 
-    def start(self, now: float) -> list[tuple[Delivery, Step]]:
+    def start(self, now: float) -> list[tuple[PageDelivery, Step]]:
         if now - self._queued_at >= REQUEUE_EVERY_S:
             due = [d for d in self._all.values() if not d.sending and self._is_due(d, now)]
             self._queue = sorted(due, key=lambda d: (d.taken, d.failures, d.due))[::-1]
@@ -91,18 +91,18 @@ class Deliveries:
             chosen.append((delivery, delivery.step))
         return chosen
 
-    def wants(self, delivery: Delivery, step: Step) -> bool:
+    def wants(self, delivery: PageDelivery, step: Step) -> bool:
         """Whether a step that has started is still the one to take."""
         return self._all.get((delivery.page.key, delivery.page.number)) is delivery and delivery.step == step
 
-    def put_back(self, delivery: Delivery) -> None:
+    def put_back(self, delivery: PageDelivery) -> None:
         """In place of `finish`, if nothing was sent."""
         delivery.sending, self._sending = False, self._sending - 1
 
     def clear(self) -> None:
         self._all, self._queue = {}, []
 
-    def finish(self, delivery: Delivery, step: Step, now: float, *, taken: bool) -> None:
+    def finish(self, delivery: PageDelivery, step: Step, now: float, *, taken: bool) -> None:
         self._sending -= 1
         delivery.sending, delivery.taken = False, delivery.taken or taken
         delivery.failures = 0 if taken else delivery.failures + 1
@@ -113,7 +113,7 @@ class Deliveries:
         else:
             delivery.due = now + REPEAT_EVERY_S if delivery.stands else math.inf
 
-    def _is_due(self, delivery: Delivery, now: float) -> bool:
+    def _is_due(self, delivery: PageDelivery, now: float) -> bool:
         """An old listing does not show what the other machines have delivered, or what has been resolved."""
         if delivery.step == "repeat" or self._needs_listing:
             return delivery.due <= self._listed_at

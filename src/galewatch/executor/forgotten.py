@@ -13,7 +13,7 @@ from galewatch.actuators.fence import given_at
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
-from galewatch.gate.state.actions import Act, number_of
+from galewatch.gate.state.actions import ActionRecord, number_of
 from galewatch.log.client import LogClient
 
 
@@ -41,7 +41,7 @@ async def recognise(cluster: str, log: LogClient, gates: GateClient, action: str
         raise Withheld(str(error)) from error
 
 
-async def report_refusal(log: LogClient, act: Act) -> None:
+async def report_refusal(log: LogClient, act: ActionRecord) -> None:
     """Asks for a new generation if the gate has found that this action's refusal shows a loss."""
     if act.ends_generation is not None:
         cause = (

@@ -31,7 +31,7 @@ CALL_EVERY_S = 0.5
 class FormerMembers:
     def __init__(self, site: Site, own_log: LogClient, gates: GateClient) -> None:
         self._site, self._log, self._gates = site, own_log, gates
-        self._settings: api.Settings | None = None
+        self._settings: api.ClusterSettings | None = None
         self._callers: dict[Machine, asyncio.Task[None]] = {}
 
     async def watch(self) -> NoReturn:

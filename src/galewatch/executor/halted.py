@@ -8,12 +8,12 @@ import asyncio
 
 from galewatch.actuators import api
 from galewatch.cluster.config import Port, Site
-from galewatch.executor.health import Health
+from galewatch.executor.health import MachineHealth
 from galewatch.executor.paging import Paging
-from galewatch.executor.settings import Settings
-from galewatch.executor.view import View
+from galewatch.executor.settings import ExecutorSettings
+from galewatch.executor.view import ExecutorView
 from galewatch.gate.client import GateClient
-from galewatch.gate.work import Work
+from galewatch.gate.work import ExecutorWork
 from galewatch.log.client import LogClient
 from galewatch.trouble import Trouble
 from galewatch.watchdog import pulse
@@ -22,11 +22,11 @@ from galewatch.wire.rpc import Server
 
 async def serve(site: Site) -> None:
     gates = GateClient(site, log := LogClient(site))
-    settings, health = Settings(site, log), Health(site, log, gates)
+    settings, health = ExecutorSettings(site, log), MachineHealth(site, log, gates)
     paging = Paging(site, log, gates, settings)
     server = Server(site)
 
-    def see(told: Work) -> None:
+    def see(told: ExecutorWork) -> None:
         settings.see(told)
         paging.paged_index = told.paged_index
 
@@ -42,7 +42,7 @@ async def serve(site: Site) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(server.serve(Port.EXECUTOR))
         for vital_job in (
-            View(site.machine.name, log, gates).follow(list, see),
+            ExecutorView(site.machine.name, log, gates).follow(list, see),
             paging.follow_gate(lambda _: site.machine.zone),
             paging.follow_machine(troubles),
             paging.keep_sending(tasks),

@@ -28,7 +28,7 @@ _SUPERVISOR_SILENT = Trouble(
 _DISCOVERY_SILENT = Trouble("discovery_silent", "Its discovery process does not answer.")
 
 
-class Health:
+class MachineHealth:
     def __init__(self, site: Site, log: LogClient, gates: GateClient) -> None:
         self._site, self._log, self._gates = site, log, gates
         self._supervisor = MachineClient(site)

@@ -7,7 +7,7 @@ for a page, but only when nobody has delivered any for a while. It steps back on
 import math
 from itertools import islice
 
-from galewatch.actuators.receivers.messages import Notice
+from galewatch.actuators.receivers.messages import NoticeMessage
 from galewatch.actuators.receivers.sender import NotTaken
 from galewatch.executor.deliveries import RETRY_MAX_S, SENDS_AT_ONCE
 
@@ -17,7 +17,7 @@ APART_MAX = 5
 
 class NoticeQueue:
     def __init__(self) -> None:
-        self._listed: dict[int, Notice] = {}
+        self._listed: dict[int, NoticeMessage] = {}
         """By the number of the decision."""
         self.taken: set[int] = set()
         """From this machine, and still listed."""
@@ -30,14 +30,14 @@ class NoticeQueue:
     def __bool__(self) -> bool:
         return bool(self._listed)
 
-    def show(self, listed: dict[int, Notice], now: float, wait_s: float) -> None:
+    def show(self, listed: dict[int, NoticeMessage], now: float, wait_s: float) -> None:
         if not self._listed or self._listed.keys() - listed.keys() - self.taken:
             self._stalled_since = now
         self._listed, self.taken, self._wait_s = listed, self.taken & listed.keys(), wait_s
         busy = self.taken | self._sending
         self._due = {number: self._due.get(number, -math.inf) for number in listed if number not in busy}
 
-    def start(self, now: float, at_once: int) -> list[dict[int, Notice]]:
+    def start(self, now: float, at_once: int) -> list[dict[int, NoticeMessage]]:
         """Each is one call. A receiver that takes several `at_once` is a chat, and gets them in order."""
         if now < max(self._stalled_since + self._wait_s, self._resumes_at):
             return []
@@ -53,7 +53,7 @@ class NoticeQueue:
             batches.append({number: self._listed[number] for number in numbers})
         return batches
 
-    def finish(self, batch: dict[int, Notice], now: float, refusal: NotTaken | None) -> None:
+    def finish(self, batch: dict[int, NoticeMessage], now: float, refusal: NotTaken | None) -> None:
         self._calls -= 1
         self._sending.difference_update(batch)
         listed = [number for number in batch if number in self._listed]

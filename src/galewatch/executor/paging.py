@@ -11,21 +11,21 @@ from functools import partial
 from typing import NoReturn
 
 from galewatch.actuators import api
-from galewatch.actuators.receivers.messages import Identity, Page, episode_name
+from galewatch.actuators.receivers.messages import Identity, PageMessage, episode_name
 from galewatch.actuators.receivers.sender import Sender
 from galewatch.actuators.receivers.setting import place_of
-from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.executor import troubles
 from galewatch.executor.channel import Channel
-from galewatch.executor.settings import Settings
-from galewatch.executor.traces import Trace
+from galewatch.executor.settings import ExecutorSettings
+from galewatch.executor.traces import ReceiverTrace
 from galewatch.executor.unresolved import Saved, Unresolved
 from galewatch.gate import work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Paged, TroubleIncident
 from galewatch.log.client import LogClient
+from galewatch.notifier import Notifier
 from galewatch.trouble import Trouble
 from galewatch.wire.fanout import Fanout
 
@@ -45,7 +45,9 @@ CLOSE_AFTER_S = 120.0
 
 
 class Paging:
-    def __init__(self, site: Site, log_client: LogClient, gates: GateClient, settings: Settings) -> None:
+    def __init__(
+        self, site: Site, log_client: LogClient, gates: GateClient, settings: ExecutorSettings
+    ) -> None:
         self._site, self._log, self._gates, self._settings = site, log_client, gates, settings
         self._by_place: dict[tuple[str, str], Channel] = {}
         self._retired: list[tuple[float, Sender]] = []
@@ -60,7 +62,7 @@ class Paging:
         self.paged_index = 0
         """When the gate's pages last changed."""
         self._listed_index = 0
-        self._bell, self._news = Bell(), False
+        self._notifier, self._news = Notifier(), False
         places = [(one.name, one.place) for one in self._channels() if one.place and one.gets_troubles]
         saved = self._unresolved.read(places)
         resolving = {trace.page.identity for trace in saved if not trace.opens}
@@ -134,19 +136,19 @@ class Paging:
         episode = episode_name(self._site.cluster.id, incident.generation, incident.number)
         return not self.trouble_pages.stands(incident.key, episode)
 
-    def _has_settings_of(self, listing: work.Pages) -> bool:
+    def _has_settings_of(self, listing: work.ExecutorPages) -> bool:
         """Until this machine has heard of an edit, it would send the new place's pages to the old."""
         receivers = self._receivers()
         is_behind = any(receivers.get(name) != edit.setting for name, edit in listing.edits.items())
         return not is_behind and bool(self._settings.pager or not listing.has_pager)
 
-    def _show(self, listing: work.Pages, turn: Callable[[str], int], asked: float) -> None:
+    def _show(self, listing: work.ExecutorPages, turn: Callable[[str], int], asked: float) -> None:
         self._channels()
         for left in listing.leftovers.values():
             self._channel(left.opened.receiver, left.opened.place)
         console = listing.console or self._settings.console
         destinations = {channel: channel.destination for channel in self._by_place.values()}
-        standing = defaultdict[Hashable, dict[Identity, Page]](dict)
+        standing = defaultdict[Hashable, dict[Identity, PageMessage]](dict)
         for channel, destination in destinations.items():
             standing[destination] |= channel.show(listing, console, turn, asked)
         for channel, destination in destinations.items():
@@ -155,7 +157,7 @@ class Paging:
         self._listed_index = listing.index
         self._tell()
 
-    async def _pages_at(self, index: int) -> work.Pages:
+    async def _pages_at(self, index: int) -> work.ExecutorPages:
         """It waits for this one index, since a gate that lags might never reach the newest."""
         keys = sorted({one.page.key for one in self._traces() if not one.is_trouble})
         wanted = work.PagesWanted(self._site.machine.name, index, keys)
@@ -183,13 +185,13 @@ class Paging:
 
     async def keep_sending(self, tasks: asyncio.TaskGroup) -> NoReturn:
         while True:
-            await self._bell.wait(lambda: self._news, LOOK_EVERY_S)
+            await self._notifier.wait(lambda: self._news, LOOK_EVERY_S)
             self._news = False
             for channel in self._channels():
                 for send in channel.sends_due():
                     tasks.create_task(send).add_done_callback(lambda _: self._tell())
 
-    def _note_paged(self, channel: Channel, page: Page) -> None:
+    def _note_paged(self, channel: Channel, page: PageMessage) -> None:
         if channel.setting or not self._settings.receivers:
             self.trouble_pages.delivered(page)
         if channel.name == "pager":
@@ -199,7 +201,7 @@ class Paging:
         """On its own, so that a disk that hangs delays no page."""
         await self._unresolved.keep_saving()
 
-    async def _save(self, trace: Trace) -> None:
+    async def _save(self, trace: ReceiverTrace) -> None:
         await self._unresolved.await_saving(SAVE_PATIENCE_S if trace.is_trouble else GATE_SAVE_PATIENCE_S)
 
     def _traces(self) -> list[Saved]:
@@ -228,4 +230,4 @@ class Paging:
 
     def _tell(self) -> None:
         self._news = True
-        self._bell.ring()
+        self._notifier.notify()

@@ -10,26 +10,26 @@ from typing import NoReturn
 
 from galewatch.actuators import api as executor_api
 from galewatch.actuators import wall_time
-from galewatch.actuators.base import Lease, Outcome, Reply
-from galewatch.bell import Bell
+from galewatch.actuators.base import ActuatorReply, Lease, Outcome
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.executor import lease
-from galewatch.executor.core import Call, Executor
+from galewatch.executor.core import ActuatorCall, Executor
 from galewatch.executor.forgotten import recognise, report_refusal
 from galewatch.executor.former_members import FormerMembers
-from galewatch.executor.health import Health
+from galewatch.executor.health import MachineHealth
 from galewatch.executor.paging import Paging
 from galewatch.executor.probes import probe_all
-from galewatch.executor.settings import Settings
+from galewatch.executor.settings import ExecutorSettings
 from galewatch.executor.stranded import Stranded
-from galewatch.executor.targets import Targets
-from galewatch.executor.tending import Tending
-from galewatch.executor.view import View
+from galewatch.executor.targets import OpenActuators
+from galewatch.executor.tending import ActionReconciler
+from galewatch.executor.view import ExecutorView
 from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Claim, Result, Steps
 from galewatch.log.client import LogClient
+from galewatch.notifier import Notifier
 from galewatch.trouble import Trouble
 from galewatch.watchdog import pulse
 from galewatch.wire.rpc import Server
@@ -56,15 +56,15 @@ class ExecutorServer:
         self._core = Executor(site.machine, secrets.token_hex(8))
         self._tasks = asyncio.TaskGroup()
         recognises = partial(recognise, site.cluster.id, self._log, self._gates)
-        self._targets = Targets(site.folder, self._tasks, recognises, self._core.hear_start)
-        self._settings = Settings(site, self._log)
-        self._health = Health(site, self._log, self._gates)
+        self._targets = OpenActuators(site.folder, self._tasks, recognises, self._core.hear_start)
+        self._settings = ExecutorSettings(site, self._log)
+        self._health = MachineHealth(site, self._log, self._gates)
         self._paging = Paging(site, self._log, self._gates, self._settings)
-        self._view = View(site.machine.name, self._log, self._gates)
+        self._view = ExecutorView(site.machine.name, self._log, self._gates)
         self._stranded = Stranded()
-        self._tending = Tending(self._log, self._gates, self._view, self._settings, self._targets)
-        self._bell, self._news = Bell(), False
-        self._posted = Bell()
+        self._tending = ActionReconciler(self._log, self._gates, self._view, self._settings, self._targets)
+        self._notifier, self._news = Notifier(), False
+        self._posted = Notifier()
         self._outbox: dict[str, Claim | Result] = {}
 
     async def run(self) -> None:
@@ -102,7 +102,7 @@ class ExecutorServer:
             if self._site.cluster.generation:
                 self._tasks.create_task(FormerMembers(self._site, self._log, self._gates).watch())
 
-    def _see(self, told: work.Work) -> None:
+    def _see(self, told: work.ExecutorWork) -> None:
         self._core.see(told, time.monotonic())
         self._settings.see(told)
         self._targets.keep(self._core.actuators, self._settings.actuators)
@@ -111,16 +111,16 @@ class ExecutorServer:
 
     def _tell(self) -> None:
         self._news = True
-        self._bell.ring()
+        self._notifier.notify()
 
     async def _keep_stepping(self) -> NoReturn:
         while True:
             rest_s = min(max(self._core.rest_s(time.monotonic()), STEP_EVERY_S), api.WAIT_S)
-            await self._bell.wait(lambda: self._news, rest_s)
+            await self._notifier.wait(lambda: self._news, rest_s)
             self._news = False
             records, calls = self._core.step(time.monotonic(), self._targets.usable)
             self._outbox.update({record.action: record for record in records})
-            self._posted.ring()
+            self._posted.notify()
             for call in calls:
                 self._tasks.create_task(self._call(call))
             await asyncio.sleep(self._view.gap_s)
@@ -155,11 +155,13 @@ class ExecutorServer:
             if act := self._core.showing_loss:
                 await report_refusal(self._log, act)
 
-    async def _call(self, call: Call) -> None:
+    async def _call(self, call: ActuatorCall) -> None:
         # Settling can carry an action forward, as it does a drain, so it too needs the permit.
         attempt, permit = call.attempt, partial(self._permit, call)
         reply = (
-            await self._targets.call(call, permit) if self._core.still_wants(call) else Reply(Outcome.UNSENT)
+            await self._targets.call(call, permit)
+            if self._core.still_wants(call)
+            else ActuatorReply(Outcome.UNSENT)
         )
         if call.verb == "execute":
             what = f"{attempt.kind} {attempt.target} ({attempt.id}, attempt {attempt.attempt})"
@@ -167,13 +169,13 @@ class ExecutorServer:
         self._core.learn(call, reply, time.monotonic())
         self._tell()
 
-    async def _permit(self, call: Call) -> Lease | None:
+    async def _permit(self, call: ActuatorCall) -> Lease | None:
         attempt = call.attempt
         objection, host = partial(self._objection, call), str(attempt.params.get("host", ""))
         checked = await self._view.confirm(attempt.target, attempt.id, objection, host)
         return partial(lease.until, checked + LEASE_S) if call.verb == "execute" else None
 
-    async def _objection(self, call: Call) -> str | None:
+    async def _objection(self, call: ActuatorCall) -> str | None:
         return None if self._core.still_wants(call) else "the action has been aborted, taken over or ended"
 
     async def _troubles(self) -> list[Trouble]:

@@ -13,7 +13,7 @@ from galewatch.cluster.config import Port, Site
 from galewatch.cluster.folder import gateway_url, write_file
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.records import SettingName, role_of
-from galewatch.gate.work import Work
+from galewatch.gate.work import ExecutorWork
 from galewatch.log.client import LogClient
 from galewatch.replica.models.setting import secret_names
 from galewatch.wire.fanout import Fanout
@@ -33,7 +33,7 @@ def credential_files(settings: Mapping[Any, str | None]) -> dict[str, str]:
     return files | dict.fromkeys(secret_names(settings.get("reasoner")), "reasoner")
 
 
-class Settings:
+class ExecutorSettings:
     def __init__(self, site: Site, log_client: LogClient) -> None:
         self._site, self._log = site, log_client
         self._values: dict[SettingName, str] = {}
@@ -68,7 +68,7 @@ class Settings:
         """Whether this machine takes turns to follow a source of the inventory."""
         return "inventory" in self._values and self._site.machine.holds_log
 
-    def see(self, work: Work) -> None:
+    def see(self, work: ExecutorWork) -> None:
         if work.machines:  # Until the cluster is founded, the log has no settings.
             self._values, self._position = work.settings, work.position
             self.actuators, self.actuator_for = work.actuators, work.actuator_for
@@ -104,10 +104,10 @@ class Settings:
                     told = wanted
             await asyncio.sleep(TEND_EVERY_S)
 
-    async def give_credentials(self, name: str) -> api.Credentials:
+    async def give_credentials(self, name: str) -> api.CredentialsRequest:
         return credentials.read(self._site.folder, name)
 
-    async def keep_credentials(self, given: api.Credentials) -> None:
+    async def keep_credentials(self, given: api.CredentialsRequest) -> None:
         try:
             await asyncio.to_thread(credentials.keep, self._site.folder, given)
         except OSError as error:

@@ -12,19 +12,19 @@ from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.base import (
+    ActionInForce,
     Actuator,
+    ActuatorReply,
     Outcome,
     Permit,
     Recognise,
-    Reply,
-    Standing,
     Started,
     Withheld,
     any_action,
 )
 from galewatch.actuators.open import open_actuator
 from galewatch.errors import InvalidInput
-from galewatch.executor.core import Call
+from galewatch.executor.core import ActuatorCall
 from galewatch.trouble import Trouble
 
 log = logging.getLogger(__name__)
@@ -36,7 +36,7 @@ UNANSWERED_S = 20.0
 """A target that takes connections, but has answered nothing useful for this long, is a trouble too."""
 
 
-class Target:
+class OpenActuator:
     def __init__(self, setting: str) -> None:
         self.setting = setting
         self.actuator: Actuator | None = None
@@ -60,7 +60,7 @@ class Target:
             log.error("the actuator %s failed", credentials.address_of(self.setting), exc_info=error)
         return note
 
-    def note(self, reply: Reply, now: float) -> None:
+    def note(self, reply: ActuatorReply, now: float) -> None:
         if reply.outcome is Outcome.UNSENT:
             self.unreachable = reply.note or "it cannot be reached"
         elif reply.outcome in (Outcome.LOST, Outcome.DEFERRED):
@@ -76,7 +76,7 @@ class Target:
         return self.unreachable
 
 
-class Targets:
+class OpenActuators:
     def __init__(
         self,
         folder: Path,
@@ -85,7 +85,7 @@ class Targets:
         started: Started = lambda _: None,
     ) -> None:
         self._folder, self._tasks, self._recognise, self._started = folder, tasks, recognise, started
-        self._targets: dict[str, Target] = {}
+        self._targets: dict[str, OpenActuator] = {}
         self._wanted: Mapping[str, set[str]] = {}
         self._current: Mapping[str, str] = {}
 
@@ -100,15 +100,15 @@ class Targets:
         """
         self._wanted, self._current = settings, current
         for setting in sorted(settings - self._targets.keys()):
-            self._targets[setting] = target = Target(setting)
+            self._targets[setting] = target = OpenActuator(setting)
             self._tasks.create_task(self._tend(target))
 
-    async def call(self, call: Call, permit: Permit) -> Reply:
+    async def call(self, call: ActuatorCall, permit: Permit) -> ActuatorReply:
         target = self._targets.get(call.actuator)
         if target is None or target.actuator is None:
-            return Reply(Outcome.UNSENT)
+            return ActuatorReply(Outcome.UNSENT)
         if (may_be_stranger := target.may_be_stranger) and call.verb == "execute":
-            return Reply(Outcome.UNSENT)  # It is then claimed anew, for the present setting.
+            return ActuatorReply(Outcome.UNSENT)  # It is then claimed anew, for the present setting.
         target.calls, login = target.calls + 1, target.login
         try:
             if call.verb == "abort":
@@ -118,22 +118,24 @@ class Targets:
             else:
                 reply = await target.actuator.execute(call.attempt, permit)
         except Withheld:
-            return Reply(Outcome.UNSENT)  # Which is no fault of the target's.
+            return ActuatorReply(Outcome.UNSENT)  # Which is no fault of the target's.
         except Exception as error:
-            reply = Reply(Outcome.LOST, target.surprised_by(error))
+            reply = ActuatorReply(Outcome.LOST, target.surprised_by(error))
         finally:
             target.calls -= 1
         if may_be_stranger and reply.outcome is Outcome.VOID:
-            reply = Reply(Outcome.CANNOT_SETTLE, "only the new key was asked, which may be another account's")
+            reply = ActuatorReply(
+                Outcome.CANNOT_SETTLE, "only the new key was asked, which may be another account's"
+            )
         target.is_denied = reply.is_denied
         self._renew_login(target)
         if reply.is_denied and target.login != login and call.verb != "execute":
-            return Reply(Outcome.LOST)  # So the question is asked again.
+            return ActuatorReply(Outcome.LOST)  # So the question is asked again.
         target.note(reply, time.monotonic())
         return reply
 
     async def tend(
-        self, setting: str, in_force: list[Standing], permit: Callable[[Standing], Awaitable[None]]
+        self, setting: str, in_force: list[ActionInForce], permit: Callable[[ActionInForce], Awaitable[None]]
     ) -> dict[str, str]:
         target = self._targets.get(setting)
         if target is None or target.actuator is None:
@@ -141,7 +143,7 @@ class Targets:
         try:
             return await target.actuator.tend(in_force, permit)
         except Exception as error:
-            target.note(Reply(Outcome.LOST, target.surprised_by(error)), time.monotonic())
+            target.note(ActuatorReply(Outcome.LOST, target.surprised_by(error)), time.monotonic())
             return {}
 
     def troubles(self) -> Iterator[Trouble]:
@@ -153,7 +155,7 @@ class Targets:
                 else:
                     yield Trouble("former_actuator", f"An action at {address} cannot be settled: {why}")
 
-    async def _tend(self, target: Target) -> None:
+    async def _tend(self, target: OpenActuator) -> None:
         def url() -> URL:
             return credentials.resolve(self._folder, target.login)
 
@@ -175,7 +177,7 @@ class Targets:
         if actuator:
             await actuator.close()
 
-    def _renew_login(self, target: Target) -> None:
+    def _renew_login(self, target: OpenActuator) -> None:
         if target.setting in self._current.values():
             target.login, target.may_be_stranger = target.setting, False
         elif target.is_denied and (found := self._successor(target.setting)):

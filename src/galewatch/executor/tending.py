@@ -10,12 +10,12 @@ from functools import partial
 from typing import NoReturn
 
 from galewatch.actuators import kubernetes
-from galewatch.actuators.base import Standing
+from galewatch.actuators.base import ActionInForce
 from galewatch.actuators.credentials import address_of
 from galewatch.errors import Unavailable
-from galewatch.executor.settings import Settings
-from galewatch.executor.targets import Targets
-from galewatch.executor.view import View
+from galewatch.executor.settings import ExecutorSettings
+from galewatch.executor.targets import OpenActuators
+from galewatch.executor.view import ExecutorView
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Reverted
@@ -25,9 +25,14 @@ from galewatch.log.client import LogClient
 TEND_EVERY_S = 3.0
 
 
-class Tending:
+class ActionReconciler:
     def __init__(
-        self, log: LogClient, gates: GateClient, view: View, settings: Settings, targets: Targets
+        self,
+        log: LogClient,
+        gates: GateClient,
+        view: ExecutorView,
+        settings: ExecutorSettings,
+        targets: OpenActuators,
     ) -> None:
         self._log, self._gates, self._view = log, gates, view
         self._settings, self._targets = settings, targets
@@ -53,7 +58,7 @@ class Tending:
             act.target for act in overview.unfinished if act.state == "claimed" and act.reverts is not None
         )
         ours = [
-            Standing(
+            ActionInForce(
                 force.action,
                 force.kind,
                 force.target,
@@ -73,10 +78,10 @@ class Tending:
                     Reverted(standing.id, standing.kind, standing.target, undone[standing.id])
                 )
 
-    async def _permit(self, actuator: str, standing: Standing) -> None:
+    async def _permit(self, actuator: str, standing: ActionInForce) -> None:
         await self._view.confirm(standing.target, standing.id, partial(self._objection, actuator, standing))
 
-    async def _objection(self, actuator: str, standing: Standing) -> str | None:
+    async def _objection(self, actuator: str, standing: ActionInForce) -> str | None:
         settings = await self._gates.ask(api.SETTINGS, api.Known(self._view.index, version=-1))
         if settings is None or settings.controls.actuator_for(standing.kind) != actuator:
             return "the actuator has changed"

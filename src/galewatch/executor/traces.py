@@ -16,7 +16,7 @@ import math
 from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass
 
-from galewatch.actuators.receivers.messages import Identity, Page
+from galewatch.actuators.receivers.messages import Identity, PageMessage
 from galewatch.actuators.receivers.sender import NotTaken
 from galewatch.executor.deliveries import RETRY_MAX_S, SENDS_AT_ONCE
 from galewatch.gate.state.leftovers import TRIED_FOR_S
@@ -28,8 +28,8 @@ TROUBLE_LATE_S = 3600.0
 
 
 @dataclass
-class Trace:
-    page: Page
+class ReceiverTrace:
+    page: PageMessage
     opens: bool
     """Whether the message was the page itself, and not its resolve."""
     is_trouble: bool
@@ -43,33 +43,35 @@ class Trace:
     is_corrected: bool = False
 
 
-def _next_correction(trace: Trace, now: float) -> float:
+def _next_correction(trace: ReceiverTrace, now: float) -> float:
     """While its message may still arrive, a trace is corrected at doubling intervals, and once after that."""
     return max(now, min(trace.arrived_by, now + max(LATE_S, now - trace.began)))
 
 
-class Traces:
-    def __init__(self, identity: Callable[[Page], Identity], keeps_incidents: bool) -> None:
+class ReceiverTraces:
+    def __init__(self, identity: Callable[[PageMessage], Identity], keeps_incidents: bool) -> None:
         self._identity, self._keeps_incidents = identity, keeps_incidents
-        self._all: dict[tuple[Identity, bool], Trace] = {}
-        self._wrong: dict[bool, list[tuple[Trace, Page]]] = {False: [], True: []}
+        self._all: dict[tuple[Identity, bool], ReceiverTrace] = {}
+        self._wrong: dict[bool, list[tuple[ReceiverTrace, PageMessage]]] = {False: [], True: []}
         """Those to correct now, each with the page to send or resolve. Troubles are under True."""
         self._correcting = 0
 
-    def __iter__(self) -> Iterator[Trace]:
+    def __iter__(self) -> Iterator[ReceiverTrace]:
         return iter(self._all.values())
 
-    def restore(self, page: Page, opens: bool, is_trouble: bool, now: float) -> None:
+    def restore(self, page: PageMessage, opens: bool, is_trouble: bool, now: float) -> None:
         """Takes on a trace of the last executor's. Troubles are first judged only after a wait anyway."""
-        trace = Trace(page, opens, is_trouble, now, now if is_trouble else now + LATE_S)
+        trace = ReceiverTrace(page, opens, is_trouble, now, now if is_trouble else now + LATE_S)
         self._all[self._identity(page), opens] = trace
 
-    def begin(self, page: Page, opens: bool, is_trouble: bool, now: float) -> Trace:
-        trace = self._all.setdefault((self._identity(page), opens), Trace(page, opens, is_trouble, now))
+    def begin(self, page: PageMessage, opens: bool, is_trouble: bool, now: float) -> ReceiverTrace:
+        trace = self._all.setdefault(
+            (self._identity(page), opens), ReceiverTrace(page, opens, is_trouble, now)
+        )
         trace.calls += 1
         return trace
 
-    def end(self, trace: Trace, began: float, now: float, refusal: NotTaken | None) -> None:
+    def end(self, trace: ReceiverTrace, began: float, now: float, refusal: NotTaken | None) -> None:
         identity, trace.calls = self._identity(trace.page), trace.calls - 1
         if refusal is None or refusal.may_have_arrived:
             late_s = TROUBLE_LATE_S if self._keeps_incidents and trace.is_trouble and trace.opens else LATE_S
@@ -82,7 +84,7 @@ class Traces:
     def judge(
         self,
         are_troubles: bool,
-        standing: Mapping[Identity, Page],
+        standing: Mapping[Identity, PageMessage],
         as_of: float,
         leave: Container[Identity] = (),
     ) -> None:
@@ -100,14 +102,14 @@ class Traces:
             if is_over:
                 del self._all[identity, opens]
 
-    def start(self, are_troubles: bool) -> Iterator[tuple[Trace, Page]]:
+    def start(self, are_troubles: bool) -> Iterator[tuple[ReceiverTrace, PageMessage]]:
         """The corrections to send now. Call `finish` for each."""
         while self._wrong[are_troubles] and self._correcting < SENDS_AT_ONCE:
             trace, page = self._wrong[are_troubles].pop()
             trace.due, self._correcting = math.inf, self._correcting + 1
             yield trace, page
 
-    def finish(self, trace: Trace, now: float, *, failed: bool) -> None:
+    def finish(self, trace: ReceiverTrace, now: float, *, failed: bool) -> None:
         self._correcting -= 1
         trace.failures += failed
         trace.due = now + min(trace.failures, RETRY_MAX_S) if failed else _next_correction(trace, now)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from galewatch.actuators.api import Troubles
-from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.messages import PageMessage
 from galewatch.trouble import Trouble
 
 GRACE_S = 10.0
@@ -27,7 +27,7 @@ class _Watched:
     trouble: Trouble
     seen: float
     unpaged_since: float
-    page: Page | None = None
+    page: PageMessage | None = None
     machines: list[str] = field(default_factory=list)
     """Those that its page speaks for."""
     delivered: bool = False
@@ -50,14 +50,14 @@ class TroublePages:
         pages = (watched.page for watched in self._watched.values())
         return any(page.identity == (key, episode) for page in pages if page)
 
-    def delivered(self, page: Page) -> None:
+    def delivered(self, page: PageMessage) -> None:
         for watched in self._watched.values():
             own = watched.page
             watched.delivered |= own is not None and (own.key, own.time) == (page.key, page.time)
 
     def step(
         self, present: list[Trouble], peers: Mapping[str, Troubles], now: float, time: float
-    ) -> list[Page]:
+    ) -> list[PageMessage]:
         """The pages that stand. `peers` are the machines that answered, and `time` is Unix time."""
         self._present = present
         for trouble in present:
@@ -85,5 +85,5 @@ class TroublePages:
             summary = f"Galewatch on {names}: {watched.trouble.summary}"
             page_key = f"trouble {key} {self._machine}"
             episode = self.inherited.pop(page_key, self._name_episode(int(time)))
-            watched.page = Page(page_key, summary, time, {"machines": names}, episode=episode)
+            watched.page = PageMessage(page_key, summary, time, {"machines": names}, episode=episode)
             watched.machines = machines

@@ -16,8 +16,8 @@ from typing import NamedTuple, NoReturn
 
 import msgspec
 
-from galewatch.actuators.receivers.messages import Page
-from galewatch.bell import Bell
+from galewatch.actuators.receivers.messages import PageMessage
+from galewatch.notifier import Notifier
 
 FILE_BYTES = 64 << 10
 SAVE_EVERY_S = 0.5
@@ -28,7 +28,7 @@ _SAVED_AT = "saved at"
 class Saved(NamedTuple):
     receiver: str
     place: str
-    page: Page
+    page: PageMessage
     opens: bool
     is_trouble: bool
 
@@ -49,16 +49,16 @@ def _as_read(saved: Saved) -> Saved:
 
 class Unresolved:
     def __init__(self, path: Path, address: str, gather: Callable[[], list[Saved]]) -> None:
-        self._path, self._address, self._gather, self._bell = path, address, gather, Bell()
+        self._path, self._address, self._gather, self._notifier = path, address, gather, Notifier()
         self._asked = self._tried = 0
         """How many savings have been asked for, and how many of those a finished try has covered."""
         self._writing_since: float | None = None
 
     def read(self, trouble_places: list[tuple[str, str]]) -> list[Saved]:
         """Up to 0.8.0 the file held only troubles' pages, which are taken to have gone to these places."""
-        found: list[Saved] | dict[str, Page] = []
+        found: list[Saved] | dict[str, PageMessage] = []
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            found = msgspec.json.decode(self._path.read_bytes(), type=list[Saved] | dict[str, Page])
+            found = msgspec.json.decode(self._path.read_bytes(), type=list[Saved] | dict[str, PageMessage])
         if isinstance(found, list):
             here = self._address
             return [_as_read(saved) for saved in found if saved.page.details.get(_SAVED_AT, here) == here]
@@ -74,16 +74,16 @@ class Unresolved:
                     await asyncio.to_thread(self._write, wanted)
                     saved = wanted
             self._tried, self._writing_since = asked, None
-            self._bell.ring()
-            await self._bell.wait(lambda: self._asked > self._tried, SAVE_EVERY_S)
+            self._notifier.notify()
+            await self._notifier.wait(lambda: self._asked > self._tried, SAVE_EVERY_S)
 
     async def await_saving(self, patience_s: float) -> None:
         """A write that has hung for that long already is not waited for."""
         asked = self._asked = self._asked + 1
-        self._bell.ring()
+        self._notifier.notify()
         if self._writing_since is not None:
             patience_s -= time.monotonic() - self._writing_since
-        await self._bell.wait(lambda: self._tried >= asked, patience_s)
+        await self._notifier.wait(lambda: self._tried >= asked, patience_s)
 
     def _write(self, traces: list[Saved]) -> None:
         with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:

@@ -10,7 +10,6 @@ from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from galewatch.actuators.base import Withheld
-from galewatch.bell import Bell
 from galewatch.cluster.config import Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records, work
@@ -18,6 +17,7 @@ from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
 from galewatch.log.ledger import restraints
+from galewatch.notifier import Notifier
 
 STEP_GAP_S = 0.004
 """For each machine, so that all executors together append at most 250 records a second."""
@@ -28,7 +28,7 @@ CHECK_LIFETIME_S = 1.0
 CHECK_TRIES = 3
 
 
-class View:
+class ExecutorView:
     def __init__(self, machine: str, log: LogClient, gates: GateClient) -> None:
         self._machine, self._log, self._gates = machine, log, gates
         self.index = 0
@@ -38,9 +38,11 @@ class View:
         """The highest index that a check has waited for."""
         self._start: Head | None = None
         """The first head that it saw of the log's present generation."""
-        self._advanced, self._hurried = Bell(), Bell()
+        self._advanced, self._hurried = Notifier(), Notifier()
 
-    async def follow(self, held: Callable[[], list[str]], see: Callable[[work.Work], None]) -> NoReturn:
+    async def follow(
+        self, held: Callable[[], list[str]], see: Callable[[work.ExecutorWork], None]
+    ) -> NoReturn:
         """It starts from the head, so that a gate that is catching up cannot bring back old settings."""
         while True:
             try:
@@ -54,7 +56,7 @@ class View:
             if told and start is self._start:
                 self.index, self.gap_s = told.index, STEP_GAP_S * max(told.machines, 1)
                 see(told)
-                self._advanced.ring()
+                self._advanced.notify()
                 await asyncio.sleep(self.gap_s)
 
     async def confirm(
@@ -90,7 +92,10 @@ class View:
             return None
         wanted = work.WorkWanted(self._machine, index, [], index)
         calls = (link.call(work.WORK, wanted, STALL_S) for link in self._gates.beside_gates(Port.GATE))
-        if any(isinstance(told, work.Work) for told in await asyncio.gather(*calls, return_exceptions=True)):
+        if any(
+            isinstance(told, work.ExecutorWork)
+            for told in await asyncio.gather(*calls, return_exceptions=True)
+        ):
             return None
         for entry in (await self._log.entries(index, max_bytes=1))[:1]:
             # A new generation also stops all actions, but leaves them alone: they may be another cluster's.
@@ -109,7 +114,7 @@ class View:
         stepped = time.monotonic()
         head = await self._barrier()
         self._needed = max(self._needed, head.index)
-        self._hurried.ring()
+        self._hurried.notify()
         while time.monotonic() - stepped < STALL_S:
             if self.index >= head.index:
                 return
@@ -120,14 +125,14 @@ class View:
     async def _advance_from(self, index: int) -> None:
         await self._advanced.wait(lambda: self.index > index, STALL_S + RETRY_S)
 
-    async def _next_work(self, held: list[str]) -> work.Work | None:
+    async def _next_work(self, held: list[str]) -> work.ExecutorWork | None:
         """None if the poll, which waits for news, was given up because a check needs an answer sooner."""
         through = self._needed if self._needed > self.index else 0
         ask = self._gates.ask(work.WORK, work.WorkWanted(self._machine, self.index, held, through))
         if through:
             return await ask
         poll = asyncio.create_task(ask)
-        poll.add_done_callback(lambda _: self._hurried.ring())
+        poll.add_done_callback(lambda _: self._hurried.notify())
         try:
             while not await self._hurried.wait(lambda: poll.done() or self._needed > self.index, STALL_S):
                 pass

@@ -16,9 +16,9 @@ from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Plan, Standing
 from galewatch.gate.output import BudgetUse as BudgetUse
 from galewatch.gate.records import Hold
-from galewatch.gate.state.actions import Act
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.state.memory import Answer, Retracted
+from galewatch.gate.state.memory import OrderAnswer, Retracted
 from galewatch.gate.state.page import Page
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog, Naming
@@ -57,14 +57,14 @@ class Assignment(msgspec.Struct, frozen=True):
     """The cluster's setting."""
 
 
-class Seat(msgspec.Struct, frozen=True, array_like=True):
+class WorkerSeat(msgspec.Struct, frozen=True, array_like=True):
     """One worker's place in the roster."""
 
     session: str | None
     groups: list[str]
 
 
-class Question(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class CaseQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What replicas hear of a case: whether its slot is open, and what answers it still wants."""
 
     need: Need
@@ -78,7 +78,7 @@ class Question(msgspec.Struct, frozen=True, array_like=True, gc=False):
     counts."""
 
 
-class Update(msgspec.Struct, frozen=True):
+class FeedUpdate(msgspec.Struct, frozen=True):
     """Everything since the last update, up to `position`."""
 
     index: int
@@ -87,7 +87,7 @@ class Update(msgspec.Struct, frozen=True):
     samples: list[PackedSamples]
     """Empty for a reader in another process, which takes them from the log."""
     standings: dict[str, Standing]
-    questions: list[Question]
+    questions: list[CaseQuestion]
     edits: list[Edit | Retracted] = []
     """Each takes effect at its position among the samples. Standings and questions are from after all."""
     groups: list[str] | None = None
@@ -96,17 +96,17 @@ class Update(msgspec.Struct, frozen=True):
     """For the targets in `standings`: each kind that would be pretended there, if it is to heed shadows."""
     unheeded: dict[str, tuple[Standard, ...]] | None = None
     """`Standing.unheeded`, for each kind that has any. None if it does not say."""
-    seats: dict[str, Seat] = {}
+    seats: dict[str, WorkerSeat] = {}
     """Those that may have changed, by worker."""
     is_whole: bool = False
     """No standing or question stands but those that it has."""
     survey: FleetView | None = None
     """The gate's newest of the whole fleet, if it has taken one since the last update."""
 
-    def then(self, later: "Update") -> "Update":
-        earlier = Update(0, 0, 0, [], {}, []) if later.is_whole else self
+    def then(self, later: "FeedUpdate") -> "FeedUpdate":
+        earlier = FeedUpdate(0, 0, 0, [], {}, []) if later.is_whole else self
         shadows = {key: its for key, its in earlier.shadow_standings.items() if key not in later.standings}
-        return Update(
+        return FeedUpdate(
             later.index,
             later.position,
             later.time,
@@ -137,7 +137,7 @@ class Opening(msgspec.Struct, frozen=True):
     world: bytes
     groups: list[str]
     observed: Observed
-    update: Update
+    update: FeedUpdate
     """It has no samples, and all standings and questions."""
 
 
@@ -162,13 +162,13 @@ ASSIGNMENT: Method[Session, Assignment | None] = Method("assignment", Session, A
 OPEN_FEED: Method[Session, Parcel] = Method("open_feed", Session, Parcel)
 """The whole world, and an update with all standings, questions and seats. The world may be the later."""
 EVIDENCE: Method[EvidenceWanted, Parcel] = Method("evidence", EvidenceWanted, Parcel)
-PULL_FEED: Method[Session, Update] = Method("pull_feed", Session, Update)
+PULL_FEED: Method[Session, FeedUpdate] = Method("pull_feed", Session, FeedUpdate)
 """`index` is that of the last update. If any was lost, the feed is closed."""
 
 # For gateways
 
 
-class Settings(msgspec.Struct, frozen=True):
+class ClusterSettings(msgspec.Struct, frozen=True):
     index: int
     controls: Controls
     machines: list[Machine]
@@ -187,7 +187,7 @@ SMALL_FLEET_SERIES = 100_000
 """A larger fleet's aliases are told only to gateways that want them. JSON Lines and columns need none."""
 
 
-class Cursor(msgspec.Struct, frozen=True):
+class NewsCursor(msgspec.Struct, frozen=True):
     """The entries of the log up to which a gateway has heard the news."""
 
     epoch: int = -1
@@ -203,7 +203,7 @@ class Cursor(msgspec.Struct, frozen=True):
 
 
 class NewsWanted(msgspec.Struct, frozen=True):
-    cursor: Cursor
+    cursor: NewsCursor
     index: int
     numbers: int
     """The answer waits until it can give the numbers up to this entry."""
@@ -254,7 +254,7 @@ class WholeCatalog(msgspec.Struct, frozen=True):
     """None if the gateway lacks only some, or keeps none."""
 
 
-class Aliases(msgspec.Struct, frozen=True):
+class AliasChanges(msgspec.Struct, frozen=True):
     """Of the hosts and services that were patched. None is one that has left."""
 
     hosts: dict[str, tuple[str, ...] | None]
@@ -265,17 +265,17 @@ class Aliases(msgspec.Struct, frozen=True):
     leavers: list[tuple[Whose, Leaver | None]] = []
 
 
-class Names(msgspec.Struct, frozen=True):
-    cursor: Cursor
-    aliases: Aliases
+class NamesUpdate(msgspec.Struct, frozen=True):
+    cursor: NewsCursor
+    aliases: AliasChanges
     numberings: list[Renumbering]
     whole: bytes = b""
     """A compressed `WholeCatalog`, in place of the numberings."""
 
 
-class News(msgspec.Struct, frozen=True):
-    names: Names
-    settings: Settings | None
+class GatewayNews(msgspec.Struct, frozen=True):
+    names: NamesUpdate
+    settings: ClusterSettings | None
     """None if they have not changed."""
 
 
@@ -292,7 +292,7 @@ class Filter(msgspec.Struct, frozen=True):
 NEWEST = 2**63 - 1
 
 
-class Read(msgspec.Struct, frozen=True):
+class ReadDecisions(msgspec.Struct, frozen=True):
     index: int
     after: int
     limit: int
@@ -386,7 +386,7 @@ class PartStatus(msgspec.Struct):
     """For how long the gate has been behind, if this part is what holds it back."""
 
 
-class Stance(msgspec.Struct, frozen=True):
+class LayoutStatus(msgspec.Struct, frozen=True):
     """What a gate tells the others, so that they take turns to change their numbers of shards."""
 
     zone: int
@@ -448,23 +448,23 @@ class Overview(msgspec.Struct, frozen=True):
     open_slots: int
     blocked: int
     silent_series: int
-    unfinished: list[Act]
+    unfinished: list[ActionRecord]
     in_force: list[InForce]
     departed: list[Departed]
     budgets: list[BudgetUse]
     pages: list[Page]
 
 
-SETTINGS: Method[Known, Settings | None] = Method("settings", Known, Settings | None)
-DECISIONS: Method[Read, Decisions] = Method("decisions", Read, Decisions)
+SETTINGS: Method[Known, ClusterSettings | None] = Method("settings", Known, ClusterSettings | None)
+DECISIONS: Method[ReadDecisions, Decisions] = Method("decisions", ReadDecisions, Decisions)
 TALLIES: Method[int, dict[str, Tally]] = Method("tallies", int, dict[str, Tally])
 ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
-ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
-PATCH_ANSWERS: Method[list[Lookup], list[Answer | None]] = Method(
-    "patch_answers", list[Lookup], list[Answer | None]
+ANSWER: Method[Lookup, OrderAnswer | None] = Method("answer", Lookup, OrderAnswer | None)
+PATCH_ANSWERS: Method[list[Lookup], list[OrderAnswer | None]] = Method(
+    "patch_answers", list[Lookup], list[OrderAnswer | None]
 )
 """Takes patches in log order. It waits until the first is confirmed, and answers as many as are by then."""
-NEWS: Method[NewsWanted, News] = Method("news", NewsWanted, News)
+NEWS: Method[NewsWanted, GatewayNews] = Method("news", NewsWanted, GatewayNews)
 """All that a gateway lacks after its cursor. It does not wait for something to happen."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)
 """The JSON of the last `Catalog` of the epoch that held a version. None if that epoch is still open."""
@@ -482,7 +482,7 @@ STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)
 
 # For other gates
 
-STANCE: Method[None, Stance] = Method("stance", None, Stance)
+STANCE: Method[None, LayoutStatus] = Method("stance", None, LayoutStatus)
 FILE_PIECE_BYTES = 2 << 20
 FILE: Method[tuple[str, int], bytes | None] = Method("file", tuple[str, int], bytes | None)
 """A piece of a stored file, from an offset. The last is short. None if the gate has no sound copy."""

@@ -24,9 +24,9 @@ from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
 from galewatch.evidence.stored.split import partitioner
 from galewatch.gate.arbiter.arbiter import ArbiterState
 from galewatch.gate.arbiter.cases import Case, Escalated
-from galewatch.gate.lasting import Watch
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.memory import DealerState, Memory
+from galewatch.gate.state_diff import ChangeTracker
 from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.slots import Numbering
 from galewatch.policy.world import World
@@ -37,7 +37,7 @@ _encode = msgspec.msgpack.encode
 _NO_SERIES = np.zeros(0, np.int64)
 
 FORMAT: Final = 7
-"""A release that changes this layout raises it, and adds a step to `upgrade/steps.py`."""
+"""A release that changes this layout raises it, and adds a step to `galewatch_compat/steps.py`."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -94,12 +94,12 @@ def arbiters_sections(memory: Memory, state: ArbiterState) -> list[Section]:
 
 
 def shards_sections(
-    seen: Observations, states: Mapping[int, ShardState], own: Collection[int] = EVERY_PARTITION
+    observations: Observations, states: Mapping[int, ShardState], own: Collection[int] = EVERY_PARTITION
 ) -> Iterator[Section]:
     """`states` are by partition, and have all but the evidence. A blank partition has no section."""
-    evidence, split = seen.capture(), partitioner(seen.world)
+    evidence, split = observations.capture(), partitioner(observations.world)
     encoded = {number: _encode(state) for number, state in states.items()}
-    blank, nothing_seen = _encode(ShardState(Observed())), Observed(time=seen.time)
+    blank, nothing_seen = _encode(ShardState(Observed())), Observed(time=observations.time)
 
     def sections() -> Iterator[Section]:
         series = split()
@@ -138,7 +138,7 @@ def dealers_state(saved: Sections | None) -> tuple[World, DealerState]:
     return world, DealerState.taken_from(read(saved, "memory", Memory))
 
 
-def arbiters_state(saved: Sections | None) -> tuple[Memory, ArbiterState, Watch]:
+def arbiters_state(saved: Sections | None) -> tuple[Memory, ArbiterState, ChangeTracker]:
     memory = read(saved, "memory", Memory) if saved else Memory()
     state = read(saved, "arbiter", ArbiterState) if saved else ArbiterState()
     DealerState.taken_from(memory)
@@ -209,8 +209,8 @@ class Noted(msgspec.Struct, frozen=True):
     """By position."""
 
 
-def watch(memory: Memory, arbiter: ArbiterState) -> Watch:
-    return Watch({"memory": memory, "arbiter": arbiter}, _WORKING, {"arbiter.cases": lasting_part})
+def watch(memory: Memory, arbiter: ArbiterState) -> ChangeTracker:
+    return ChangeTracker({"memory": memory, "arbiter": arbiter}, _WORKING, {"arbiter.cases": lasting_part})
 
 
 def lasting_part(case: Case) -> Case | None:

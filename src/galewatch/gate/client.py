@@ -18,12 +18,12 @@ import xxhash
 from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.patch_answers import RETRY_S, PatchAnswers
-from galewatch.gate.state.memory import Answer
+from galewatch.gate.patch_answers import RETRY_S, PatchAnswerStream
+from galewatch.gate.state.memory import OrderAnswer
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Appended, Kind, Stored
+from galewatch.log.entries import Appended, BatchStored, Kind
 from galewatch.log.ledger.basis import Basis
-from galewatch.wire.lookout import Lookout, Silent
+from galewatch.wire.liveness import LivenessProbe, Silent
 from galewatch.wire.methods import Rep, Req
 from galewatch.wire.rpc import Link, Method, NotSent
 
@@ -49,8 +49,8 @@ class GateClient:
         self._failed_at: dict[str, float] = {}
         """When each gate that is being watched was last silent or behind."""
         self._watches: dict[str, asyncio.Task[None]] = {}
-        self._lookouts: dict[Link, Lookout] = {}
-        self._patch_answers = PatchAnswers(self._in_turn, partial(self._try, api.PATCH_ANSWERS))
+        self._lookouts: dict[Link, LivenessProbe] = {}
+        self._patch_answers = PatchAnswerStream(self._in_turn, partial(self._try, api.PATCH_ANSWERS))
 
     async def append(
         self,
@@ -75,11 +75,11 @@ class GateClient:
         patience_s: float = 2,
         is_hurried: bool = False,
         basis: Basis | None = None,
-    ) -> Answer:
+    ) -> OrderAnswer:
         """Logs an operator's record, and returns the gate's answer to it."""
         appended = await self.append(order, resend=resend, basis=basis, is_hurried=is_hurried)
         (stored,) = appended.verdicts
-        assert isinstance(stored, Stored)
+        assert isinstance(stored, BatchStored)
         lookup = api.Lookup(appended.index, stored.first)
         if isinstance(order, records.Change):
             answer = await self._patch_answers.wait_for(lookup, patience_s)
@@ -90,7 +90,7 @@ class GateClient:
         answer.raise_if_refused()
         return answer
 
-    async def _answer_to(self, lookup: api.Lookup, patience_s: float) -> Answer | None:
+    async def _answer_to(self, lookup: api.Lookup, patience_s: float) -> OrderAnswer | None:
         deadline = time.monotonic() + patience_s
         while time.monotonic() < deadline:
             with contextlib.suppress(Unavailable):
@@ -197,7 +197,7 @@ class GateClient:
     async def file_of(self, gate: Machine, name: str) -> bytes | None:
         """The probes have their own connection, where they do not queue behind a large file."""
         with contextlib.closing(Link(self._site, gate, Port.GATE)) as probes:
-            lookout, pieces = Lookout(partial(_probe, probes)), list[bytes]()
+            lookout, pieces = LivenessProbe(partial(_probe, probes)), list[bytes]()
             while not pieces or len(pieces[-1]) == api.FILE_PIECE_BYTES:
                 wanted = name, len(pieces) * api.FILE_PIECE_BYTES
                 if (piece := await self._ask_while_alive(gate, api.FILE, wanted, _FILE_S, lookout)) is None:
@@ -211,11 +211,11 @@ class GateClient:
         method: Method[Req, Rep],
         request: Req,
         timeout_s: float,
-        lookout: Lookout | None = None,
+        lookout: LivenessProbe | None = None,
     ) -> Rep:
         """However long the call may take, a gate that has gone silent is left at once."""
         if (link := self._link(gate)) not in self._lookouts:
-            self._lookouts[link] = Lookout(partial(_probe, link))
+            self._lookouts[link] = LivenessProbe(partial(_probe, link))
         lookout = lookout or self._lookouts[link]
         try:
             return await _if_in_service(lookout.watch(link.start(method, request, timeout_s), _PROBE_AFTER_S))

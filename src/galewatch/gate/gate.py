@@ -22,16 +22,16 @@ from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.checkpoint import EVERY_PARTITION
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.editor import Dealt
-from galewatch.gate.dealer.hands import WholeHand
-from galewatch.gate.dealer.outlining import outline_of
-from galewatch.gate.dealer.post import Post
+from galewatch.gate.dealer.shard_set import LocalShard
+from galewatch.gate.dealer.summarize_inventory import inventory_summary_of
+from galewatch.gate.dealer.transport import ShardTransport
 from galewatch.gate.messages import ToArbiter, ToShard
 from galewatch.gate.news import News
-from galewatch.gate.output import Outcome, Output
+from galewatch.gate.output import Output, PassOutcome
 from galewatch.gate.parts import ArbiterPart, ShardPart, sections_of
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.shard import Shard
-from galewatch.gate.view.view import View
+from galewatch.gate.view.view import GateView
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import rounds
 from galewatch.policy.slices.slice import Slice
@@ -73,31 +73,33 @@ class Gate:
         saved = sections_in(checkpoint) if checkpoint else None
         saved_world, state = checkpoints.dealers_state(saved)
         world, shards = world or saved_world, usual_shards() if shards is None else shards
-        self._outcomes: list[Outcome] = []
+        self._outcomes: list[PassOutcome] = []
         self._parts: list[ShardPart | ShardEnd] = []
         if shards:
-            self.dealer = Dealer(world, state, post := self._open_apart(saved, world, shards), post.arbiter)
+            self.dealer = Dealer(
+                world, state, transport := self._open_apart(saved, world, shards), transport.arbiter
+            )
         else:
             self.dealer = Dealer(world, state, self._open_together(saved, world), self._arbiter)
-        self.clock, self.view = self.dealer.clock, View(self._outcomes.pop())
+        self.clock, self.view = self.dealer.clock, GateView(self._outcomes.pop())
         self.memory = self._arbiter.memory
         """The arbiter's. Its clock and its roster are copies of the dealer's."""
 
-    def _open_together(self, saved: Sections | None, world: World) -> WholeHand:
+    def _open_together(self, saved: Sections | None, world: World) -> LocalShard:
         news, states = deque[News](), checkpoints.shards_states(saved, EVERY_PARTITION)
         self._parts.append(end := ShardEnd(Slice.whole(world), states, EVERY_PARTITION, news.append))
         self._arbiter: ArbiterEnd = ArbiterEnd(
-            outline_of(world),
+            inventory_summary_of(world),
             *checkpoints.arbiters_state(saved),
             lambda: [news.popleft()],
             self._outcomes.append,
             blank_checkpoint,
         )
-        return WholeHand(end)
+        return LocalShard(end)
 
-    def _open_apart(self, saved: Sections | None, world: World, shards: int) -> Post:
+    def _open_apart(self, saved: Sections | None, world: World, shards: int) -> ShardTransport:
         def take_outcome(encoded: bytes) -> None:
-            self._outcomes.append(msgspec.msgpack.decode(encoded, type=Outcome))
+            self._outcomes.append(msgspec.msgpack.decode(encoded, type=PassOutcome))
 
         lines, to_arbiter = [_Line(ToShard) for _ in range(shards)], _Line(ToArbiter)
         news = [deque[bytes]() for _ in lines]
@@ -107,9 +109,9 @@ class Gate:
         from_shards = [its.popleft for its in news]
         arbiter = ArbiterPart(saved, to_arbiter.answers.append, from_shards, take_outcome, blank_checkpoint)
         to_arbiter.follow = arbiter.follow
-        post = Post(world, lines, to_arbiter)
+        transport = ShardTransport(world, lines, to_arbiter)
         self._arbiter = arbiter.end
-        return post
+        return transport
 
     @property
     def shards(self) -> list[Shard | None]:
@@ -131,8 +133,8 @@ class Gate:
         return self._arbiter.arbiter
 
     @property
-    def seen(self) -> Observations:
-        return self.shard.seen
+    def observations(self) -> Observations:
+        return self.shard.observations
 
     @property
     def digest(self) -> str:
@@ -186,7 +188,7 @@ class Gate:
         return self._output(self.dealer.set_aside(entry))
 
     def take_over(self) -> Output:
-        """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
+        """For a gate that was rebuilt with no statuses, at a change of rules. It decides nothing."""
         return self._output(self.dealer.take_over())
 
     def _output(self, dealt: Dealt) -> Output:

@@ -1,13 +1,13 @@
 """What the dealer tells a gate's other parts, and what they answer.
 
-    log ─▶ dealer ─Deal─▶ shards ─News─▶ arbiter
-             └─────────── Agenda ──────────▲
+    log ─▶ dealer ─ShardBatch─▶ shards ─News─▶ arbiter
+             └─────────── ArbiterBatch ──────────▲
 
-A *cue* is one piece of work. The dealer gives each part its cues in the order of the log, and that order is
-all that a part knows of the others. `tell` does not wait. `ask` waits until the part has followed every cue
-so far, so only rare entries use it.
+A *command* is one piece of work. The dealer gives each part its commands in the order of the log, and that
+order is all that a part knows of the others. `tell` does not wait. `ask` waits until the part has followed
+every command so far, so only rare entries use it.
 
-Invariant: nobody changes a cue, or anything in it, once it has been told.
+Invariant: nobody changes a command, or anything in it, once it has been told.
 """
 
 from typing import Any, Literal, Protocol, TypeVar, cast
@@ -18,12 +18,12 @@ from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
-from galewatch.gate.lasting import Rows
 from galewatch.gate.state import memory
 from galewatch.gate.state.clock import Lapse, Moment
 from galewatch.gate.state.controls import EndedVeto
-from galewatch.gate.state.memory import Answer
-from galewatch.gate.state.roster import Roster, Worker
+from galewatch.gate.state.memory import OrderAnswer
+from galewatch.gate.state.roster import Roster, RosterWorker
+from galewatch.gate.state_diff import ChangedRows
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.slices.cut import Cut, PolicyCut
 from galewatch.policy.topology import ClosedEpoch
@@ -33,34 +33,37 @@ C = TypeVar("C", contravariant=True)
 A = TypeVar("A", covariant=True)
 
 
-class Link(Protocol[C, A]):
+class PartLink(Protocol[C, A]):
     """The way to one part. In one process that is the part itself."""
 
-    def tell(self, cue: C) -> None: ...
+    def tell(self, command: C) -> None: ...
 
-    def ask(self, cue: C) -> A: ...
+    def ask(self, command: C) -> A: ...
 
 
-class Cue(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
+class PartCommand(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
     pass
 
 
 # For the shards and the arbiter
 
 
-class Seating(Cue, frozen=True):
+class PlacementChanged(PartCommand, frozen=True):
     """The machines, or the groups that are placed on them, have changed."""
 
     workers: bytes
     placements: int
 
     @classmethod
-    def of(cls, roster: Roster) -> "Seating":
+    def of(cls, roster: Roster) -> "PlacementChanged":
         return cls(msgspec.msgpack.encode(roster.workers), roster.placements)
 
     def copy_to(self, roster: Roster) -> None:
         """A worker's `groups` stay the same dictionary, since its feed holds that."""
-        before, roster.workers = roster.workers, msgspec.msgpack.decode(self.workers, type=dict[str, Worker])
+        before, roster.workers = (
+            roster.workers,
+            msgspec.msgpack.decode(self.workers, type=dict[str, RosterWorker]),
+        )
         for name in before.keys() & roster.workers.keys():
             groups, worker = before[name].groups, roster.workers[name]
             groups.clear()
@@ -69,13 +72,13 @@ class Seating(Cue, frozen=True):
         roster.placements = self.placements
 
 
-class Attendance(Cue, frozen=True):
-    """What has been heard from each worker, in the order of the last `Seating`."""
+class WorkerLiveness(PartCommand, frozen=True):
+    """What has been heard from each worker, in the order of the last `PlacementChanged`."""
 
     workers: list[tuple[str | None, int, int, float]]
 
     @classmethod
-    def of(cls, roster: Roster) -> "Attendance":
+    def of(cls, roster: Roster) -> "WorkerLiveness":
         return cls([(one.session, one.seq, one.prefix, one.heard_steady) for one in roster.workers.values()])
 
     def copy_to(self, roster: Roster) -> None:
@@ -86,86 +89,86 @@ class Attendance(Cue, frozen=True):
 # For the shards. Each ignores the needs of other shards.
 
 
-class Reach(Cue, frozen=True):
-    """Fold the rows up to this position. The cues that follow take effect there."""
+class Reach(PartCommand, frozen=True):
+    """Fold the rows up to this position. The commands that follow take effect there."""
 
     position: int
     time: float
     steady: float
 
 
-class NewPolicy(Cue, frozen=True):
+class NewPolicy(PartCommand, frozen=True):
     cut: PolicyCut
 
 
-class Patched(Cue, frozen=True):
+class ApplyPatch(PartCommand, frozen=True):
     cut: Cut
 
 
-class Votes(Cue, frozen=True):
+class Votes(PartCommand, frozen=True):
     """A report that the roster has accepted."""
 
     report: records.Report
 
 
-class Requested(Cue, frozen=True):
+class Requested(PartCommand, frozen=True):
     need: Need
 
 
-class Retell(Cue, frozen=True):
+class Retell(PartCommand, frozen=True):
     needs: list[Need]
 
 
-class AwaitRecoveries(Cue, frozen=True):
+class AwaitRecoveries(PartCommand, frozen=True):
     since: dict[Need, float]
 
 
-class Retracted(Cue, frozen=True):
+class ApplyRetraction(PartCommand, frozen=True):
     retraction: Retraction
 
 
-class AwaitScopes(Cue, frozen=True):
+class AwaitScopes(PartCommand, frozen=True):
     """This was the last entry of a release whose frames had no scopes."""
 
 
-class Survey(Cue, frozen=True):
+class SurveyFleet(PartCommand, frozen=True):
     """What does the slice add to the view of the whole fleet? See `evidence/fleet.py`."""
 
 
-class Share(Cue, frozen=True):
+class ShareFleetView(PartCommand, frozen=True):
     view: FleetView
 
 
-class SendNews(Cue, frozen=True):
+class SendNews(PartCommand, frozen=True):
     """Tell the arbiter what has changed. It expects that at a `Hear`, `HearAfresh` or `Skip`."""
 
-    with_levels: bool = True
+    with_statuses: bool = True
 
 
-class Halt(Cue, frozen=True):
-    """Work out no levels. It is repeated whenever the vetoes may have changed."""
+class Halt(PartCommand, frozen=True):
+    """Work out no statuses. It is repeated whenever the vetoes may have changed."""
 
     vetoed: dict[Need, float | None]
-    """As in `Ruling`."""
+    """As in `ArbiterReply`."""
 
 
-class LookForRecoveries(Cue, frozen=True):
+class LookForRecoveries(PartCommand, frozen=True):
     """Of the vetoed needs, while halted."""
 
 
-class Idle(Cue, frozen=True):
+class HaltedRound(PartCommand, frozen=True):
     """A round has ended while halted."""
 
 
-class ForgetLevels(Cue, frozen=True):
+class ForgetStatuses(PartCommand, frozen=True):
     pass
 
 
-class ExamineAll(Cue, frozen=True):
+class ExamineAll(PartCommand, frozen=True):
     """Ends a halt, if there is one."""
 
 
-class Salvage(Cue, frozen=True):
+class SalvageStatements(PartCommand, frozen=True):
     """Take the facts and deploy notices of an entry that is set aside."""
 
     position: int
@@ -173,7 +176,7 @@ class Salvage(Cue, frozen=True):
     """None if it cannot be read."""
 
 
-class Undermined(Cue, frozen=True):
+class Undermined(PartCommand, frozen=True):
     """Which of these vetoes were ended by a recovery that is now retracted?"""
 
     retraction: Retraction
@@ -182,14 +185,14 @@ class Undermined(Cue, frozen=True):
     """The latest, by position."""
 
 
-class Unwatched(Cue, frozen=True):
+class Unwatched(PartCommand, frozen=True):
     """What does the evidence show of these vetoed needs, whose recoveries nobody looked for?"""
 
     since: dict[Need, float]
     retractions: list[Retraction]
 
 
-class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
+class ShardReply(msgspec.Struct, frozen=True, omit_defaults=True):
     """A shard's answer."""
 
     has_salvaged: bool = False
@@ -198,9 +201,9 @@ class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
     still_ailing: list[Need] = []
     surveys: list[FleetView] = []
 
-    def __add__(self, other: "Findings") -> "Findings":
+    def __add__(self, other: "ShardReply") -> "ShardReply":
         """The result does not show how the needs were shared out."""
-        return Findings(
+        return ShardReply(
             self.has_salvaged or other.has_salvaged,
             sorted(self.undermined + other.undermined, key=lambda pair: pair[0]),
             sorted(self.recovered + other.recovered),
@@ -209,22 +212,40 @@ class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
         )
 
 
-NOTHING_FOUND = Findings()
+NOTHING_FOUND = ShardReply()
 
-_Routine = Reach | Votes | Attendance | SendNews | Patched | Seating | Requested | Survey | Share
-_Edits = NewPolicy | Retell | AwaitRecoveries | Retracted | Undermined | AwaitScopes
-ShardCue = (
-    _Routine | _Edits | Salvage | Halt | LookForRecoveries | Idle | ForgetLevels | Unwatched | ExamineAll
+_Routine = (
+    Reach
+    | Votes
+    | WorkerLiveness
+    | SendNews
+    | ApplyPatch
+    | PlacementChanged
+    | Requested
+    | SurveyFleet
+    | ShareFleetView
+)
+_Edits = NewPolicy | Retell | AwaitRecoveries | ApplyRetraction | Undermined | AwaitScopes
+ShardCommand = (
+    _Routine
+    | _Edits
+    | SalvageStatements
+    | Halt
+    | LookForRecoveries
+    | HaltedRound
+    | ForgetStatuses
+    | Unwatched
+    | ExamineAll
 )
 
 
-class Deal(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """One shard's rows and cues, of any stretch of the log."""
+class ShardBatch(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """One shard's rows and commands, of any stretch of the log."""
 
     rows: PackedSamples | None
-    cues: list[ShardCue]
+    commands: list[ShardCommand]
     wants_findings: bool
-    """Of the last cue."""
+    """Of the last command."""
 
 
 class OpenShard(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -239,19 +260,19 @@ class GiveUp(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """The shard answers with its sections, and idles until it is opened again."""
 
 
-ToShard = Deal | OpenShard | GiveUp
+ToShard = ShardBatch | OpenShard | GiveUp
 
 
 # For the arbiter
 
 
-class Advance(Cue, frozen=True):
-    """The cues that follow take effect where this leaves the clock."""
+class Advance(PartCommand, frozen=True):
+    """The commands that follow take effect where this leaves the clock."""
 
     lapse: Lapse
 
 
-class Absence(Cue, frozen=True):
+class Absence(PartCommand, frozen=True):
     """Log time has run ahead of steady time since the last entry."""
 
     began: float
@@ -259,21 +280,21 @@ class Absence(Cue, frozen=True):
     is_paged: bool
 
 
-class ClockStep(Cue, frozen=True):
+class ClockStep(PartCommand, frozen=True):
     """Most members' wall clocks have stepped forwards, and log time with them."""
 
     by_s: int
 
 
-class NewEra(Cue, frozen=True):
+class NewEra(PartCommand, frozen=True):
     era: str
 
 
-class Answered(Cue, frozen=True):
+class PatchVerdict(PartCommand, frozen=True):
     """A patch's verdict."""
 
     position: int
-    answer: Answer
+    answer: OrderAnswer
 
 
 Trait = Literal[
@@ -282,7 +303,7 @@ Trait = Literal[
 """What few targets have. `inventory.py` and `source_labels.py` say what each means."""
 
 
-class Outlined(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class TargetSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One target, as a patch has left it."""
 
     of: Target
@@ -301,10 +322,10 @@ class Outlined(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pool: str = ""
 
 
-class OutlineChange(Cue, frozen=True):
-    """What one patch changed in the arbiter's outline, or a piece of a whole fleet."""
+class InventorySummaryChange(PartCommand, frozen=True):
+    """What one patch changed in the arbiter's inventory summary, or a piece of a whole fleet."""
 
-    targets: list[Outlined]
+    targets: list[TargetSummary]
     """Those that joined, left, or changed in a way that can bear on an action."""
     details: list[tuple[Target, int, bytes]] = []
     """Encoded `Details` by slot, or nothing for a target that has none."""
@@ -317,29 +338,29 @@ class OutlineChange(Cue, frozen=True):
     """The patch's own, since the arbiter may hear of it only at the round's end."""
     packed: list[bytes] = []
     """A large change has its targets and details here, in encoded pieces. Opened all at once, they would
-    leave the little that an outline keeps scattered over twice as much memory."""
+    leave the little that an inventory summary keeps scattered over twice as much memory."""
     deserted: list[tuple[Target, str]] = []
     """The hosts and services that have lost an instance, whether it was failing or not."""
 
 
-open_piece = msgspec.msgpack.Decoder(OutlineChange).decode
+open_piece = msgspec.msgpack.Decoder(InventorySummaryChange).decode
 
 
-class Judge(Cue, frozen=True):
+class JudgeOrder(PartCommand, frozen=True):
     """An order that the dealer carries out or sets aside, unless it is a repeat or the arbiter refuses it."""
 
     order: records.AnyOrder
-    verdict: Answer | None
+    verdict: OrderAnswer | None
     """Given if the dealer has found a reason not to carry it out."""
     retraction: Retraction | None = None
 
 
-class Adopt(Cue, frozen=True):
+class Adopt(PartCommand, frozen=True):
     policy: Policy
     is_founding: bool
 
 
-class Chores(Cue, frozen=True):
+class Chores(PartCommand, frozen=True):
     """A round is about to be decided."""
 
     last_steady: float
@@ -347,52 +368,52 @@ class Chores(Cue, frozen=True):
     stop_seen_at: int
 
 
-class BeginGeneration(Cue, frozen=True):
+class StartGeneration(PartCommand, frozen=True):
     order: records.NewGeneration
     ever_named: tuple[int, ...]
     """`Catalog.ever_named`."""
 
 
-class Hear(Cue, frozen=True):
+class Hear(PartCommand, frozen=True):
     """Hear the shards' news, and then these records."""
 
     records: list[records.Record]
 
 
-class Hindsight(Cue, frozen=True):
+class Hindsight(PartCommand, frozen=True):
     """Put the vetoes right by what the shards have found."""
 
-    findings: Findings
+    findings: ShardReply
 
 
-class Changes(msgspec.Struct, frozen=True, array_like=True):
+class DealerChanges(msgspec.Struct, frozen=True, array_like=True):
     """The dealer's lasting rows, each table encoded. No other part has rows in those tables."""
 
     removed: dict[str, bytes]
     put: dict[str, bytes]
 
     @classmethod
-    def of(cls, rows: Rows) -> "Changes | None":
+    def of(cls, rows: ChangedRows) -> "DealerChanges | None":
         if not (rows.removed or rows.put):
             return None
         encode = msgspec.msgpack.encode
         return cls(*({path: encode(its) for path, its in one.items()} for one in (rows.removed, rows.put)))
 
-    def add_to(self, rows: Rows) -> None:
+    def add_to(self, rows: ChangedRows) -> None:
         """The rows can then only be encoded."""
         for ours, theirs in (self.removed, rows.removed), (self.put, rows.put):
             for path, encoded in ours.items():
                 theirs[path] = cast(Any, msgspec.Raw(encoded))
 
 
-class Close(Cue, frozen=True):
+class Close(PartCommand, frozen=True):
     """The round is over."""
 
-    changes: Changes | None
+    changes: DealerChanges | None
     """Of the dealer's lasting state."""
 
 
-class Bulletin(Cue, frozen=True):
+class EndOfPass(PartCommand, frozen=True):
     """A pass is over. The arbiter sends the history its `Outcome`, which holds this."""
 
     log_index: int
@@ -414,12 +435,12 @@ class Bulletin(Cue, frozen=True):
     """The last that was taken in this pass, for the workers."""
 
 
-class Settle(Cue, frozen=True):
+class Settle(PartCommand, frozen=True):
     decides: bool
     """If not, whatever is due is left to the next round."""
 
 
-class Skip(Cue, frozen=True):
+class Skip(PartCommand, frozen=True):
     """The entry that the clock has just passed is set aside."""
 
     position: int
@@ -427,46 +448,67 @@ class Skip(Cue, frozen=True):
     has_lost_facts: bool
 
 
-class StayHaltedOrResume(Cue, frozen=True):
+class StayHaltedOrResume(PartCommand, frozen=True):
     pass
 
 
-class HearAfresh(Cue, frozen=True):
-    """The shards have worked out every level again."""
+class HearAfresh(PartCommand, frozen=True):
+    """The shards have worked out every status again."""
 
 
-class Inquire(Cue, frozen=True):
-    """It changes nothing, and says what the `Ruling` should hold beside the terms."""
+class Inquire(PartCommand, frozen=True):
+    """It changes nothing, and says what the `ArbiterReply` should hold beside the control flags."""
 
     in_play: bool = False
     awaited: bool = False
     ended: bool = False
 
 
-_EachRound = Advance | Answered | OutlineChange | Chores | Attendance | Hear | Settle | Close | Bulletin
-_Rare = Seating | Absence | ClockStep | NewEra | Judge | Adopt | BeginGeneration | Hindsight | Inquire
-ArbiterCue = _EachRound | _Rare | Skip | StayHaltedOrResume | HearAfresh
+_EachRound = (
+    Advance
+    | PatchVerdict
+    | InventorySummaryChange
+    | Chores
+    | WorkerLiveness
+    | Hear
+    | Settle
+    | Close
+    | EndOfPass
+)
+_Rare = (
+    PlacementChanged
+    | Absence
+    | ClockStep
+    | NewEra
+    | JudgeOrder
+    | Adopt
+    | StartGeneration
+    | Hindsight
+    | Inquire
+)
+ArbiterCommand = _EachRound | _Rare | Skip | StayHaltedOrResume | HearAfresh
 
 
-class Agenda(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """The arbiter's cues, of any stretch of the log."""
+class ArbiterBatch(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """The arbiter's commands, of any stretch of the log."""
 
-    cues: list[ArbiterCue]
-    wants_ruling: bool
-    """On the last cue."""
+    commands: list[ArbiterCommand]
+    wants_arbiter_reply: bool
+    """On the last command."""
 
 
 class OpenArbiter(msgspec.Struct, frozen=True, array_like=True, tag=True):
     policy: Policy
     pieces: list[bytes]
-    """Each is an encoded `OutlineChange`."""
+    """Each is an encoded `InventorySummaryChange`."""
 
 
-ToArbiter = Agenda | OpenArbiter
+ToArbiter = ArbiterBatch | OpenArbiter
 
 
-class Terms(msgspec.Struct, frozen=True):
-    """All that the dealer reads of the controls. Only a cue that it asks, and does not tell, changes them."""
+class ControlFlags(msgspec.Struct, frozen=True):
+    """All that the dealer reads of the controls. Only a command that it asks, and does not tell, changes
+    them."""
 
     following: str | None
     actuators: list[str]
@@ -476,14 +518,14 @@ class Terms(msgspec.Struct, frozen=True):
     fails_while_halted: bool
 
 
-class Ruling(msgspec.Struct, omit_defaults=True):
+class ArbiterReply(msgspec.Struct, omit_defaults=True):
     """The arbiter's answer."""
 
-    terms: Terms
+    control_flags: ControlFlags
     is_obeyed: bool = False
-    """The cue's order was no repeat, and was not refused."""
+    """The command's order was no repeat, and was not refused."""
     in_play: list[Need] = []
-    """The needs whose levels the shards must tell again."""
+    """The needs whose statuses the shards must tell again."""
     awaited: dict[Need, float] = {}
     """The vetoes that a healthy run ends, and from when it counts."""
     ended: dict[Need, tuple[EndedVeto, ...]] = {}

@@ -11,8 +11,8 @@ import numpy as np
 
 from galewatch.evidence.clusters import Doubt, first_doubts
 from galewatch.evidence.deploys.losses import Loss
-from galewatch.gate.levels import Level
-from galewatch.gate.support import Mood, Tally
+from galewatch.gate.need_status import NeedStatus
+from galewatch.gate.support import Mood, VoteTally
 from galewatch.policy.items import Item
 from galewatch.policy.world import Need
 
@@ -28,7 +28,7 @@ class HostsHeard(msgspec.Struct, frozen=True, array_like=True):
     """By slot."""
 
 
-class Silence(msgspec.Struct, frozen=True):
+class SilenceNews(msgspec.Struct, frozen=True):
     """The lists are sorted."""
 
     by_signal: dict[str, tuple[int, int]]
@@ -49,18 +49,18 @@ class News(msgspec.Struct, array_like=True):
     """What has changed since the last news. Needs come in order, and no two shards speak of the same one."""
 
     position: int
-    levels: dict[Need, Level] = {}
+    statuses: dict[Need, NeedStatus] = {}
     dismissals: dict[Need, Any] = {}
     """With None for one that has ended. They are only for the marks."""
     polls: dict[Need, tuple[int, Mood]] = {}
     """Each one's round and mood. A shard's first news has them all."""
     hosts: HostsHeard | None = None
-    silence: Silence | None = None
+    silence: SilenceNews | None = None
     """These two come from all shards in the same rounds."""
     health: dict[str, tuple[int, int]] = {}
     """For each `brake` rule: how many subjects are healthy, and how many it selects. Every step has it."""
-    tallies: dict[Need, Tally | None] = {}
-    """In place of `levels`, for needs with symptoms of which only the votes have changed. In any order."""
+    tallies: dict[Need, VoteTally | None] = {}
+    """In place of `statuses`, for needs with symptoms of which only the votes have changed. In any order."""
     unwell: dict[str, dict[str, int]] = {}
     """For each `brake` rule that has pools: how many subjects are not healthy, in each pool that has any."""
     departures: dict[Need, list[Item]] = {}
@@ -83,7 +83,7 @@ def merged(news: Sequence[News]) -> News:
         raise AssertionError(f"shards have sent news of different positions: {sorted(positions)}")
     return News(
         news[0].position,
-        _in_order(one.levels for one in news),
+        _in_order(one.statuses for one in news),
         _in_order(one.dismissals for one in news),
         _in_order(one.polls for one in news),
         news[0].hosts and _merged_hosts([one.hosts for one in news if one.hosts]),
@@ -125,8 +125,8 @@ def _merged_hosts(parts: list[HostsHeard]) -> HostsHeard:
     )
 
 
-def _merged_silence(parts: list[Silence]) -> Silence:
-    return Silence(
+def _merged_silence(parts: list[SilenceNews]) -> SilenceNews:
+    return SilenceNews(
         {signal: _sums([one.by_signal[signal] for one in parts]) for signal in parts[0].by_signal},
         sorted(set(chain.from_iterable(one.while_firing for one in parts))),
         sorted(set(chain.from_iterable(one.crowded for one in parts))),

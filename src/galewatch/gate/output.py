@@ -1,4 +1,4 @@
-"""What comes of a pass: the arbiter's `Outcome`, and the `Output` that the history makes of it."""
+"""What comes of a pass: the arbiter's `PassOutcome`, and the `Output` that the history makes of it."""
 
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -9,16 +9,16 @@ from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.premises import Plan
 from galewatch.gate.decisions import Decision
-from galewatch.gate.messages import Attendance, Bulletin, Seating
-from galewatch.gate.state.actions import Act
-from galewatch.gate.state.memory import Answer, Retracted
+from galewatch.gate.messages import EndOfPass, PlacementChanged, WorkerLiveness
+from galewatch.gate.state.actions import ActionRecord
+from galewatch.gate.state.memory import OrderAnswer, Retracted
 from galewatch.gate.support import Mood
 from galewatch.policy.schema import Policy
 from galewatch.policy.topology import ClosedEpoch, Touched
 from galewatch.policy.world import Edit, Need
 
 
-class Step(NamedTuple):
+class StateStep(NamedTuple):
     """An entry that changed the lasting state."""
 
     index: int  # type: ignore[assignment]
@@ -36,25 +36,25 @@ class BudgetUse(msgspec.Struct, frozen=True, order=True):
     limit: int
 
 
-class Counts(NamedTuple):
+class ArbiterCounts(NamedTuple):
     open_slots: int
     blocked: int
     silent_series: int
 
 
-class Outcome(msgspec.Struct, omit_defaults=True, gc=False):
+class PassOutcome(msgspec.Struct, omit_defaults=True, gc=False):
     """All that the history hears of one pass. Decisions, actions, pages and controls are in its steps."""
 
-    bulletin: Bulletin
+    end_of_pass: EndOfPass
     digest: str
-    counts: Counts
-    steps: list[Step] = []
+    counts: ArbiterCounts
+    steps: list[StateStep] = []
     retitled: list[str] = []
     """The targets whose standings the replicas must hear again."""
     slots: dict[Need, tuple[bool, bool]] = {}
     """Whether each is open, and whether it is parked. This and the next three hold only changes."""
     polls: dict[Need, tuple[int, Mood]] = {}
-    answers: dict[int, Answer] = {}
+    answers: dict[int, OrderAnswer] = {}
     """By position."""
     budgets: dict[str, list[BudgetUse]] = {}
     """All that are in use in a rack, or under the empty name in the fleet."""
@@ -62,7 +62,7 @@ class Outcome(msgspec.Struct, omit_defaults=True, gc=False):
     """The rule that now blocks each need whose blocker has changed, or None if none does."""
     rollbacks: dict[Need, Plan] = {}
     """Of open slots. It has at least those that have changed."""
-    seats: list[Seating | Attendance] = []
+    seats: list[PlacementChanged | WorkerLiveness] = []
     policy: Policy | None = None
     paged: bool = False
     ordered: bool = False
@@ -71,7 +71,7 @@ class Outcome(msgspec.Struct, omit_defaults=True, gc=False):
     """In an arbiter's first outcome: its memory and its targets' states, to which later steps apply."""
 
 
-class Revision(NamedTuple):
+class CatalogRevision(NamedTuple):
     """A patch or a new policy, as those who name and number series must hear of it."""
 
     log_index: int
@@ -93,23 +93,23 @@ class Output:
 
     decided: list[tuple[Heading, bytes, int]] = field(default_factory=list)
     """Each decision's heading and JSON, and the index of the entry at which it was made."""
-    acts: dict[str, Act] = field(default_factory=dict)
+    acts: dict[str, ActionRecord] = field(default_factory=dict)
     judged: list[tuple[int, str]] = field(default_factory=list)
     """As in `lasting.Rows`."""
     targets: set[str] = field(default_factory=set)
     needs: set[Need] = field(default_factory=set)
-    steps: list[Step] = field(default_factory=list)
+    steps: list[StateStep] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
     packed_edits: list[tuple[int, bytes]] = field(default_factory=list)
     survey: FleetView | None = None
-    """These two are as in `Bulletin`."""
+    """These two are as in `EndOfPass`."""
     retractions: list[Retracted] = field(default_factory=list)
     closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
     paged: bool = False
     ordered: bool = False
     """Whether the controls, the machines or the policy may have changed. A patch does not set it."""
     samples: list[Samples] = field(default_factory=list)
-    revisions: list[Revision] = field(default_factory=list)
+    revisions: list[CatalogRevision] = field(default_factory=list)
     """These two never leave the dealer's process."""
 
     @property

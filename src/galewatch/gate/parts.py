@@ -1,4 +1,5 @@
-"""A shard and an arbiter that share nothing with their dealer. They follow its `Post`, and do no IO."""
+"""A shard and an arbiter that share nothing with their dealer. They follow its `ShardTransport`, and do no
+IO."""
 
 from collections.abc import Callable, Iterable, Sequence
 
@@ -7,9 +8,9 @@ import msgspec
 from galewatch.capture import Section, Sections
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import checkpoint
-from galewatch.gate import messages as cues
+from galewatch.gate import messages as commands
 from galewatch.gate.arbiter.end import ArbiterEnd
-from galewatch.gate.arbiter.outline import Fleet, Outline
+from galewatch.gate.arbiter.inventory_summary import FleetSummary, InventorySummary
 from galewatch.gate.news import News, decode_news
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.shard import Shard
@@ -33,21 +34,21 @@ class ShardPart:
     def shard(self) -> Shard | None:
         return self.end.shard if self.end else None
 
-    def follow(self, message: cues.ToShard) -> None:
+    def follow(self, message: commands.ToShard) -> None:
         match message, self.end:
-            case cues.Deal(rows, its, wants_findings), ShardEnd() as end:
+            case commands.ShardBatch(rows, its, wants_findings), ShardEnd() as end:
                 end.take(Samples.unpack(rows) if rows else _NO_ROWS)
-                for cue in its:
-                    findings = end.ask(cue)
+                for command in its:
+                    findings = end.ask(command)
                 if wants_findings:
                     self._to_dealer(_encode(findings))
-            case cues.Deal(_, its), None:
-                for cue in its:
-                    if isinstance(cue, cues.SendNews):
+            case commands.ShardBatch(_, its), None:
+                for command in its:
+                    if isinstance(command, commands.SendNews):
                         self._to_arbiter(b"")
-                    elif isinstance(cue, cues.Reach):
-                        self.clock.position, self.clock.time = cue.position, cue.time
-            case cues.OpenShard(own, pieces, sections), _:
+                    elif isinstance(command, commands.Reach):
+                        self.clock.position, self.clock.time = command.position, command.time
+            case commands.OpenShard(own, pieces, sections), _:
                 given = {name: memoryview(content) for name, content in (sections or {}).items()}
                 saved, self._saved = given or self._saved, None
                 self.end = ShardEnd(
@@ -66,8 +67,8 @@ class ShardPart:
 
 
 def sections_of(shard: Shard) -> Iterable[Section]:
-    states = shard.state().by_partition(shard.seen.world.policy)
-    return checkpoint.shards_sections(shard.seen, states, shard.own)
+    states = shard.state().by_partition(shard.observations.world.policy)
+    return checkpoint.shards_sections(shard.observations, states, shard.own)
 
 
 class ArbiterPart:
@@ -84,21 +85,23 @@ class ArbiterPart:
         self.end: ArbiterEnd
         """From the first message on."""
 
-    def follow(self, message: cues.ToArbiter) -> None:
-        if isinstance(message, cues.OpenArbiter):
-            outline = Outline(message.policy, Fleet(map(cues.open_piece, message.pieces)))
+    def follow(self, message: commands.ToArbiter) -> None:
+        if isinstance(message, commands.OpenArbiter):
+            inventory_summary = InventorySummary(
+                message.policy, FleetSummary(map(commands.open_piece, message.pieces))
+            )
             saved, self._saved = self._saved, None
             self.end = ArbiterEnd(
-                outline,
+                inventory_summary,
                 *checkpoint.arbiters_state(saved),
                 self._news,
                 lambda outcome: self._to_history(_encode(outcome)),
                 self._origin,
             )
             return
-        asked = message.cues.pop() if message.wants_ruling else None
-        for cue in message.cues:
-            self.end.tell(cue)
+        asked = message.commands.pop() if message.wants_arbiter_reply else None
+        for command in message.commands:
+            self.end.tell(command)
         if asked:
             self._to_dealer(_encode(self.end.ask(asked)))
 

@@ -27,7 +27,7 @@ Mood = Literal["waiting", "split", "settled", "dismissed"]
 """What replicas are told of the votes so far. While more are needed, they never hear which way those lean."""
 
 
-class Vote(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class ReplicaVote(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One replica's newest answer: its proposal, less the trace."""
 
     replica: str
@@ -48,27 +48,27 @@ class Vote(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """It holds the need back on a finding about another, so it may be older than the episode."""
 
 
-class Tally(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class VoteTally(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The votes that are about a need's present episode."""
 
-    ayes: tuple[Vote, ...]
-    noes: tuple[Vote, ...]
+    ayes: tuple[ReplicaVote, ...]
+    noes: tuple[ReplicaVote, ...]
     ayes_needed: int
     is_dismissed: bool
     culprit: Culprit | None = None
     """What the noes put the errors down to, if they are enough for that."""
 
-    def carries(self, backers: Sequence[Vote]) -> bool:
+    def carries(self, backers: Sequence[ReplicaVote]) -> bool:
         """Only some ayes may be fresh enough to count. Every no does, even from a replica that has died."""
         return len(backers) >= self.ayes_needed and len(backers) > len(self.noes) and is_seconded(backers)
 
-    def upholds_culprit(self, noes: Sequence[Vote]) -> bool:
+    def upholds_culprit(self, noes: Sequence[ReplicaVote]) -> bool:
         """Whether these noes, which are fresh enough to cite, would clear the deploy by themselves."""
         named = [vote for vote in noes if vote.cause]
         return len(noes) > len(self.ayes) and is_seconded(named) and self.culprit in [v.cause for v in named]
 
 
-def is_seconded(votes: Sequence[Vote]) -> bool:
+def is_seconded(votes: Sequence[ReplicaVote]) -> bool:
     """Two groups' replicas on one machine may share a fault, and so cannot second each other."""
     first = machine_of(votes[0].worker) if votes else None
     for vote in votes[1:]:  # noqa: SIM110 A generator takes twice as long.
@@ -77,7 +77,7 @@ def is_seconded(votes: Sequence[Vote]) -> bool:
     return False
 
 
-def culprit_among(ayes: Sequence[Vote], noes: Sequence[Vote], alive: int) -> Culprit | None:
+def culprit_among(ayes: Sequence[ReplicaVote], noes: Sequence[ReplicaVote], alive: int) -> Culprit | None:
     """The cause that is named most, if the votes clear the deploy. They need not agree on it."""
     named = [vote for vote in noes if vote.cause]
     are_enough = len(named) >= min(NOES_TO_BLAME, alive) or len(noes) >= NOES_TO_DISMISS

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.state.memory import Answer
+from galewatch.gate.state.memory import OrderAnswer
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import World
 
@@ -28,7 +28,7 @@ def try_out(configure: records.Configure, world: World) -> None:
     answer.raise_if_refused()
 
 
-def _fold(configure: records.Configure, world: World) -> Answer:
+def _fold(configure: records.Configure, world: World) -> OrderAnswer:
     gate = Gate(world=world)
     payload = records.pack_record(replace(configure, replaces=world.version))
     try:

@@ -3,10 +3,10 @@
 import msgspec
 
 from galewatch.gate.records import SettingName, TroubleIncident, role_of
-from galewatch.gate.state.actions import Act
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.leftovers import Leftover
 from galewatch.gate.state.page import Page
-from galewatch.gate.state.pages import Notice
+from galewatch.gate.state.pages import ActionNotice
 from galewatch.wire.rpc import Method
 
 
@@ -19,12 +19,12 @@ class WorkWanted(msgspec.Struct, frozen=True):
     """Unless 0, the gate answers as soon as it has applied this entry, though it may have no news."""
 
 
-class Work(msgspec.Struct, frozen=True):
+class ExecutorWork(msgspec.Struct, frozen=True):
     index: int
     position: int
     whole: bool
     """Whether `acts` is all of its unfinished actions, and not only the changes."""
-    acts: list[Act]
+    acts: list[ActionRecord]
     settings: dict[SettingName, str]
     paged_index: int
     """When its pages last changed."""
@@ -53,14 +53,14 @@ class PagesWanted(msgspec.Struct, frozen=True):
     """Pages to list as its own, even if another machine now looks after them."""
 
 
-class Edit(msgspec.Struct, frozen=True):
+class ReceiverEdit(msgspec.Struct, frozen=True):
     """A receiver's setting, or the pager's, and the position at which it was last set."""
 
     position: int
     setting: str
 
 
-class Pages(msgspec.Struct, frozen=True):
+class ExecutorPages(msgspec.Struct, frozen=True):
     index: int
     own: list[Page]
     others: list[int]
@@ -68,10 +68,10 @@ class Pages(msgspec.Struct, frozen=True):
     has_pager: bool = False
     is_reserve: bool = False
     """It is a log member whose zone has workers, and the workers of every zone have their turns first."""
-    notices: dict[SettingName, list[Notice]] = {}
+    notices: dict[SettingName, list[ActionNotice]] = {}
     """The oldest that wait for each receiver that this machine looks after."""
     console: str | None = None
-    edits: dict[SettingName, Edit] = {}
+    edits: dict[SettingName, ReceiverEdit] = {}
     leftovers: dict[int, Leftover] = {}
     copied_in: int | None = None
     """As in `Controls`."""
@@ -80,5 +80,5 @@ class Pages(msgspec.Struct, frozen=True):
     """The logged incidents of this machine's troubles, and those of machines that have left the cluster."""
 
 
-WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)
-PAGES: Method[PagesWanted, Pages] = Method("pages", PagesWanted, Pages)
+WORK: Method[WorkWanted, ExecutorWork] = Method("work", WorkWanted, ExecutorWork)
+PAGES: Method[PagesWanted, ExecutorPages] = Method("pages", PagesWanted, ExecutorPages)

@@ -38,7 +38,7 @@ from galewatch.gateway.api.doctor import examination
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.http import bodies, connections
-from galewatch.gateway.http.express import ExpressConnection, Route
+from galewatch.gateway.http.express import ExpressConnection, ExpressRoute
 from galewatch.gateway.http.garbage import Garbage
 from galewatch.gateway.http.http import (
     BACKEND,
@@ -131,12 +131,12 @@ async def serve(site: Site) -> None:
         else:
             tasks.create_task(siblings.serve(lambda: meters.scrape(backend, intake.events_stored)))
             tasks.create_task(backend.found())
-            tasks.create_task(promql.Queries(backend, intake).run())
+            tasks.create_task(promql.PromqlPoller(backend, intake).run())
             tasks.create_task(machines.keep_roster(backend))
         await bounded.listen(http, site.machine.host, site.machine.port + Port.HTTP, tls)
 
 
-def _express_routes(app: web.Application) -> dict[str, Route]:
+def _express_routes(app: web.Application) -> dict[str, ExpressRoute]:
     """Each with the middlewares' work that the express path does not do itself."""
 
     async def handle(name: str, handler: Handler, request: web.Request) -> web.StreamResponse:
@@ -151,7 +151,9 @@ def _express_routes(app: web.Application) -> dict[str, Route]:
         f"{one.method} {one.resource.canonical}": one.handler for one in app.router.routes() if one.resource
     }
     return {
-        name: Route(functools.partial(handle, name, handlers[name]), "seq" in openapi.OPERATIONS[name].query)
+        name: ExpressRoute(
+            functools.partial(handle, name, handlers[name]), "seq" in openapi.OPERATIONS[name].query
+        )
         for name in EXPRESS
     }
 

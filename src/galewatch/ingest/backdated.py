@@ -18,7 +18,7 @@ _MARGIN_S = 0.002
 """Keeps a span, which is stored in whole milliseconds, clear of the reading before it."""
 
 
-class _Reading(NamedTuple):
+class _DatedValue(NamedTuple):
     ts: float
     """As its exporter dated it."""
     newest_at: float
@@ -30,7 +30,7 @@ class _Reading(NamedTuple):
 
 class Backdated:
     def __init__(self) -> None:
-        self._last: dict[frozenset[tuple[str, str]], _Reading] = {}
+        self._last: dict[frozenset[tuple[str, str]], _DatedValue] = {}
         self._text, self._asked_at = "", -math.inf
 
     def redated(
@@ -42,13 +42,13 @@ class Backdated:
         before = self._last if is_own and asked_at - follows < query.unknown_after_s else {}
         self._last, found = {}, list[Measurement]()
         for one in measured:
-            last = before.get(key := one.identity) or _Reading(one.ts, asked_at)
+            last = before.get(key := one.identity) or _DatedValue(one.ts, asked_at)
             if one.ts - one.span_s > last.ts:
                 is_late = one.ts < self._asked_at and (last.arrival or asked_at - last.ts > query.awaited_s)
                 span_s = max(0.0, asked_at - last.newest_at - _MARGIN_S)
-                last = _Reading(one.ts, asked_at, (asked_at, span_s) if is_late else None)
+                last = _DatedValue(one.ts, asked_at, (asked_at, span_s) if is_late else None)
             elif one.ts <= last.ts:
-                last = _Reading(last.ts, asked_at, last.arrival)
+                last = _DatedValue(last.ts, asked_at, last.arrival)
             self._last[key] = last
             ts, span_s = last.arrival or (one.ts, one.span_s)
             if one.is_held and ts < asked_at - query.awaited_s:

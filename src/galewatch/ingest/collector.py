@@ -291,7 +291,7 @@ class Collector:
                 # What is not scraped may never come again, so it cannot wait for its target's `up`.
                 is_scraped = origin_of(traits["variant"].item(row)) in (Origin.SCRAPE, Origin.RULE)
                 by_target_and_signal[dispute.target if is_scraped else 0, series[row].signal] = dispute
-        lasting = self._reader.referee.lasting(target for target, _ in by_target_and_signal)
+        lasting = self._reader.subject_resolver.lasting(target for target, _ in by_target_and_signal)
         for (target, signal), dispute in by_target_and_signal.items():
             if target in lasting:
                 self.notices.update([dispute.notice(signal)])

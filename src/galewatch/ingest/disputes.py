@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.scrape_targets import ScrapeTargets, target_of
-from galewatch.ingest.subjects import Reading, Subjects
+from galewatch.ingest.subjects import LabelReader, Subjects
 from galewatch.policy.aliases import without_port
 from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, spelt
 from galewatch.policy.schema import Labels, Subject
@@ -54,7 +54,7 @@ class Dispute(NamedTuple):
         )
 
 
-class Referee:
+class SubjectResolver:
     """For one policy's labels, and one directory."""
 
     def __init__(self, names: Labels, directory: Directory) -> None:
@@ -64,7 +64,7 @@ class Referee:
         self._requests = Counter[int]()
         """For each target: how many requests have had a disputed series of it since its `up` came."""
 
-    def inherit(self, earlier: "Referee") -> None:
+    def inherit(self, earlier: "SubjectResolver") -> None:
         """Takes over what one with the same labels has heard. The next scrape may be a minute off."""
         self._targets = earlier._targets
 
@@ -81,7 +81,7 @@ class Referee:
         self._requests.update(targets := set(targets))
         return {one for one in targets if not one or self._requests[one] >= REQUESTS_BEFORE_A_PAGE}
 
-    def judge(self, of: Subject, reading: Reading, of_point: tuple[str, ...]) -> Dispute | None:
+    def judge(self, of: Subject, reading: LabelReader, of_point: tuple[str, ...]) -> Dispute | None:
         """Takes its role from a label that proves to describe only the sender. None if no dispute is left."""
         if of == "service":
             return None
@@ -94,21 +94,21 @@ class Referee:
 
     def rival_readings(
         self, of: Subject, subjects: Subjects, labels: dict[str, str], of_point: tuple[str, ...]
-    ) -> Iterator[Reading]:
+    ) -> Iterator[LabelReader]:
         """If a series is disputed: its reading as it stands, and one without each of the two labels."""
         reading = subjects.reading(dict(labels), of_point)
         if not (dispute := self.judge(of, reading, of_point)):
             return
         roles, consulted = reading.roles, reading.consulted
         for left_out in None, *dispute.rivals:
-            rival = Reading(roles, self._directory, dict(labels))
+            rival = LabelReader(roles, self._directory, dict(labels))
             rival.consulted += consulted
             for role in ("tenant", "namespace") if of == "tenant" else ("host", "node", "address"):
                 if getattr(roles, role) == left_out:
                     rival.forget(role)
             yield rival
 
-    def _about_tenant(self, reading: Reading, of_point: tuple[str, ...]) -> Rivals | None:
+    def _about_tenant(self, reading: LabelReader, of_point: tuple[str, ...]) -> Rivals | None:
         """An `exported_namespace` outranks a `tenant` only if the scraper added that."""
         labels, tenant, namespace = reading.labels, reading.roles.tenant, reading.roles.namespace
         if not tenant or namespace.count(EXPORTED) <= tenant.count(EXPORTED):
@@ -124,7 +124,7 @@ class Referee:
         # With no `up`, a tenant that is named as the scraper's own namespace is taken for the scraper's.
         return (tenant, namespace) if is_added is None and labels[tenant] != scrapers else None
 
-    def _about_host(self, reading: Reading, of_point: tuple[str, ...]) -> Rivals | None:
+    def _about_host(self, reading: LabelReader, of_point: tuple[str, ...]) -> Rivals | None:
         target = self._scraped_by_collector(reading, of_point)
         if target and (rivals := self._drop_stamp(reading, target, of_point)):
             return rivals
@@ -145,7 +145,9 @@ class Referee:
                 return key, rival
         return None
 
-    def _rivals_of(self, key: str, reading: Reading, target: str, of_point: tuple[str, ...]) -> Iterator[str]:
+    def _rivals_of(
+        self, key: str, reading: LabelReader, target: str, of_point: tuple[str, ...]
+    ) -> Iterator[str]:
         """The labels that must not name another host than `key` does, since nearness cannot choose."""
         roles, labels = reading.roles, reading.labels
         places = [one for one in (roles.node, roles.address) if one and one != key]
@@ -168,7 +170,7 @@ class Referee:
             if is_place and not _is_loopback(labels[one]):
                 yield one
 
-    def _is_no_central(self, address: str, key: str, reading: Reading) -> bool:
+    def _is_no_central(self, address: str, key: str, reading: LabelReader) -> bool:
         """A central exporter's `instance` is its own host, and no rival. But a node exporter has no other,
         and a scraper that names one host there, and adds another as `key`, has named two subjects.
         With no `up` to tell, it may have done so."""
@@ -184,14 +186,14 @@ class Referee:
         # Under `honor_labels`, the series' own `key` replaces one in which the scraper repeats the address.
         return not self._targets.judge(key, labels | {key: labels[address]}, reading.ts).is_added
 
-    def _scraped_by_collector(self, reading: Reading, of_point: tuple[str, ...]) -> str:
+    def _scraped_by_collector(self, reading: LabelReader, of_point: tuple[str, ...]) -> str:
         """The target's address, if the resource is one that a Collector's Prometheus receiver made."""
         labels = reading.labels
         address = labels.get(INSTANCE_ID, "") if self._reads_addresses and INSTANCE_ID not in of_point else ""
         is_target = address and without_port(address) in map(labels.get, _SERVER)
         return address if is_target and not _is_loopback(address) else ""
 
-    def _drop_stamp(self, reading: Reading, target: str, of_point: tuple[str, ...]) -> Rivals | None:
+    def _drop_stamp(self, reading: LabelReader, target: str, of_point: tuple[str, ...]) -> Rivals | None:
         """Reads a scraped target as Prometheus would send it: by its address, with no Collector's host."""
         labels, roles = reading.labels, reading.roles
         reading.consulted.append(target)
@@ -207,7 +209,7 @@ class Referee:
             reading.roles = reading.roles._replace(address=INSTANCE_ID)
         return None
 
-    def _is_added(self, key: str, reading: Reading) -> bool | None:
+    def _is_added(self, key: str, reading: LabelReader) -> bool | None:
         """Whether the scraper added this label. None if its target's `up` does not tell."""
         if key not in self._watched:
             return None

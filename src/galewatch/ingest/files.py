@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event, parse_lines
 from galewatch.ingest.cells import Spelling
-from galewatch.ingest.table import HEADER_WITHIN_LINES, Table, has_header
+from galewatch.ingest.table import HEADER_WITHIN_LINES, CsvTable, has_header
 
 _LINES_AT_ONCE = 2000
 _JSON_SUFFIXES = ".jsonl", ".ndjson", ".json"
@@ -47,7 +47,7 @@ def read_events(
         return _read_json_lines(itertools.chain(head, rest))
     if not first:
         raise InvalidInput("the file is empty, or has only comments")
-    return Table(spelling, defaults, headings).read(itertools.chain(head, rest))
+    return CsvTable(spelling, defaults, headings).read(itertools.chain(head, rest))
 
 
 def _has_content(line: str) -> bool:

@@ -36,7 +36,7 @@ class _Data(msgspec.Struct, rename="camel"):
     result: msgspec.Raw
 
 
-class _Answer(msgspec.Struct, rename="camel"):
+class _QueryResponse(msgspec.Struct, rename="camel"):
     status: Literal["success", "error"]
     data: _Data | None = None
     error: str = ""
@@ -56,7 +56,7 @@ def elements_of(body: bytes) -> list[Element]:
 def result_of(body: bytes, result_type: str, decoder: "msgspec.json.Decoder[list[T] | None]") -> list[T]:
     """The same for any type of result. The error quotes Prometheus at full length."""
     try:
-        answer = msgspec.json.decode(body, type=_Answer)
+        answer = msgspec.json.decode(body, type=_QueryResponse)
         if answer.status == "error" or answer.data is None:
             cause = f"Prometheus says: {answer.error}"
         elif warnings := [one for one in answer.warnings or () if not one.startswith(_HINT)]:

@@ -37,7 +37,7 @@ from galewatch.ingest import sum_targets
 from galewatch.ingest.site_match import Match, names_cluster
 from galewatch.matchers import compiled
 from galewatch.policy.label_names import spelt
-from galewatch.policy.promql import BASELINE_S, LINGERS_S, Input, Needs, outline_of
+from galewatch.policy.promql import BASELINE_S, LINGERS_S, Input, RequiredInputs, outline_of
 from galewatch.policy.promql_labels import ALL, NONE, Grouping
 from galewatch.policy.promql_text import METADATA, NAME, instant, limited, parsed, written
 from galewatch.policy.schema import QUERY_EVERY_S, Policy, Threshold
@@ -475,7 +475,7 @@ def _liveness(match: Input, awaited_s: float) -> str:
             for labels, text in factors
         )
 
-    def factors_of(part: Input | Needs) -> list[tuple[Grouping, str]]:
+    def factors_of(part: Input | RequiredInputs) -> list[tuple[Grouping, str]]:
         if isinstance(part, Input):
             if part.reads not in ("value", "nothing", "match"):
                 return []  # These are meant to outlast their scrapes.
@@ -492,7 +492,7 @@ def _liveness(match: Input, awaited_s: float) -> str:
             return [(factors[0][0], " or ".join("*".join(f"({text})" for _, text in its) for its in each))]
         return [(ALL, " or ".join(times(match.selector, its) for its in each))]
 
-    return times(match.selector, factors_of(match.operands or Needs()))
+    return times(match.selector, factors_of(match.operands or RequiredInputs()))
 
 
 @lru_cache(maxsize=4096)

@@ -41,7 +41,7 @@ class _Up(msgspec.Struct, gc=False):
         return set(self.names) > set(other.names) and self.last >= min(ts, other.since)
 
 
-class Verdict(NamedTuple):
+class TargetVerdict(NamedTuple):
     is_added: bool | None
     """None if no `up` tells, or two disagree."""
     lasts: bool
@@ -89,10 +89,10 @@ class ScrapeTargets:
             self._relied_on.clear()
         return was
 
-    def judge(self, key: str, labels: Mapping[str, str], ts: float | None) -> Verdict:
+    def judge(self, key: str, labels: Mapping[str, str], ts: float | None) -> TargetVerdict:
         """Of one label of a series, at a sample's time. None is the time of its target's latest scrape."""
         if not (target := target_of(labels)):
-            return Verdict(None, True)
+            return TargetVerdict(None, True)
         if len(self._relied_on) < UPS_MAX:
             self._relied_on.add(target)
         fitting = self._fitting(target, labels)
@@ -104,11 +104,11 @@ class ScrapeTargets:
         lasts = len({key in up.names for up in fitting}) < 2 and bool(answers or not fitting)
         if answers == {False} and ts is not None:
             if not any(self._goes_on_without(up, key, labels[key], ts) for up in ups):
-                return Verdict(None, False)
+                return TargetVerdict(None, False)
         elif True in answers:
             for up in fitting:
                 self._first_seen.pop(hash((up.values, key, labels[key])), None)
-        return Verdict(answers.pop() if len(answers) == 1 else None, lasts)
+        return TargetVerdict(answers.pop() if len(answers) == 1 else None, lasts)
 
     def _goes_on_without(self, up: _Up, key: str, value: str, ts: float) -> bool:
         """A label that appears after earlier scrapes may be from a reload whose `up` is still on its way.

@@ -30,8 +30,8 @@ from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped,
 from galewatch.evidence.sums import BASIS_LABELS
 from galewatch.ingest import limits, site_match
 from galewatch.ingest.directory import Directory, buckets_of
-from galewatch.ingest.disputes import Dispute, Referee
-from galewatch.ingest.subjects import NOBODY, Named, Reading, Subjects, first
+from galewatch.ingest.disputes import Dispute, SubjectResolver
+from galewatch.ingest.subjects import NOBODY, LabelReader, Named, Subjects, first
 from galewatch.native.events import NAMES, HashTable, greatest_at
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import lengthened
@@ -289,9 +289,12 @@ class SeriesReader:
         self._match = match
         self._policy, self._intervals = policy, provenance.Intervals(intervals_s)
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
-        self._subjects, self.referee = Subjects(policy.labels, directory), Referee(policy.labels, directory)
-        self._uninformed, self._facts = Referee(policy.labels, directory), rules_of(policy)
-        """A referee that hears no `up`, and the rules of each fact."""
+        self._subjects, self.subject_resolver = (
+            Subjects(policy.labels, directory),
+            SubjectResolver(policy.labels, directory),
+        )
+        self._uninformed, self._facts = SubjectResolver(policy.labels, directory), rules_of(policy)
+        """A subject resolver that hears no `up`, and the rules of each fact."""
         self._scrapers, self._readers = Scrapers(policy.labels), Readers(policy.signals)
         self._calm = calm_values(policy.signals, policy.conditions)
         self._always_labelled = always_labelled_signals(policy)
@@ -321,7 +324,7 @@ class SeriesReader:
     def inherit(self, earlier: "SeriesReader") -> None:
         """Keeps what the reader that it replaces had learnt of scrape targets."""
         if (earlier._names, earlier._match) == (self._names, self._match):
-            self.referee.inherit(earlier.referee)
+            self.subject_resolver.inherit(earlier.subject_resolver)
 
     def _reads_alike(self, policy: Policy) -> bool:
         if self._always_labelled != always_labelled_signals(policy):
@@ -336,7 +339,7 @@ class SeriesReader:
 
     def hear_up(self, labels: dict[str, str], ts: float, value: float) -> None:
         """`labels` are without the metric's name. A sample with no value is a stale marker."""
-        if self.referee.hear_up(labels, ts, math.isnan(value)):
+        if self.subject_resolver.hear_up(labels, ts, math.isnan(value)):
             self._forget()
 
     def kinships(self, traits: Traits) -> Integers:
@@ -482,7 +485,7 @@ class SeriesReader:
         candidates = self._candidates(declared, naming, of_point) if declared.role == "fact" else {}
         named, reading = NOBODY, self._subjects.reading(naming, of_point)
         reading.ts = record.ts
-        dispute = self.referee.judge(declared.of, reading, of_point)
+        dispute = self.subject_resolver.judge(declared.of, reading, of_point)
         flags, version = RESTS_ON_UP * reading.rests_on_up, version if reading.lasts else _NEVER
         if dispute:
             flags, version = flags | DISPUTED, _NEVER
@@ -510,10 +513,10 @@ class SeriesReader:
 
     def _candidates(
         self, declared: Signal, labels: dict[str, str], of_point: tuple[str, ...]
-    ) -> dict[Named, Reading]:
+    ) -> dict[Named, LabelReader]:
         """The subjects that a fact may be about, if only an `up` can tell which. A gateway that has heard
         none stores the fact for all of them. So its end must reach them all, whatever this one knows."""
-        candidates: dict[Named, Reading] = {}
+        candidates: dict[Named, LabelReader] = {}
         for reading in self._uninformed.rival_readings(declared.of, self._subjects, labels, of_point):
             named, read = self._subjects.read(declared.of, reading, of_point)
             if any(named) and (declared.of == "tenant" or named[1] in self._directory.hosts):
@@ -525,7 +528,7 @@ class SeriesReader:
         return value in self._facts[signal].holding
 
     def _placed(
-        self, signal: str, record: _Record, sent: dict[str, str], named: Named, reading: Reading
+        self, signal: str, record: _Record, sent: dict[str, str], named: Named, reading: LabelReader
     ) -> tuple[Series, _Fields]:
         declared, (name, origin, text, of_point, scope, known, _, _) = self._signals[signal], record
         fields = _fields_of(record, sent, declared, self._targets)
@@ -574,7 +577,7 @@ class SeriesReader:
         return series, fields
 
     def _variant_of(
-        self, declared: Signal, reading: Reading, origin: Origin, name: str | None, scope: bytes
+        self, declared: Signal, reading: LabelReader, origin: Origin, name: str | None, scope: bytes
     ) -> tuple[int, int, dict[str, str]]:
         """And its kinship. Both are hashes of the labels that did not name its subject. Last come those of
         them that say where its sender runs."""

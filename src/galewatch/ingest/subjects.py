@@ -75,15 +75,17 @@ class Subjects:
         """The service, the host and the tenant. The labels that gave one as an id are removed."""
         return self.reading(labels).take(of)[:3]
 
-    def reading(self, labels: dict[str, str], of_point: tuple[str, ...] = ()) -> "Reading":
+    def reading(self, labels: dict[str, str], of_point: tuple[str, ...] = ()) -> "LabelReader":
         """`of_point` are the labels that an OTLP point has put over its resource's."""
         keys = tuple(labels) if all(labels.values()) else tuple(filter(labels.get, labels))
         is_small = len("".join(keys)) + len("".join(of_point)) <= LABEL_SET_CHARACTERS_MAX
-        return Reading(
+        return LabelReader(
             (self._roles if is_small else self._roles_among)(keys, of_point), self._directory, labels
         )
 
-    def read(self, of: Subject, reading: "Reading", of_point: tuple[str, ...]) -> tuple[Named, "Reading"]:
+    def read(
+        self, of: Subject, reading: "LabelReader", of_point: tuple[str, ...]
+    ) -> tuple[Named, "LabelReader"]:
         """The subject, and the reading whose `labels` then tell the series from others of that subject.
 
         Which those are is a part of the stored formats, so it does not depend on which label was nearest.
@@ -123,7 +125,7 @@ class Subjects:
         return Roles._make([*found, replica, scraper, nearness, outer, are_ids])
 
 
-class Reading:
+class LabelReader:
     """The reading of one series' labels."""
 
     __slots__ = "_directory", "consulted", "labels", "lasts", "rests_on_up", "roles", "ts"

@@ -33,7 +33,7 @@ Cells = dict[str, str]
 """By field or label."""
 
 
-class Table:
+class CsvTable:
     def __init__(self, spelling: Spelling, defaults: Mapping[str, str], headings: Sequence[str]) -> None:
         """`headings` makes the table wide. It says what each header row names: a field, a label or none."""
         self._spelling, self._defaults = spelling, defaults

@@ -6,11 +6,11 @@ It read that between the question and the answer, which bounds the time from the
 
 import math
 
-from galewatch.log.raft.state import Clock
+from galewatch.log.raft.state import ClockSource
 
 
 class AgreedClock:
-    def __init__(self, own: Clock) -> None:
+    def __init__(self, own: ClockSource) -> None:
         self._own = own
         self._offsets = -math.inf, math.inf
         """The least and the most by which the agreed time is ahead of the monotonic clock."""

@@ -3,12 +3,12 @@
 import msgspec
 
 from galewatch.cluster.config import Machine, Site
-from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
+from galewatch.log.entries import Appended, Entry, FrameBatch, Head, Kind, LogStatus
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.ledger.tokens import Tokens
-from galewatch.log.messages import Holdings, Message
+from galewatch.log.messages import HeldEntries, Message
 from galewatch.log.requests import Declined
 from galewatch.log.segment import Span
 from galewatch.log.settings import SLOWEST_BYTES_PER_S
@@ -23,12 +23,12 @@ LONGEST_WAIT_S = 60.0
 class Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
     kind: Kind
     payload: bytes
-    batches: list[Batch]
+    batches: list[FrameBatch]
     basis: Basis | None = None
     is_modest: bool = False
     """See `admission.py`."""
     is_hurried: bool = False
-    """Its sender sends nothing more until it is answered. See `door.py`."""
+    """Its sender sends nothing more until it is answered. See `write_batcher.py`."""
     is_eager: bool = False
     """A decision or an action waits for it."""
 
@@ -81,13 +81,13 @@ class FromLeader(msgspec.Struct, frozen=True, array_like=True):
     """It comes with a head. See `agreed_clock.py`."""
 
 
-class Read(msgspec.Struct, frozen=True, array_like=True):
+class ReadLog(msgspec.Struct, frozen=True, array_like=True):
     span: Span
     wait_s: float
     own_disk_only: bool = False
 
 
-class View(msgspec.Struct, frozen=True):
+class LeaderView(msgspec.Struct, frozen=True):
     term: int
     leader: str | None
     """Only one that this member hears now."""
@@ -101,13 +101,13 @@ PEER: Topic[Message] = Topic("log.peer", Message)
 ADDRESS: Topic[Machine] = Topic("log.address", Machine)
 """Lets a member that slept through a replacement answer a peer that it has never heard of."""
 LEADER: Method[ForLeader, FromLeader] = Method("log.leader", ForLeader, FromLeader)
-READ: Method[Read, list[Entry] | None] = Method("log.read", Read, list[Entry] | None)
+READ: Method[ReadLog, list[Entry] | None] = Method("log.read", ReadLog, list[Entry] | None)
 """None means "I have none of that, but I am out of touch, so another member might"."""
-VIEW: Method[None, View] = Method("log.view", None, View)
+VIEW: Method[None, LeaderView] = Method("log.view", None, LeaderView)
 STATUS: Method[None, LogStatus] = Method("log.status", None, LogStatus)
 FEWEST_COPIES: Method[None, int] = Method("log.fewest_copies", None, int)
 """Unlike the count in `STATUS`, this one rests only on what the members say after it was asked for."""
-HOLDINGS: Method[None, Holdings] = Method("log.holdings", None, Holdings)
+HOLDINGS: Method[None, HeldEntries] = Method("log.holdings", None, HeldEntries)
 ATTESTED: Method[None, Attested] = Method("log.attested", None, Attested)
 TOKENS: Method[None, tuple[int, Tokens | None]] = Method("log.tokens", None, tuple[int, Tokens | None])
 """The index that the member has committed, and the tokens there if it knows them."""

@@ -14,15 +14,15 @@ from galewatch.errors import Expired, Unavailable
 from galewatch.log import api
 from galewatch.log.agreed_clock import AgreedClock
 from galewatch.log.archive_setting import ArchiveChange
-from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
+from galewatch.log.entries import Appended, Entry, FrameBatch, Head, Kind, LogStatus
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.ledger import Members
-from galewatch.log.ledger.retention import Keep
+from galewatch.log.ledger.retention import SetRetention
 from galewatch.log.ledger.tokens import Tokens, pack_restatement
 from galewatch.log.routing import Router
 from galewatch.log.segment import Span
-from galewatch.wire.lookout import Lookout
+from galewatch.wire.liveness import LivenessProbe
 from galewatch.wire.rpc import Method
 
 T = TypeVar("T")
@@ -50,7 +50,7 @@ class LogClient:
         self._site = site
         self._router = Router(site)
         self._shunned_until: dict[str, float] = {}
-        self._lookouts: dict[str, Lookout] = {}
+        self._lookouts: dict[str, LivenessProbe] = {}
         self._barriers: list[tuple[float, asyncio.Future[Head]]] = []
         self._barrier_task: asyncio.Task[None] | None = None
 
@@ -58,7 +58,7 @@ class LogClient:
         self,
         kind: Kind,
         payload: bytes,
-        batches: Sequence[Batch] = (),
+        batches: Sequence[FrameBatch] = (),
         *,
         resend: bool,
         basis: Basis | None = None,
@@ -150,7 +150,7 @@ class LogClient:
         """`seconds` was the cluster's setting at `position`. It appends nothing if the log knows better."""
         retention = (await self.status()).retention
         if seconds != retention.seconds and position >= retention.changed_at:
-            await self.append(Kind.MARK, msgspec.msgpack.encode(Keep(seconds, position)), resend=True)
+            await self.append(Kind.MARK, msgspec.msgpack.encode(SetRetention(seconds, position)), resend=True)
 
     async def members(self) -> list[Machine]:
         """The voters, as the leader has them."""
@@ -191,7 +191,7 @@ class LogClient:
         links = [router.link(name, "writes") for name in router.machines if name not in router.former]
         calls = [link.call(api.VIEW, None, _ANSWER_S) for link in links]
         return all(
-            isinstance(view, api.View) for view in await asyncio.gather(*calls, return_exceptions=True)
+            isinstance(view, api.LeaderView) for view in await asyncio.gather(*calls, return_exceptions=True)
         )
 
     def close(self) -> None:
@@ -235,7 +235,7 @@ class LogClient:
         names = self._nearest_first()
         for name in names:
             try:
-                entries = await self._read_from(name, api.Read(span, wait_s))
+                entries = await self._read_from(name, api.ReadLog(span, wait_s))
             except Expired:
                 raise
             except Unavailable as error:
@@ -247,9 +247,9 @@ class LogClient:
             raise Unavailable("no member can give that part of the log: " + "; ".join(failures))
         return None
 
-    async def _read_from(self, name: str, read: api.Read) -> list[Entry] | None:
+    async def _read_from(self, name: str, read: api.ReadLog) -> list[Entry] | None:
         if name not in self._lookouts:
-            self._lookouts[name] = Lookout(partial(self._ask, name, api.STATUS, _POLL_S))
+            self._lookouts[name] = LivenessProbe(partial(self._ask, name, api.STATUS, _POLL_S))
         link = self._router.link(name, "reads")
         return await self._lookouts[name].watch(
             link.start(api.READ, read, read.wait_s + _SLOW_READ_S), read.wait_s + _RETRY_GAP_S

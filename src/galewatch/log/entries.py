@@ -35,7 +35,7 @@ class Kind(enum.IntEnum):
         return self not in (Kind.MARK, Kind.ARCHIVE)
 
 
-class Batch(msgspec.Struct, frozen=True, array_like=True):
+class FrameBatch(msgspec.Struct, frozen=True, array_like=True):
     """One request's events within a frame."""
 
     count: int
@@ -56,7 +56,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     steady: float
     """Seconds known to have passed since the log began. It can only undercount."""
     kind: Kind
-    batches: list[Batch]
+    batches: list[FrameBatch]
     skipped: list[int]
     """Which of `batches` hold no positions, as repeats or refusals. Readers drop their rows."""
     payload: bytes
@@ -70,12 +70,12 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
         return self.kind in (Kind.RECORD, Kind.STOP) and self.count > 0
 
 
-class Stored(msgspec.Struct, frozen=True, array_like=True, tag=0):
+class BatchStored(msgspec.Struct, frozen=True, array_like=True, tag=0):
     first: int
     count: int
 
 
-class Refused(msgspec.Struct, frozen=True, array_like=True, tag=1):
+class BatchRefused(msgspec.Struct, frozen=True, array_like=True, tag=1):
     code: str
     message: str
 
@@ -84,7 +84,7 @@ class Appended(msgspec.Struct, frozen=True, array_like=True):
     """The answer to an append, given only once its entry has committed."""
 
     index: int
-    verdicts: list[Stored | Refused]
+    verdicts: list[BatchStored | BatchRefused]
     """One for each batch. A record has exactly one, and an entry without a position has none."""
 
 

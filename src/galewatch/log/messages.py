@@ -22,7 +22,7 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
     term: int
 
 
-class Canvass(_Message, frozen=True):
+class RequestVote(_Message, frozen=True, tag="Canvass"):
     """Asks for a vote in `term`, or, as a `trial`, whether one would be given in the term after it."""
 
     trial: bool
@@ -54,12 +54,12 @@ class Challenge(_Message, frozen=True):
     within_s: float
 
 
-class Ballast(_Message, frozen=True):
+class LinkProbe(_Message, frozen=True, tag="Ballast"):
     number: int
     load: bytes
 
 
-class Landed(_Message, frozen=True):
+class LinkProbeReply(_Message, frozen=True, tag="Landed"):
     number: int
 
 
@@ -107,20 +107,20 @@ class Install(_Message, frozen=True):
     behind_s: float = 0
 
 
-class Accepted(_Message, frozen=True):
+class AppendAccepted(_Message, frozen=True, tag="Accepted"):
     matched: int
     durable: int
     """The sender's log equals the leader's up to `matched`, and is on disk up to here."""
     short_of_room: bool
 
 
-class Rejected(_Message, frozen=True):
+class AppendRejected(_Message, frozen=True, tag="Rejected"):
     previous_index: int
     hint: LogEnd
     """The sender's last entry that might still match."""
 
 
-class Follow(_Message, frozen=True):
+class RequestRelay(_Message, frozen=True, tag="Follow"):
     """Asks a peer to relay what commits after `commit`, because the sender cannot hear the leader."""
 
     commit: int
@@ -130,7 +130,7 @@ class Inquiry(_Message, frozen=True):
     incarnation: int
 
 
-class Report(_Message, frozen=True):
+class InquiryReply(_Message, frozen=True, tag="Report"):
     """The answer to an inquiry."""
 
     incarnation: int
@@ -155,7 +155,7 @@ class Forward(_Message, frozen=True):
     """Takes an inquiry or its report round a broken link. The receiver passes it on, unless it is `to`."""
 
     to: str
-    message: Inquiry | Report
+    message: Inquiry | InquiryReply
 
 
 class Stamp(NamedTuple):
@@ -167,7 +167,7 @@ class Stamp(NamedTuple):
         return self.incarnation == other.incarnation and self.serial >= other.serial
 
 
-class Holdings(_Message, frozen=True):
+class HeldEntries(_Message, frozen=True, tag="Holdings"):
     stamp: Stamp
     after: Stamp | None
     """Of the newest holdings that the sender had from the receiver."""
@@ -209,24 +209,24 @@ class Scrub(_Message, frozen=True):
 
 
 Message = (
-    Canvass
+    RequestVote
     | Vote
     | TakeOver
     | Challenge
-    | Ballast
-    | Landed
+    | LinkProbe
+    | LinkProbeReply
     | Won
     | Heartbeat
     | HeartbeatReply
     | Append
     | Install
-    | Accepted
-    | Rejected
-    | Follow
+    | AppendAccepted
+    | AppendRejected
+    | RequestRelay
     | Inquiry
-    | Report
+    | InquiryReply
     | Forward
-    | Holdings
+    | HeldEntries
     | WantPiece
     | Piece
     | Markers

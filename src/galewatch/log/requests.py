@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.log.entries import Appended, Entry, Head, Refused, Stored
+from galewatch.log.entries import Appended, BatchRefused, BatchStored, Entry, Head
 
 
 class Declined(msgspec.Struct, frozen=True):
@@ -41,7 +41,9 @@ class Requests:
     def answer(self, request: int, answer: Answer) -> None:
         self._answers.append((request, answer))
 
-    def answer_on_commit(self, request: int, entry: Entry, verdicts: list[Stored | Refused]) -> None:
+    def answer_on_commit(
+        self, request: int, entry: Entry, verdicts: list[BatchStored | BatchRefused]
+    ) -> None:
         self._appends.append(_Waiting(request, entry.term, Appended(entry.index, verdicts)))
 
     def committed(self, entries: list[Entry]) -> None:

@@ -72,7 +72,7 @@ class Router:
         self._links: dict[tuple[str, str], Link] = {}
         self._route: _Route | None = None
         self._flights: dict[_Flight, None] = {}
-        self._views: dict[str, api.View] = {}
+        self._views: dict[str, api.LeaderView] = {}
         self._unreachable: set[str] = set()
         self._askers: dict[str, asyncio.Task[None]] = {}
         self._asked_at = -math.inf
@@ -89,7 +89,7 @@ class Router:
         listed = roster.read(self._site)
         return {one.name for one in listed.retired} - {one.name for one in listed.machines}
 
-    def _believed(self) -> dict[str, api.View]:
+    def _believed(self) -> dict[str, api.LeaderView]:
         """A member that has lost its disk lists nobody, and so objects to nobody."""
         lists = {name: {one.name for one in view.members.machines} for name, view in self._views.items()}
         unheard = len(self.machines.keys() - self._views.keys() - self._unreachable)
@@ -102,7 +102,7 @@ class Router:
 
         return {name: view for name, view in self._views.items() if is_member(name)}
 
-    def _learn(self, view: api.View) -> None:
+    def _learn(self, view: api.LeaderView) -> None:
         for machine in (api.address(self._site, machine) for machine in view.members.machines):
             if self.machines.setdefault(machine.name, machine) != machine and view.leader:
                 # An operator has corrected a learner's address.
@@ -258,7 +258,7 @@ class Router:
                     break
             self.ask_everyone()
 
-    def _choose(self, views: dict[str, api.View]) -> None:
+    def _choose(self, views: dict[str, api.LeaderView]) -> None:
         for view in views.values():
             self._learn(view)
         old = self._route

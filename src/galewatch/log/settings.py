@@ -8,13 +8,13 @@ SLOWEST_BYTES_PER_S = 256 << 10
 
 
 @dataclass(frozen=True)
-class Settings:
+class LogSettings:
     beat_s: float = 0.02
     """How often the driver calls `Member.tick`."""
     calm_beat_s: float = 0.1
     """The same, for a follower that has just heard its leader, and so has no election to be punctual for."""
     round_s: float = 0.04
-    """Writes are let in, and a round ends, this often under a steady load. See `door.py`."""
+    """Writes are let in, and a round ends, this often under a steady load. See `write_batcher.py`."""
     hurried_gap_s: float = 0.004
     """Writes that cannot wait for a round are let in at most this often, on average."""
     eager_gap_s: float = 0.05

@@ -60,7 +60,7 @@ class Route(NamedTuple):
     is_stated: bool
 
 
-class Routes:
+class DealRoutes:
     def __init__(self, blocks: Sequence[Route]) -> None:
         self.directory, self._tables, rows = _Directory(one.size for one in blocks), [], []
         for (size, readers, is_stated), first in zip(
@@ -74,7 +74,7 @@ class Routes:
         self.addresses = self.directory.address, self._native.ctypes.data
 
 
-class Routing:
+class ReaderRouting:
     """Finds the readers of one run's rows, a stretch at a time."""
 
     def __init__(self, series: Integers, variants: Integers | None, early: tuple[int, int]) -> None:
@@ -84,7 +84,7 @@ class Routing:
         self._columns = series, variants, self.readers.view(np.int64), self._stated
         self._native = array("q", [*_addresses_or_null(self._columns, count), *early]).tobytes()
 
-    def look_up(self, routes: Routes, start: int, stop: int) -> list[int]:
+    def look_up(self, routes: DealRoutes, start: int, stop: int) -> list[int]:
         """Fills in these rows' `readers`. Returns the rows of stated blocks, and the stated strays."""
         count = _route(*routes.addresses, self._native, start, min(stop, self._count))
         return self._stated[: routes.directory.check(count)].tolist() if count else []
@@ -132,7 +132,7 @@ def _addresses_or_null(columns: Optionals, count: int) -> list[int]:
     return [0 if one is None else address(one, np.int64, count) for one in columns]
 
 
-class Stretch(NamedTuple):
+class SlotRange(NamedTuple):
     """One block of a catalog: the series of one signal for slots `start` to `stop`."""
 
     signal: int | None
@@ -140,11 +140,11 @@ class Stretch(NamedTuple):
     stop: int
 
 
-class Renumbering:
+class SeriesRenumbering:
     """Turns one catalog's series into another's."""
 
     def __init__(
-        self, source: list[Stretch], slots: list[NDArray[np.int32] | None], target: list[Stretch]
+        self, source: list[SlotRange], slots: list[NDArray[np.int32] | None], target: list[SlotRange]
     ) -> None:
         """For each signal, `slots` has the target's slot, or -1, by the source's. None stands for the same
         slot. The arrays may go on changing in place."""

@@ -131,7 +131,7 @@ class SignalEntry(NamedTuple):
     """The other signals that read a line of this name that has no text and no labels."""
 
 
-class Lines(NamedTuple):
+class ParsedLines(NamedTuple):
     """What `lines.c` made of a body."""
 
     columns: Integers
@@ -206,7 +206,7 @@ class Finder:
         self._call(_find, _rows(names), len(names), keyed_flags, _out(columns))
         return columns
 
-    def read_lines(self, body: bytes, ts_below: float, spells_out: bool) -> Lines | None:
+    def read_lines(self, body: bytes, ts_below: float, spells_out: bool) -> ParsedLines | None:
         """None if nearly all of the first lines need the full decoder. Also if the lines are too short to be
         events, since their columns would dwarf the body."""
         count = _all_lines(body, len(body))
@@ -225,7 +225,7 @@ class Finder:
         if not self._call(_read_lines, body, len(body), ts_below, out):
             return None
         _, _, rows, _, others, detail_count, details_end, _, unmatched_end, _, pods_end, _ = out
-        return Lines(
+        return ParsedLines(
             columns[:, :rows],
             count,
             np.flatnonzero(columns[0, :count] < 0) if others else None,
@@ -250,7 +250,7 @@ def greatest_at(values: Integers, places: NDArray[np.uint32]) -> Integers:
 
 
 def items_in(listed: bytes) -> list[bytes]:
-    """Of `Lines.unmatched` or `Lines.pods`."""
+    """Of `ParsedLines.unmatched` or `ParsedLines.pods`."""
     return listed.split(b"\0")[:-1]
 
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from galewatch.errors import Malformed
 from galewatch.native.layouts import Records
 from galewatch.native.library import Columns, Integers, address, addresses, constants, kernel
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 # Why the fold stopped. The first three may come together.
 CHANGED = 1
@@ -48,7 +48,7 @@ class Routes:
     def __init__(self, series_count: int) -> None:
         self.by_series: Records = np.zeros(series_count, _ROUTE)
         self.by_series["table"] = IGNORED
-        self.tables: list[Table] = []
+        self.tables: list[ConditionTable] = []
         self.pointers = np.zeros(0, np.int64)
         """To each signal's tables, and then a null."""
         self._locate()
@@ -57,7 +57,7 @@ class Routes:
         self.addresses = self.pointers.ctypes.data, self.by_series.ctypes.data
         self._counts = (c_int64 * len(self.tables))()
 
-    def add_signal(self, tables: Iterable[Table], series: Integers) -> int:
+    def add_signal(self, tables: Iterable[ConditionTable], series: Integers) -> int:
         """`series` has one for each of the tables' slots. Returns the `table` that leads a route to them."""
         number, added = len(self.pointers), list(tables)
         self.tables += added
@@ -66,7 +66,7 @@ class Routes:
         self.by_series["slot"][series] = np.arange(len(series))
         return number
 
-    def expire(self, time: float) -> list[tuple[Table, Integers]]:
+    def expire(self, time: float) -> list[tuple[ConditionTable, Integers]]:
         """Moves the tables' time on. Returns views of the slots that may now read otherwise."""
         if not _expire(self.addresses[0], len(self.pointers), time, self._counts):
             return []

@@ -32,7 +32,7 @@ def locate_details(details: bytes, firsts: Sequence[int], rows: int) -> bytes:
     return places
 
 
-class Cursor(ctypes.Structure):
+class ForwardCursor(ctypes.Structure):
     """`struct memo`: the answers, the world's tables, a run's columns, a frame's details, and its place."""
 
     _fields_ = (
@@ -54,7 +54,7 @@ class Cursor(ctypes.Structure):
     )
 
 
-class Answers:
+class ForwardAnswers:
     def __init__(self, signals: Iterable[str]) -> None:
         """The names that a row gives count only if they begin with one of these signals."""
         self.is_known = np.empty(ANSWERS_MAX, np.bool_)
@@ -63,7 +63,7 @@ class Answers:
         self._arrays = slots, answers, self.is_known, reserved(_QUESTIONS_BYTES, np.dtype(np.uint8))
         names = msgspec.msgpack.encode(list(signals))
         sizes = len(names), ANSWERS_MAX, _QUESTIONS_BYTES, 1
-        self.cursor = Cursor(*(one.ctypes.data for one in self._arrays), names, *sizes)
+        self.cursor = ForwardCursor(*(one.ctypes.data for one in self._arrays), names, *sizes)
         self._at = ctypes.addressof(self.cursor)
 
     def go_on(self) -> int:

@@ -19,7 +19,7 @@ from galewatch.native.arenas import reserved
 from galewatch.native.layouts import SERIES, Records
 from galewatch.native.library import Integers, address, kernel
 from galewatch.native.packing import SPOILT_BYTES, compiled, packed_bytes_max, plan_for_rows
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 _OF_SLOTS = c_void_p, c_void_p, c_void_p, c_int64
 _freeze = kernel("freeze", c_void_p, c_void_p, brief=True)
@@ -37,7 +37,7 @@ class _Frozen(ctypes.Structure):
     )
 
 
-class Taken(NamedTuple):
+class TakenRows(NamedTuple):
     rows: bytes
     """Packed by the table's `plan`."""
     row_count: int
@@ -59,7 +59,7 @@ class Scratch:
 
 
 class FrozenTable:
-    def __init__(self, table: Table, names: Integers, wanted: NDArray[np.bool_] | None) -> None:
+    def __init__(self, table: ConditionTable, names: Integers, wanted: NDArray[np.bool_] | None) -> None:
         """Of all its slots, or only the `wanted` ones. `names` renumbers the slots."""
         self._table, slots = table, len(table.first)
         self.row_type, self.plan = table.row_type, plan_for_rows(table.row_type, table.rule.samples)
@@ -73,7 +73,7 @@ class FrozenTable:
         _freeze(*both)
         weakref.finalize(self, _thaw, *both)
 
-    def take(self, slots: Integers, scratch: Scratch) -> Taken:
+    def take(self, slots: Integers, scratch: Scratch) -> TakenRows:
         on = self._table.address, ctypes.addressof(self._native), address(slots, np.int64, 0), len(slots)
         if (count := _count(*on)) < 0:
             raise IndexError("a capture was asked for a series that it lacks, or has given already")
@@ -81,4 +81,4 @@ class FrozenTable:
         records, owners = scratch.room_for(len(slots), SERIES), scratch.room_for(len(slots), slots.dtype)
         size = _take(*on, rows.ctypes.data, records.ctypes.data, owners.ctypes.data)
         found = self._native.records_taken
-        return Taken(rows[:size].tobytes(), count, records[:found], owners[:found])
+        return TakenRows(rows[:size].tobytes(), count, records[:found], owners[:found])

@@ -7,7 +7,7 @@ from ctypes import c_char_p, c_double, c_int64, c_void_p
 import numpy as np
 
 from galewatch.native.library import Integers, address, kernel
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 _recount = kernel("recount", c_void_p, c_char_p, c_int64, c_void_p, c_void_p, brief=True)
 _is_far = kernel("is_far", c_void_p, c_int64, c_int64, brief=True)
@@ -26,7 +26,13 @@ class Counter:
     """For as long as the table and the catalog are of one size."""
 
     def __init__(
-        self, table: Table, targets: Integers, target_count: int, state: int, share: float, few_max: int
+        self,
+        table: ConditionTable,
+        targets: Integers,
+        target_count: int,
+        state: int,
+        share: float,
+        few_max: int,
     ) -> None:
         """`targets` is by instance. A target has enough with more than that `share`, or than `few_max`."""
         instances = min(len(table.first), len(targets))

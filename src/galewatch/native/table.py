@@ -78,7 +78,7 @@ class _Rule(ctypes.Structure):
     )
 
 
-class _Table(ctypes.Structure):
+class _NativeTable(ctypes.Structure):
     _fields_ = (
         ("rule", _Rule),
         ("rows", c_void_p),
@@ -118,7 +118,7 @@ def _offset_of(field: str, dtype: np.dtype[Any]) -> int:
 
 
 *_sizes, VARIANTS_MAX = constants("layout_sizes", 4)
-if _sizes != [_offset_of("ts", row_type(0)), SERIES.itemsize, ctypes.sizeof(_Table)]:
+if _sizes != [_offset_of("ts", row_type(0)), SERIES.itemsize, ctypes.sizeof(_NativeTable)]:
     raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
 
 
@@ -176,7 +176,7 @@ class Listener(Protocol):
         """The `health` of these slots may have changed, or be about to. A slot may come more than once."""
 
 
-class Table:
+class ConditionTable:
     def __init__(
         self,
         rule: Rule,
@@ -198,7 +198,7 @@ class Table:
             has_choice=bool(overrides),
         )
         self.gives_hints = gives_hints
-        self.native = _Table(
+        self.native = _NativeTable(
             stride=self.row_type.itemsize, used=1, records_used=1, hint_run=1, quiet_since=-math.inf
         )
         self.has_trace, self.has_scrapes = has_trace, has_scrapes

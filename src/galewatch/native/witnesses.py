@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers, address, kernel
 from galewatch.native.summaries import BLANK_ROW, ROW
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 RECENT = 8
 """How many samples a summary remembers, each as one bit."""
@@ -58,7 +58,7 @@ class _Native(ctypes.Structure):
     )
 
 
-class Reader:
+class WitnessReader:
     """For one moment, `time`. Each question also takes `now`, which is how far the fold has come since."""
 
     def __init__(
@@ -67,23 +67,30 @@ class Reader:
         may_be_rising: NDArray[np.bool_],
         series: Integers,
         present: NDArray[np.bool_],
-        table: Table,
-        hearsay: tuple[NDArray[np.int32], Records, NDArray[np.uint8]] | None,
+        table: ConditionTable,
+        peer_summaries: tuple[NDArray[np.int32], Records, NDArray[np.uint8]] | None,
         ratios: Floats,
         time: float,
         floor: float,
     ) -> None:
         """The first three are by own slot, and `present` is by series. A worker that has only a slice brings
-        `hearsay`: the `places`, `guests` and `told_trouble` of `struct witnesses`."""
+        `peer_summaries`: the `places`, `guests` and `told_trouble` of `struct witnesses`."""
         self._own_count = count = min(len(rows), len(series), len(table.first))
-        self._count, self._guests = len(hearsay[0]) if hearsay else count, hearsay[1] if hearsay else None
-        self._series, self._kept_alive = series, (rows, may_be_rising, present, table, hearsay, ratios)
+        self._count, self._guests = (
+            len(peer_summaries[0]) if peer_summaries else count,
+            peer_summaries[1] if peer_summaries else None,
+        )
+        self._series, self._kept_alive = series, (rows, may_be_rising, present, table, peer_summaries, ratios)
         self._native = _Native(
-            *((address(hearsay[0], np.int32, 0), hearsay[1].ctypes.data) if hearsay else (None, None)),
-            address(hearsay[2], np.uint8, self._count) if hearsay else None,
+            *(
+                (address(peer_summaries[0], np.int32, 0), peer_summaries[1].ctypes.data)
+                if peer_summaries
+                else (None, None)
+            ),
+            address(peer_summaries[2], np.uint8, self._count) if peer_summaries else None,
             *(rows.ctypes.data, address(series, np.int64, count), address(may_be_rising, np.bool_, count)),
             *(address(present, np.bool_, 0), table.address, address(ratios, np.float64, RECENT << RECENT)),
-            *(self._count, count, len(hearsay[1]) if hearsay else 0),
+            *(self._count, count, len(peer_summaries[1]) if peer_summaries else 0),
             *(time, table.rule.unknown_after_s, floor, SURELY, NO_ALERT),
         )
         self._address, self._cited = ctypes.addressof(self._native), (c_int64 * 2)()

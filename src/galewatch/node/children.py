@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from galewatch.cluster.config import INSTANCE, Site
 from galewatch.trouble import Trouble
-from galewatch.watchdog.watch import TROUBLE_FOR_S, Hang, Watch
+from galewatch.watchdog.watch import TROUBLE_FOR_S, ChildWatch, Hang
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +22,9 @@ MODULES = {
     "machine": "galewatch.node.supervisor",
     "log": "galewatch.log.server.process",
     "gate": "galewatch.gate.server.process",
-    **dict.fromkeys(["dealer", "shard", "arbiter"], "galewatch.gate.crew.child"),  # The gate starts these.
+    **dict.fromkeys(
+        ["dealer", "shard", "arbiter"], "galewatch.gate.children.child"
+    ),  # The gate starts these.
     "replicas": "galewatch.replica.server.worker",
     "executor": "galewatch.executor.server",
     "paging": "galewatch.executor.halted",
@@ -86,7 +88,7 @@ class Child:
         self._role, self._site = role, site
         self._backoff = Backoff()
         self._last_end = ""
-        self._watch = Watch()
+        self._watch = ChildWatch()
         self._hang: Hang | None = None
         self._hang_shown_until = 0.0
 
@@ -133,7 +135,7 @@ class Child:
         self._hang, self._hang_shown_until = hang, math.inf
 
 
-class Crew:
+class ChildGroup:
     """A machine's processes of one role, which are numbered from 0. It starts with one."""
 
     def __init__(self, role: str, site: Site) -> None:
@@ -160,7 +162,7 @@ class Crew:
                 await self._resized.wait()
 
 
-async def run(role: str, site: Site, watch: Watch, on_hang: Callable[[Hang], None] | None = None) -> str:
+async def run(role: str, site: Site, watch: ChildWatch, on_hang: Callable[[Hang], None] | None = None) -> str:
     """Runs a process once, and says how it ended. Cancelling this ends it. With `on_hang`, so does a hang."""
 
     async def kill_when_hung(process: Process) -> None:

@@ -6,11 +6,11 @@ import contextlib
 from galewatch.cluster.config import Site
 from galewatch.cluster.folder import write_file
 from galewatch.log.archive import sightings
-from galewatch.log.archive.sightings import Lookout, Sighting
+from galewatch.log.archive.sightings import RewindDetector, Sighting
 from galewatch.log.client import LogClient
 
 
-class WorkersLookout:
+class WorkerRewindDetector:
     def __init__(self, site: Site) -> None:
         self._site, self._path = site, site.data / f"sighting-{site.cluster.generation}"
         """One for each recovery's bundle: what it saw in a drill says nothing of the original."""
@@ -24,7 +24,10 @@ class WorkersLookout:
     async def until_new_generation(self) -> None:
         site = self._site
         with contextlib.closing(LogClient(site)) as log:
-            lookout, first = Lookout(log, site.cluster.id, site.machine.name, self._last, self._keep), None
+            lookout, first = (
+                RewindDetector(log, site.cluster.id, site.machine.name, self._last, self._keep),
+                None,
+            )
             while first in (None, lookout.generation):
                 first = lookout.generation
                 await lookout.look()

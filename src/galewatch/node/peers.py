@@ -14,11 +14,11 @@ from typing import NoReturn
 
 import msgspec
 
-from galewatch.bell import Bell
 from galewatch.cluster import roster
 from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.cluster.folder import write_json
 from galewatch.errors import Unavailable
+from galewatch.notifier import Notifier
 from galewatch.trouble import Trouble
 from galewatch.wire import machine
 from galewatch.wire.machine import LaterGeneration
@@ -32,15 +32,15 @@ REVIEW_EVERY_S = 0.1
 """While a peer is silent or there is a sighting. Otherwise it is as often as peers are asked."""
 
 
-class Peers:
+class PeerMachines:
     def __init__(self, site: Site) -> None:
         self._site = site
         self.roster = roster.read(site)
         """This machine's own, which its gateway keeps."""
         self._links: dict[Machine, Link] = {}
         self._statuses: dict[Machine, machine.MachineStatus] = {}
-        self.bell = Bell()
-        """It rings when a call to a peer has ended, and when the sighting changes."""
+        self.notifier = Notifier()
+        """It notifies when a call to a peer has ended, and when the sighting changes."""
         self._file = site.witness.with_name(f"{site.machine.name}.sighting")
         self.sighting: LaterGeneration | None = None
         """The weightiest that still stands."""
@@ -100,7 +100,7 @@ class Peers:
                     self._statuses.pop(peer, None)
                 self._review(newest)
                 if self._is_calm():
-                    await self.bell.wait(lambda: not self._is_calm(), ASK_EVERY_S)
+                    await self.notifier.wait(lambda: not self._is_calm(), ASK_EVERY_S)
                 else:
                     await asyncio.sleep(REVIEW_EVERY_S)
 
@@ -119,7 +119,7 @@ class Peers:
         dialled = self._links[peer].machine
         return dialled != peer and dialled != roster.locate(self._site, peer)
 
-    def _review(self, newest: roster.Roster) -> None:
+    def _review(self, newest: roster.RosterFile) -> None:
         heard = self._members_heard.values()
         seen = [self.sighting, *(status.sighting for status in heard)]
         if newest.index:  # The folder's list has no known age, so nothing could ever refute it.
@@ -135,14 +135,14 @@ class Peers:
             found = msgspec.structs.replace(found, is_borne_out=True)
         if found != self.sighting:
             self.sighting = found
-            self.bell.ring()
+            self.notifier.notify()
             try:
                 self._file.parent.mkdir(exist_ok=True)
                 write_json(self._file, found)
             except OSError as error:
                 log.error("a restart of this machine would forget what it knows of a recovery: %s", error)
 
-    def _stands(self, sighting: LaterGeneration, newest: roster.Roster) -> bool:
+    def _stands(self, sighting: LaterGeneration, newest: roster.RosterFile) -> bool:
         """One that is listed and answers as this cluster's was retired, and has been added again since."""
         seen = sighting.machine
         is_retired = seen not in newest.machines or seen in newest.unmet or seen in self._statuses
@@ -153,7 +153,7 @@ class Peers:
     def _members_heard(self) -> dict[Machine, machine.MachineStatus]:
         return {peer: status for peer, status in self._statuses.items() if peer.holds_log}
 
-    def _wanted(self, newest: roster.Roster) -> dict[Machine, None]:
+    def _wanted(self, newest: roster.RosterFile) -> dict[Machine, None]:
         """In order, unlike a set, so that a simulated run repeats."""
         own, listed = self._site.machine, (one for one in newest.machines if one not in newest.unmet)
         return {one: None for one in listed if one.name != own.name and (one.holds_log or own.holds_log)}
@@ -165,5 +165,5 @@ class Peers:
                     self._statuses[peer] = await link.call(machine.STATUS, None, ANSWER_S)
                 except Unavailable:
                     self._statuses.pop(peer, None)
-                self.bell.ring()
+                self.notifier.notify()
                 await asyncio.sleep(ASK_EVERY_S)

@@ -124,29 +124,31 @@ class StopSwitch:
             writer.write(challenge)
             try:
                 line = await asyncio.wait_for(reader.readline(), local_stop.PATIENCE_S)
-                request = msgspec.json.decode(line, type=local_stop.Request)
+                request = msgspec.json.decode(line, type=local_stop.StopRequest)
             except (ValueError, msgspec.DecodeError) as error:
-                answer = local_stop.Answer("refused", f"that is no request to stop: {error}")
+                answer = local_stop.StopReply("refused", f"that is no request to stop: {error}")
             else:
                 wanted = local_stop.proof(self._site.cluster, challenge)
                 if hmac.compare_digest(request.proof.encode(), wanted.encode()):
                     answer = await self._stop(request.reason)
                 else:
-                    answer = local_stop.Answer("refused", "that folder has another secret than this machine")
+                    answer = local_stop.StopReply(
+                        "refused", "that folder has another secret than this machine"
+                    )
             writer.write(msgspec.json.encode(answer) + b"\n")
 
-    async def _stop(self, reason: str) -> local_stop.Answer:
+    async def _stop(self, reason: str) -> local_stop.StopReply:
         """Each has a new key, since an earlier one may have been logged unheard, and lifted."""
         author = f"the owner of {self._site.machine.name}"
         self._hold(pack_record(_Stop(True, author, reason, key=secrets.token_hex(16))))
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self.clear.wait(), LOGGED_WITHIN_S)
-            return local_stop.Answer("stopped")
+            return local_stop.StopReply("stopped")
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._tried.wait(), SAVED_WITHIN_S)
         if self._unsaved:
             log.error("a restart of this machine would lift its halt: %s", self._unsaved)
-        return local_stop.Answer("halted", self._obstacle, self._unsaved)
+        return local_stop.StopReply("halted", self._obstacle, self._unsaved)
 
     def _hold(self, record: bytes) -> None:
         self._record, self._unsaved = record, "the disk has not answered" if record else ""

@@ -20,20 +20,20 @@ from functools import partial
 from typing import NoReturn
 
 from galewatch.cluster.config import STARTED_WITH, Port, Site
-from galewatch.gate.upgrade import old_folder
-from galewatch.gate.upgrade.from_0_4 import old_settings
 from galewatch.log.archive import sightings
 from galewatch.node import children
-from galewatch.node.children import Child, Crew
-from galewatch.node.lookout import WorkersLookout
-from galewatch.node.peers import ASK_EVERY_S, Peers
+from galewatch.node.children import Child, ChildGroup
+from galewatch.node.lookout import WorkerRewindDetector
+from galewatch.node.peers import ASK_EVERY_S, PeerMachines
 from galewatch.node.stop_switch import StopSwitch
 from galewatch.recovery import install
 from galewatch.recovery.lock import locked
 from galewatch.trouble import Trouble
-from galewatch.watchdog.watch import Watch
+from galewatch.watchdog.watch import ChildWatch
 from galewatch.wire import machine, releases
 from galewatch.wire.rpc import Server
+from galewatch_compat import old_folder
+from galewatch_compat.from_0_4 import old_settings
 
 log = logging.getLogger(__name__)
 
@@ -64,7 +64,7 @@ async def serve_all(sites: list[Site]) -> None:
     async def run() -> None:
         async with asyncio.TaskGroup() as group:
             for site in sites:
-                group.create_task(children.run("machine", site, Watch()))
+                group.create_task(children.run("machine", site, ChildWatch()))
 
     await _until_signal(run())
 
@@ -73,12 +73,12 @@ class Supervisor:
     def __init__(self, site: Site) -> None:
         self._site = site
         roles = ["log", "gate"] * site.machine.holds_log + ["replicas", "gateway"]
-        self._crews = {role: Crew(role, site) for role in roles}
+        self._child_groups = {role: ChildGroup(role, site) for role in roles}
         self._executor, self._paging = Child("executor", site), Child("paging", site)
         self._discovery = Child("discovery", site)
         self._discovery_on, self._discovery_off = asyncio.Event(), asyncio.Event()
-        self._server, self._peers, self._switch = Server(site), Peers(site), StopSwitch(site)
-        self._lookout = WorkersLookout(site)
+        self._server, self._peers, self._switch = Server(site), PeerMachines(site), StopSwitch(site)
+        self._lookout = WorkerRewindDetector(site)
         self._expiry_warning = _expiry_warning(site)
         self._superseded = site.witness.with_name(f"{site.machine.name}.superseded")
         """Where earlier releases noted that they stood down."""
@@ -122,7 +122,7 @@ class Supervisor:
             await _first(self._until_superseded_is(True), self._switch.serve(), *running)
 
     async def _until_superseded_is(self, wanted: bool) -> None:
-        while not await self._peers.bell.wait(lambda: self._is_superseded == wanted, ASK_EVERY_S):
+        while not await self._peers.notifier.wait(lambda: self._is_superseded == wanted, ASK_EVERY_S):
             pass
 
     async def _say_why_down(self) -> NoReturn:
@@ -139,7 +139,7 @@ class Supervisor:
         """A worker's start afresh in a new generation, since they may have read entries that are gone."""
         site = self._site
         while True:
-            running = [crew.keep_running() for crew in self._crews.values()]
+            running = [child_group.keep_running() for child_group in self._child_groups.values()]
             lookout = [] if site.machine.holds_log else [self._lookout.until_new_generation()]
             await _first(self._execute_unless_halted(), *running, *lookout)
 
@@ -156,7 +156,7 @@ class Supervisor:
 
     async def _resize(self, wanted: tuple[str, int]) -> None:
         role, count = wanted
-        self._crews[role].resize(count)
+        self._child_groups[role].resize(count)
 
     async def _discover(self, wanted: bool) -> None:
         (self._discovery_off if wanted else self._discovery_on).clear()
@@ -169,7 +169,7 @@ class Supervisor:
             self._discovery = Child("discovery", self._site)  # One that is not wanted is not failing.
 
     async def _status(self, _: None) -> machine.MachineStatus:
-        running = [child for crew in self._crews.values() for child in crew.children]
+        running = [child for child_group in self._child_groups.values() for child in child_group.children]
         pager = self._executor if self._switch.clear.is_set() else self._paging
         of_children = [one for child in (*running, pager, self._discovery) for one in child.troubles]
         own = self._peers.trouble, self._switch.trouble, self._expiry_warning(datetime.now(UTC))

@@ -93,7 +93,7 @@ def _as_array(stored: Sequence[int], count: int) -> Numbers:
     return np.array(stored, np.int64)
 
 
-class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+class SeriesBlock(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Consecutive series: one signal of the slots numbered `start` to `stop`."""
 
     signal: str
@@ -129,7 +129,7 @@ class Catalog(msgspec.Struct, dict=True):
     instance_services: Column = memoryview(b"")
     instance_hosts: Column = memoryview(b"")
     """These two are views of `instances`, and quicker than those for one item."""
-    blocks: list[Block] = []
+    blocks: list[SeriesBlock] = []
     epoch_start: int = 0
     """The first version of the present epoch."""
     freed: dict[Subject, bytes] = {}
@@ -260,7 +260,7 @@ class Catalog(msgspec.Struct, dict=True):
             versions = np.maximum(self._freed(block.of)[block.start : block.stop], block.freed)
             yield np.pad(versions, (0, block.size - len(versions)), constant_values=block.freed)
 
-    def block_of(self, series: int) -> Block:
+    def block_of(self, series: int) -> SeriesBlock:
         return self.blocks[int(self.starts.searchsorted(series, side="right")) - 1]
 
     def _freed(self, of: Subject) -> Numbers:
@@ -272,13 +272,13 @@ class Catalog(msgspec.Struct, dict=True):
         counts = np.bincount(self.starts.searchsorted(series, side="right"))[1:].tolist()
         return ((block.signal, count) for block, count in zip(self.blocks, counts, strict=False))
 
-    def _by_block(self, series: Numbers) -> Iterator[tuple[Block, Numbers, Numbers]]:
+    def _by_block(self, series: Numbers) -> Iterator[tuple[SeriesBlock, Numbers, Numbers]]:
         blocks = np.searchsorted(self.starts, series, side="right") - 1
         for number in set(blocks[series != STRAY].tolist()):
             block, rows = self.blocks[number], np.flatnonzero(blocks == number)
             yield block, rows, series[rows] - self.starts[number] + block.start
 
-    def _blocks_in_use(self) -> Iterator[tuple[Block, int]]:
+    def _blocks_in_use(self) -> Iterator[tuple[SeriesBlock, int]]:
         """Each with its first series."""
         return (pair for pair in zip(self.blocks, self.starts.tolist(), strict=False) if pair[0].signal)
 
@@ -354,7 +354,7 @@ class Catalog(msgspec.Struct, dict=True):
             freed[of][slots] = self.version
         self.freed = {of: versions.astype("<i8", copy=False).tobytes() for of, versions in freed.items()}
 
-    def free_blocks(self, blocks: Collection[Block]) -> None:
+    def free_blocks(self, blocks: Collection[SeriesBlock]) -> None:
         """Call it as an epoch begins."""
         self.blocks = [
             replace(block, signal="", freed=self.version) if block in blocks else block
@@ -379,13 +379,13 @@ class Catalog(msgspec.Struct, dict=True):
                 self.__dict__.pop("_names", None)
         self.__dict__.pop("starts", None)
 
-    def _blocks_with(self, policy: Policy, more: dict[Subject, int]) -> list[Block]:
+    def _blocks_with(self, policy: Policy, more: dict[Subject, int]) -> list[SeriesBlock]:
         """New series take the place of blank blocks, and then go at the end."""
         covered = Counter[tuple[str, Subject]]()
         for block in self.blocks:
             covered[block.signal, block.of] += block.size
         new = deque(
-            Block(name, one.of, start, stop)
+            SeriesBlock(name, one.of, start, stop)
             for name, one in policy.signals.items()
             if (start := covered[name, one.of]) < (stop := self.subjects(one.of) + more.get(one.of, 0))
         )

@@ -10,7 +10,7 @@ from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
 
 
-class Change(msgspec.Struct, frozen=True):
+class FieldChange(msgspec.Struct, frozen=True):
     path: tuple[str, ...]
     old: Any
     """None if it is added."""
@@ -18,7 +18,7 @@ class Change(msgspec.Struct, frozen=True):
     """None if it is removed."""
 
 
-def policy_changes(old: Policy, new: Policy) -> list[Change]:
+def policy_changes(old: Policy, new: Policy) -> list[FieldChange]:
     def readable(policy: Policy) -> object:
         fields = msgspec.to_builtins(policy)
         for rule in fields["rules"].values():
@@ -29,7 +29,7 @@ def policy_changes(old: Policy, new: Policy) -> list[Change]:
     return list(_changes((), readable(old), readable(new)))
 
 
-def inventory_changes(old: Inventory, new: Inventory) -> list[Change]:
+def inventory_changes(old: Inventory, new: Inventory) -> list[FieldChange]:
     def by_id(inventory: Inventory) -> dict[str, dict[str, Any]]:
         sections = msgspec.to_builtins(inventory).items()
         return {section: {item.pop("id"): item for item in items} for section, items in sections}
@@ -37,11 +37,11 @@ def inventory_changes(old: Inventory, new: Inventory) -> list[Change]:
     return list(_changes((), by_id(old), by_id(new)))
 
 
-def _changes(path: tuple[str, ...], old: object, new: object) -> Iterator[Change]:
+def _changes(path: tuple[str, ...], old: object, new: object) -> Iterator[FieldChange]:
     if old == new:
         return
     if isinstance(old, dict) and isinstance(new, dict):
         for name in old | new:
             yield from _changes((*path, name), old.get(name), new.get(name))
     else:
-        yield Change(path, old, new)
+        yield FieldChange(path, old, new)

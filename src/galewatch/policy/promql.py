@@ -45,7 +45,7 @@ LINGERS_S = 300.0
 """For how long Prometheus answers a plain selector from a series' last sample."""
 
 
-class Step(NamedTuple):
+class JoinStep(NamedTuple):
     """Gives a selector's dates the labels that a join or a relabelling gives its values."""
 
     grouping: Grouping
@@ -67,14 +67,14 @@ class Input(NamedTuple):
     """An element of the answer rests only on the series that agree with it in these labels."""
     offset_s: float = 0.0
     range_s: float = 0.0
-    steps: tuple[Step, ...] = ()
+    steps: tuple[JoinStep, ...] = ()
     """They come before `grouping` applies, the innermost first."""
     reads: Literal["value", "age", "date", "held", "nothing", "match"] = "value"
     """`time() - x` reads an age, which grows on when `x` stops. `timestamp(x)` reads only a date.
     `last_over_time(x[1d])` holds one sample's value for longer than Prometheus would.
     `vector(0)` reads nothing, and stands in a selector's place.
     A *match* has the elements of a join for a selector. It has no dates, but ends when all of those have."""
-    operands: "Needs | None" = None
+    operands: "RequiredInputs | None" = None
     """Of a match: what each element of its join needs."""
     is_summed: bool = False
     """It lies under an aggregation such as `sum` or `max`, which hides it when one of its series ends."""
@@ -103,19 +103,21 @@ class Input(NamedTuple):
         return f"{aggregation} {self.grouping}({dates})"
 
 
-class Needs(NamedTuple):
+class RequiredInputs(NamedTuple):
     """An element needs all of these parts, or for an `or`, any of them."""
 
-    parts: "tuple[Input | Needs, ...]" = ()
+    parts: "tuple[Input | RequiredInputs, ...]" = ()
     is_any: bool = False
 
     def inputs(self) -> Iterator[Input]:
         for one in self.parts:
-            yield from one.inputs() if isinstance(one, Needs) else [one]
+            yield from one.inputs() if isinstance(one, RequiredInputs) else [one]
 
-    def changed(self, change: Callable[[Input], Input]) -> "Needs":
-        parts = [one.changed(change) if isinstance(one, Needs) else change(one) for one in self.parts]
-        return Needs(tuple(parts), self.is_any)
+    def changed(self, change: Callable[[Input], Input]) -> "RequiredInputs":
+        parts = [
+            one.changed(change) if isinstance(one, RequiredInputs) else change(one) for one in self.parts
+        ]
+        return RequiredInputs(tuple(parts), self.is_any)
 
     def required(self) -> Iterator[Input]:
         """Yields the inputs whose series are not meant to come and go.
@@ -123,37 +125,37 @@ class Needs(NamedTuple):
         The left of an `or` may end, since the right then stands in. So may the right of an `unless`.
         """
         for part in self.parts[-1:] if self.is_any else self.parts:
-            yield from part.required() if isinstance(part, Needs) else [part]
+            yield from part.required() if isinstance(part, RequiredInputs) else [part]
 
     def met_by(self, present: Container[Input]) -> set[Input] | None:
         """Those of the inputs that an element can rest on. None if they are not enough."""
         met = [
-            one.met_by(present) if isinstance(one, Needs) else {one} if one in present else None
+            one.met_by(present) if isinstance(one, RequiredInputs) else {one} if one in present else None
             for one in self.parts
         ]
         is_met = (any if self.is_any else all)(one is not None for one in met)
         return set[Input]().union(*filter(None, met)) if is_met else None
 
 
-class Outline(NamedTuple):
+class QueryOutline(NamedTuple):
     inputs: tuple[Input, ...] | None
     """None if it cannot be told which samples an answer rests on."""
     look_back_s: float
     """How much older than its newest sample the others behind one element may be."""
     ignores_names: bool
     """Elements that differ only in `__name__` are one series, as the two sides of an `or` are."""
-    needs: Needs = Needs()
+    needs: RequiredInputs = RequiredInputs()
 
 
 @lru_cache(maxsize=4096)
-def outline_of(query: str) -> Outline:
+def outline_of(query: str) -> QueryOutline:
     tokens = TOKEN.findall(query)
     ignores_names = "or" in map(str.lower, tokens) and NAME not in query
-    unknown = Outline(None, UNSEEN_RANGE_S, ignores_names)
+    unknown = QueryOutline(None, UNSEEN_RANGE_S, ignores_names)
     if (tree := parsed(query)) is None:
         return unknown
     try:
-        needs = _needs(tree, Input("", ALL), ()) if _is_vector(tree) else Needs()
+        needs = _needs(tree, Input("", ALL), ()) if _is_vector(tree) else RequiredInputs()
         inputs = [one for one in needs.inputs() if one.is_selector]
         # Ranges of one selector have the same dates, so the longest stands for all.
         longest = {one._replace(range_s=0.0): one for one in sorted(inputs, key=lambda one: one.range_s)}
@@ -166,10 +168,10 @@ def outline_of(query: str) -> Outline:
     is_known = len(selectors) <= INPUTS_MAX and all(one.selector for one in inputs)
     is_known &= not has_escaped_bytes(query)
     distinct = tuple(dict.fromkeys(needs.inputs())) if inputs else ()
-    return Outline(distinct if is_known else None, max([0.0, *reaches]), ignores_names, needs)
+    return QueryOutline(distinct if is_known else None, max([0.0, *reaches]), ignores_names, needs)
 
 
-def _needs(node: ast.Expr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+def _needs(node: ast.Expr, outer: Input, subqueries: tuple[str, ...]) -> RequiredInputs:
     """`outer` holds what the expressions around this one do to it, and the labels that they keep.
     `subqueries` has the range of each subquery around it, the innermost first."""
     match node := bare(node):
@@ -177,7 +179,7 @@ def _needs(node: ast.Expr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
             # `timestamp` drops names, so it fails on a selector of several metrics.
             has_dates = (name := metric_of(node)) and not (node.at or node.matchers.or_matchers)
             shifted = _shifted(outer, node.offset, timedelta(seconds=UNSEEN_RANGE_S * (":" in name)))
-            return Needs((shifted._replace(selector=selector(node) if has_dates else ""),))
+            return RequiredInputs((shifted._replace(selector=selector(node) if has_dates else ""),))
         case ast.MatrixSelector():
             return _needs(node.vector_selector, _shifted(outer, None, node.range), subqueries)
         case ast.SubqueryExpr():
@@ -195,7 +197,7 @@ def _needs(node: ast.Expr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
             return (_of_relabelling if node.func.name in RELABELS else _of_call)(node, outer, subqueries)
         case ast.BinaryExpr():
             return (_of_union if str(node.op) == "or" else _of_join)(node, outer, subqueries)
-    return Needs()
+    return RequiredInputs()
 
 
 def _undated(one: Input) -> Input:
@@ -207,7 +209,7 @@ def _shifted(outer: Input, offset: timedelta | None, range_: timedelta | None) -
     return outer._replace(offset_s=outer.offset_s + offset_s, range_s=outer.range_s + range_s)
 
 
-def _of_call(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+def _of_call(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> RequiredInputs:
     if (name := node.func.name) in OF_BUCKETS:
         outer = outer._replace(grouping=outer.grouping.without(["le"]))
     elif name == "scalar":
@@ -220,11 +222,11 @@ def _of_call(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> Needs
     # These speak of series that are not there, or add labels of their own choosing.
     is_opaque = name in ("absent", "absent_over_time", "info", "histogram_quantiles")
     own = [Input("vector(0)", NONE, reads="nothing")] if name == "vector" else []
-    needs = Needs((*own, *[_needs(one, outer, subqueries) for one in node.args]))
+    needs = RequiredInputs((*own, *[_needs(one, outer, subqueries) for one in node.args]))
     return needs.changed(_undated) if is_opaque else needs
 
 
-def _of_relabelling(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+def _of_relabelling(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -> RequiredInputs:
     name, operand, texts, kept = node.func.name, node.args[0], strings_of(node), outer.grouping
     made, sources = ALL.by(texts[:1]), ALL.by(texts[2:] if name == "label_join" else texts[2:3])
     sources = sources.without([""])  # The source of a constant label, which no `by` may name.
@@ -239,27 +241,29 @@ def _of_relabelling(node: ast.Call, outer: Input, subqueries: tuple[str, ...]) -
             one = _spread(one, operand, wide, subqueries)
         # The old value is kept, since Prometheus fails if two elements end up with the same labels.
         old = ",".join(map(quoted, [_OLD_VALUE, "", texts[0]]))
-        step = Step(one.grouping, f"{name}(label_join(", f",{old}),{','.join(map(quoted, texts))})")
+        step = JoinStep(one.grouping, f"{name}(label_join(", f",{old}),{','.join(map(quoted, texts))})")
         grouping = (one.grouping | made).without([_OLD_VALUE]) & kept
         return one._replace(steps=(*one.steps, step), grouping=grouping)
 
     return _needs(operand, outer._replace(grouping=wide), subqueries).changed(relabelled)
 
 
-def _of_union(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
-    def of_side(side: ast.Expr) -> Needs:
+def _of_union(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> RequiredInputs:
+    def of_side(side: ast.Expr) -> RequiredInputs:
         """In `a or sum(b)`, an element that has any label cannot be the sum's."""
         needs, lacked = _needs(side, outer, subqueries), outer.grouping & ~possible_labels(side)
         if lacked == NONE:
             return needs
         return needs.changed(
-            lambda one: one._replace(steps=(*one.steps, Step(one.grouping)), grouping=one.grouping | lacked)
+            lambda one: one._replace(
+                steps=(*one.steps, JoinStep(one.grouping)), grouping=one.grouping | lacked
+            )
         )
 
-    return Needs((of_side(node.lhs), of_side(node.rhs)), is_any=True)
+    return RequiredInputs((of_side(node.lhs), of_side(node.rhs)), is_any=True)
 
 
-def _of_join(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+def _of_join(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> RequiredInputs:
     operator, kept, matched = str(node.op), outer.grouping, matched_by(node)
     if operator == "-" and isinstance(first := bare(node.lhs), ast.Call) and first.func.name == "time":
         outer = outer._replace(reads="age")
@@ -270,7 +274,7 @@ def _of_join(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) ->
     if matched == ALL and not is_hidden and _needs_match(node, outer):
         return _with_match(node, outer, subqueries)
 
-    def of_side(side: ast.Expr, given: Grouping) -> Needs:
+    def of_side(side: ast.Expr, given: Grouping) -> RequiredInputs:
         if not is_hidden:
             return _needs(side, outer._replace(grouping=kept & given), subqueries)
         needs = _needs(side, outer._replace(grouping=wide & given), subqueries)
@@ -281,7 +285,9 @@ def _of_join(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) ->
     is_copied = node.modifier and kept.by(node.modifier.group_labels or ()) != NONE
     link = enough[0] if is_copied and len(enough) == 1 else node
     left, right = of_side(*sides[0]), of_side(*sides[1])
-    return Needs((left, Needs((right, Needs()), is_any=True) if operator == "unless" else right))
+    return RequiredInputs(
+        (left, RequiredInputs((right, RequiredInputs()), is_any=True) if operator == "unless" else right)
+    )
 
 
 def _needs_match(node: ast.BinaryExpr, outer: Input) -> bool:
@@ -290,7 +296,7 @@ def _needs_match(node: ast.BinaryExpr, outer: Input) -> bool:
     return is_join and not outer.grouping.covers(possible_labels(node))
 
 
-def _with_match(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> Needs:
+def _with_match(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...]) -> RequiredInputs:
     """In `sum by (host) (rate(a[5m]) / b)`, an `a` with no `b` must not stand in for one that has ended.
 
     One match serves a whole chain of arithmetic. To take each selector's dates through the chain
@@ -302,7 +308,7 @@ def _with_match(node: ast.BinaryExpr, outer: Input, subqueries: tuple[str, ...])
         return needs  # With no range, an element ends with its series.
     operands = _of_join(node, outer._replace(grouping=ALL), subqueries)
     match = Input(_elements(node, ALL, subqueries), outer.grouping, reads="match", operands=operands)
-    return Needs((needs, match))
+    return RequiredInputs((needs, match))
 
 
 def _elements(node: ast.Expr, labels: Grouping, subqueries: tuple[str, ...]) -> str:
@@ -316,7 +322,7 @@ def _elements(node: ast.Expr, labels: Grouping, subqueries: tuple[str, ...]) -> 
 def _spread(one: Input, link: ast.Expr, labels: Grouping, subqueries: tuple[str, ...]) -> Input:
     """Gives its dates to the elements of `link` that agree with them. Grouping rules out duplicates."""
     elements = _elements(link, labels, subqueries)
-    step = Step(one.grouping, after=f"*{one.grouping.matching}group_right(){elements}")
+    step = JoinStep(one.grouping, after=f"*{one.grouping.matching}group_right(){elements}")
     return one._replace(steps=(*one.steps, step), grouping=labels)
 
 

@@ -63,7 +63,7 @@ def _stack(slots: Numbers) -> "array[int]":
     return array("q", np.sort(slots)[::-1].tobytes())
 
 
-class Slots:
+class SlotAllocator:
     def __init__(self, catalog: Catalog, retired: Sequence[tuple[Subject, int]]) -> None:
         self.catalog = catalog
         self._dictated: dict[tuple[Subject, Name], int] = {}

@@ -21,7 +21,7 @@ from galewatch.policy.former import FormerNames, Freed
 from galewatch.policy.inventory import Host, Instance, Inventory, Rollout, Service, Tenant, hosts_of
 from galewatch.policy.leavers import Leaver, Leavers, Whose
 from galewatch.policy.schema import Subject, Target
-from galewatch.policy.slots import Numbering, Slots
+from galewatch.policy.slots import Numbering, SlotAllocator
 
 TARGETS: tuple[Target, ...] = get_args(Target)
 _ALL = slice(None)
@@ -172,7 +172,7 @@ class Topology(Mapping[str, Service]):
     """
 
     def __init__(self, stored: StoredTopology) -> None:
-        self.catalog, self.slots = stored.catalog, Slots(stored.catalog, stored.retired)
+        self.catalog, self.slots = stored.catalog, SlotAllocator(stored.catalog, stored.retired)
         self.former = FormerNames(stored.former, stored.catalog)
         self.racks = list(map(sys.intern, stored.racks))
         self.versions = list(map(sys.intern, stored.versions))

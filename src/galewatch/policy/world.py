@@ -19,10 +19,10 @@ from galewatch.policy.catalog import (
     CATALOG_BULK,
     STRAY,
     SUBJECTS,
-    Block,
     Catalog,
     Names,
     Numbers,
+    SeriesBlock,
     lengthened_in_place,
 )
 from galewatch.policy.inventory import Inventory, Patch
@@ -536,7 +536,7 @@ class World(Needs):
         for name, signal in self.policy.signals.items():
             self.present[self.series[name]] = self.topology.are_live(signal.of)
 
-    def _index_blocks(self, indexed: Collection[Block]) -> None:
+    def _index_blocks(self, indexed: Collection[SeriesBlock]) -> None:
         """Adds all the catalog's other blocks to the tables. Their series are not present."""
         catalog, signals, size = self.catalog, self.policy.signals, self.catalog.size
         self.series_signal, self._series_subject = (

@@ -19,11 +19,11 @@ from galewatch.log import records, segment
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.messages import LogEnd
 from galewatch.log.segment import Segment
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import PARTIAL, identity_of, is_same_file
 from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.survey import IDENTITY, PROMISES, SNAPSHOT
-from galewatch.log.storage.witness import testimony_in
+from galewatch.log.storage.witness import witness_record_in
 from galewatch.recovery.remains import Remains, holds_copies
 from galewatch.recovery.salvage import has_survived, lost_chunks
 
@@ -81,7 +81,7 @@ def _witnessed_end(log: Path, folders: Sequence[Path]) -> LogEnd | None:
     """How far this very folder has been synced, if its witness is in one of those."""
     for path in (path for folder in folders for path in sorted(folder.glob("witness/*"))):
         with contextlib.suppress(OSError):
-            said = testimony_in(path.read_bytes())
+            said = witness_record_in(path.read_bytes())
             if said and is_same_file(identity_of((log / IDENTITY).stat()), said.proofs):
                 return said.end
     return None
@@ -206,7 +206,7 @@ def _write(file: BinaryIO, path: Path) -> None:
 
 def _sealed_index(log: Path) -> int:
     try:
-        return Ledger.restore((log / SNAPSHOT).read_bytes(), Settings().producers_max).last.index
+        return Ledger.restore((log / SNAPSHOT).read_bytes(), LogSettings().producers_max).last.index
     except FileNotFoundError:
         return 0
     except Malformed as error:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from galewatch.errors import InvalidInput
-from galewatch.gate.upgrade.old_folder import LOCK
+from galewatch_compat.old_folder import LOCK
 
 PATIENCE_S = 2.0
 """A machine that was killed a moment ago may not have let go yet."""

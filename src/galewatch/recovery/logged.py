@@ -41,7 +41,7 @@ class _Memory(msgspec.Struct):
 
 
 @dataclass
-class Logged:
+class LoggedCluster:
     machines: dict[str, Machine] = field(default_factory=dict)
     settings: dict[str, str | None] = field(default_factory=dict)
 
@@ -65,15 +65,17 @@ class Logged:
         self.machines |= {machine.name: machine for machine in machines}
 
 
-def logged_in(found: Salvage) -> Logged:
-    logged, start = Logged(), 0
+def logged_in(found: Salvage) -> LoggedCluster:
+    logged, start = LoggedCluster(), 0
     for seal in reversed(found.seals):
         if has_survived(seal, found.sources):
             sealed = snapshot.Sealed(seal.snapshot, partial(content_of, found.sources))
             memory = msgspec.msgpack.decode(sealed["memory"], type=_Memory)
             dealers = msgspec.msgpack.decode(sealed.get("dealer") or sealed["memory"], type=_DealerState)
             machines = {worker.machine.name: worker.machine for worker in dealers.roster.workers.values()}
-            logged = Logged(machines, {name: one.value for name, one in memory.controls.settings.items()})
+            logged = LoggedCluster(
+                machines, {name: one.value for name, one in memory.controls.settings.items()}
+            )
             start = seal.index
             break
     for entry in _entries_after(found, start):

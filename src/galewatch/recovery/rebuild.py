@@ -21,7 +21,7 @@ from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.generation import successor
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, name_a_successor
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises, open_name
 from galewatch.log.storage.tail import Tail
@@ -115,7 +115,7 @@ def _write_log(
         write_file(target / SNAPSHOT, found.ledger.snapshot())
     if found.expired.index:
         write_file(target / EXPIRED, records.encode(found.expired))
-    tail = Tail(found.ledger.last, Settings())
+    tail = Tail(found.ledger.last, LogSettings())
     for entry in found.tail:
         tail.append(entry)
     payloads = [(Kind.RECORD if number else Kind.STOP, pack_record(one)) for number, one in enumerate(orders)]

@@ -12,7 +12,7 @@ from galewatch.log import records, segment
 from galewatch.log.entries import Entry, Horizon, Kind
 from galewatch.log.ledger.ledger import Ledger, members_in
 from galewatch.log.segment import Segment
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.expired import EXPIRED, horizon_in
 from galewatch.log.storage.survey import OPEN_OR_COPY, PROMISES, SNAPSHOT, Promises
 
@@ -77,7 +77,7 @@ class Remains:
         found = origin(data)
         remains = cls(data, found[0] if found else None, None, {}, {})
         with contextlib.suppress(OSError, Malformed):
-            Ledger.restore(snapshot := (folder / SNAPSHOT).read_bytes(), Settings().producers_max)
+            Ledger.restore(snapshot := (folder / SNAPSHOT).read_bytes(), LogSettings().producers_max)
             remains.snapshot = snapshot
         paths = sorted(folder.glob("*"))
         remains.sealed = {sealed: path for path in paths if (sealed := Segment.named(path.name))}
@@ -130,7 +130,7 @@ class Remains:
 
     def ledger(self) -> Ledger:
         """As of its snapshot."""
-        producers_max = Settings().producers_max
+        producers_max = LogSettings().producers_max
         return Ledger.restore(self.snapshot, producers_max) if self.snapshot else Ledger(producers_max)
 
     def entries_after(self, last: Entry) -> list[Entry]:

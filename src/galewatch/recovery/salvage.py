@@ -24,15 +24,15 @@ from pathlib import Path
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files, snapshot
 from galewatch.gate.history.rows import Chunk
-from galewatch.gate.upgrade import old_folder
 from galewatch.log import segment
 from galewatch.log.entries import Entry, Horizon
 from galewatch.log.ledger.attestations import Attested, Seal
 from galewatch.log.ledger.ledger import ORIGIN, Ledger, Members
 from galewatch.log.ledger.tokens import Tokens
 from galewatch.log.segment import Segment
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.recovery.remains import Remains, entries_in, read_past_damage
+from galewatch_compat import old_folder
 
 
 @dataclass(frozen=True)
@@ -270,7 +270,7 @@ def _ledger_after(sealed: Copies, sources: list[Remains], latest: Ledger, gates_
         run.insert(0, one)
     start = run[0].first_index - 1 if run else end
     older = next((one for one in snapshots if start <= one.last.index <= end), None)
-    ledger = older or Ledger(Settings().producers_max)
+    ledger = older or Ledger(LogSettings().producers_max)
     for one in run:
         if one.first_index > ledger.last.index:
             for entry in entries_in(sealed[one].read_bytes()):

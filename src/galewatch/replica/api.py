@@ -3,8 +3,8 @@
 import msgspec
 
 from galewatch.replica.reasoner import Conclusion, Question
-from galewatch.replica.repair.divergence import Comparison, View
-from galewatch.replica.repair.exchange import Offer, Wanted
+from galewatch.replica.repair.divergence import BeliefView, Comparison
+from galewatch.replica.repair.exchange import Offer, SummariesWanted
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method, Topic
 
@@ -38,8 +38,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
 STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)
 """Waits a moment for the replicas to reach the given position."""
 GROUPS: Method[None, list[str]] = Method("groups", None, list[str])
-COMPARE: Method[View, Comparison | None] = Method("compare", View, Comparison | None)
-SUMMARIES: Method[Wanted, Offer | None] = Method("summaries", Wanted, Offer | None)
+COMPARE: Method[BeliefView, Comparison | None] = Method("compare", BeliefView, Comparison | None)
+SUMMARIES: Method[SummariesWanted, Offer | None] = Method("summaries", SummariesWanted, Offer | None)
 
 # For the other workers of its machine.
 

@@ -17,10 +17,10 @@ from http import HTTPStatus
 from typing import NamedTuple
 
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.runner.commands import Command, Request
+from galewatch.runner.commands import Command, ExecuteRequest
 from galewatch.runner.process import Process, birth_of
 from galewatch.runner.sessions import KILL_AFTER_S, Sessions
-from galewatch.runner.store import Key, Record, Store
+from galewatch.runner.store import AttemptStore, Key, Record
 
 log = logging.getLogger(__name__)
 
@@ -31,14 +31,14 @@ DRAIN_S = 15.0
 WRITE_AGAIN_S = 1.0
 
 
-class Answer(NamedTuple):
+class AttemptReply(NamedTuple):
     status: HTTPStatus
     text: str
     is_fenced: bool = False
 
 
-_NEW = Answer(HTTPStatus.ACCEPTED, "started")
-_REPEATED = Answer(HTTPStatus.ACCEPTED, "this attempt has been started before")
+_NEW = AttemptReply(HTTPStatus.ACCEPTED, "started")
+_REPEATED = AttemptReply(HTTPStatus.ACCEPTED, "this attempt has been started before")
 _LOW_FENCE = "its fence is below the target's highest"
 """Begins the stored note of an attempt that is void for that reason."""
 
@@ -57,7 +57,7 @@ class _Run:
 
 
 class Attempts:
-    def __init__(self, store: Store, commands: dict[str, Command]) -> None:
+    def __init__(self, store: AttemptStore, commands: dict[str, Command]) -> None:
         self.commands = commands
         self._store = store
         self._runs: dict[Key, _Run] = {}
@@ -66,7 +66,7 @@ class Attempts:
         self._sessions = Sessions()
         self._is_stopping = False
 
-    async def execute(self, request: Request, body: bytes, seems_older: bool = False) -> Answer:
+    async def execute(self, request: ExecuteRequest, body: bytes, seems_older: bool = False) -> AttemptReply:
         """`seems_older` if, by the caller's clock and ours, it was sent before the record began."""
         key, argv, objection = Key(request.id, request.attempt), [], None
         try:
@@ -74,7 +74,7 @@ class Attempts:
                 raise InvalidInput(f"the runner's file has no command for {request.kind}")
             argv = self.commands[request.kind].arguments(request)
         except InvalidInput as error:
-            objection = Answer(HTTPStatus.UNPROCESSABLE_ENTITY, str(error))
+            objection = AttemptReply(HTTPStatus.UNPROCESSABLE_ENTITY, str(error))
         is_busy = self._is_stopping or len(self._runs) + self._admitting >= COMMANDS_MAX
         self._admitting += 1
         try:
@@ -95,27 +95,36 @@ class Attempts:
         return answer
 
     def _admit(
-        self, key: Key, request: Request, objection: Answer | None, is_busy: bool, seems_older: bool
-    ) -> Answer:
+        self,
+        key: Key,
+        request: ExecuteRequest,
+        objection: AttemptReply | None,
+        is_busy: bool,
+        seems_older: bool,
+    ) -> AttemptReply:
         record, highest = self._store.find(key), self._store.fence(request.target)
         # A 422 says that it never ran, so one that has run does not get it, even if the file has changed.
         if objection and (record is None or record.state == "void"):
             return objection
         if record and record.state == "void":
-            return Answer(HTTPStatus.CONFLICT, record.note or "this attempt is void", is_fenced_off(record))
+            return AttemptReply(
+                HTTPStatus.CONFLICT, record.note or "this attempt is void", is_fenced_off(record)
+            )
         if request.fence < highest:
             cause = f"{_LOW_FENCE}, {highest}"
             if record is None:  # Its caller may die before it reads this, so whoever settles it is told too.
                 self._store.update(key, self._store.add(key, "void")._replace(note=cause))
-            return Answer(HTTPStatus.CONFLICT, cause, is_fenced=True)
+            return AttemptReply(HTTPStatus.CONFLICT, cause, is_fenced=True)
         if record:
             return _REPEATED
         # An attempt follows the end of the one before, so with that one on record only a clock is wrong.
         if seems_older and not self._store.find(Key(key.id, key.attempt - 1)):
             cause = "the call is older than the runner's record, so it may have run before"
-            return Answer(HTTPStatus.SERVICE_UNAVAILABLE, cause)
+            return AttemptReply(HTTPStatus.SERVICE_UNAVAILABLE, cause)
         if is_busy:
-            return Answer(HTTPStatus.TOO_MANY_REQUESTS, "the runner is stopping, or runs all that it may")
+            return AttemptReply(
+                HTTPStatus.TOO_MANY_REQUESTS, "the runner is stopping, or runs all that it may"
+            )
         self._store.add(key, "running")
         self._store.raise_fence(request.target, request.fence)
         return _NEW

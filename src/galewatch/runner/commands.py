@@ -28,7 +28,7 @@ Name = Annotated[str, Meta(min_length=1, max_length=1024)]
 Whole = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 
 
-class Request(msgspec.Struct, frozen=True):
+class ExecuteRequest(msgspec.Struct, frozen=True):
     """The body of `POST /execute`."""
 
     id: Name
@@ -54,7 +54,7 @@ class Command:
     argv: list[str]
     allow: Matchers
 
-    def arguments(self, request: Request) -> list[str]:
+    def arguments(self, request: ExecuteRequest) -> list[str]:
         """Raises `InvalidInput` if the request may not run this command."""
         fields = request.fields()
         if failing := self.allow.first_failing(fields):
@@ -66,7 +66,7 @@ class Command:
         ]
 
 
-def _argument(name: str, request: Request) -> str:
+def _argument(name: str, request: ExecuteRequest) -> str:
     """Only a policy or a person gives a number. A label's value is text, even if it reads `-9`."""
     value = request.fields().get(name, "")
     is_number = name.startswith("params.") and not isinstance(

@@ -21,8 +21,8 @@ from aiohttp.typedefs import Handler
 from galewatch.actuators.webhook import EXPIRES_AFTER_S, EXPIRES_HEADER
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.runner.attempts import COMMANDS_MAX, Attempts, is_fenced_off
-from galewatch.runner.commands import Command, Name, Request, Whole, read_commands
-from galewatch.runner.store import Key, Store
+from galewatch.runner.commands import Command, ExecuteRequest, Name, Whole, read_commands
+from galewatch.runner.store import AttemptStore, Key
 from galewatch.wire.http import RequestHandler
 
 log = logging.getLogger(__name__)
@@ -32,7 +32,7 @@ DESCRIPTORS_WANTED = 8 * COMMANDS_MAX
 
 
 @dataclass(frozen=True)
-class Files:
+class RunnerFiles:
     """What the runner reads at its start, and again at SIGHUP."""
 
     commands: Path
@@ -78,11 +78,11 @@ class _Question(msgspec.Struct):
 
 
 class _Server:
-    def __init__(self, files: Files, data: Path) -> None:
+    def __init__(self, files: RunnerFiles, data: Path) -> None:
         self._files = files
         commands, self._password = files.read_commands(), files.read_password()
         self._tls = files.read_certificate()
-        self._store = Store(data)
+        self._store = AttemptStore(data)
         self._attempts = Attempts(self._store, commands)
 
     async def run(self, host: str, port: int) -> None:
@@ -135,7 +135,9 @@ class _Server:
         # The header is in whole seconds.
         sent_by = float(expires) + 1 - EXPIRES_AFTER_S if expires.isdecimal() else time.time()
         seems_older = time.time() - sent_by > self._store.age_s
-        answer = await self._attempts.execute(msgspec.json.decode(body, type=Request), body, seems_older)
+        answer = await self._attempts.execute(
+            msgspec.json.decode(body, type=ExecuteRequest), body, seems_older
+        )
         if answer.status is HTTPStatus.CONFLICT:
             return web.json_response({"note": answer.text, "fenced": answer.is_fenced}, status=answer.status)
         return web.Response(status=answer.status, text=answer.text)
@@ -157,7 +159,7 @@ def _password_in(request: web.Request) -> bytes:
         return b""
 
 
-async def serve(files: Files, data: Path, host: str, port: int) -> None:
+async def serve(files: RunnerFiles, data: Path, host: str, port: int) -> None:
     """Runs until SIGTERM or SIGINT."""
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(DESCRIPTORS_WANTED, hard)), hard))

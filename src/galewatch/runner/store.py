@@ -59,7 +59,7 @@ class Record(NamedTuple):
 _FORGOTTEN = Record("unknown", "the runner has had this attempt, too long ago to know what became of it")
 
 
-class Store:
+class AttemptStore:
     """Its methods read and write. Only `durably` commits, so a server calls them through that."""
 
     def __init__(self, folder: Path, kept: int = ATTEMPTS_KEPT) -> None:

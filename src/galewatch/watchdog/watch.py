@@ -55,7 +55,7 @@ class Activity(NamedTuple):
         return cls(sum(process.cpu_times()[:2]), wants_a_core, frozenset(disk_waits))
 
 
-class Silence:
+class MissedBeats:
     """What a child has spent since it stopped beating. It does no IO."""
 
     def __init__(self, first: Activity) -> None:
@@ -76,11 +76,11 @@ class Silence:
         return None
 
 
-class Watch:
+class ChildWatch:
     """On one child, and then on each of its successors."""
 
     def __init__(self) -> None:
-        self._silence: Silence | None = None
+        self._silence: MissedBeats | None = None
         self._start_limits = START_LIMITS
         """Until the first beat. They double if they end a start, so that a long one succeeds in the end."""
 
@@ -127,5 +127,5 @@ class Watch:
             activity = Activity.of(self._pid)
             if self._silence:
                 return self._silence.judge(activity, limits)
-            self._silence = Silence(activity)
+            self._silence = MissedBeats(activity)
         return None

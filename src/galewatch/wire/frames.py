@@ -73,29 +73,29 @@ class Call(msgspec.Struct, Generic[T], array_like=True, tag=2):
     body: T
 
 
-class Reply(msgspec.Struct, Generic[T], array_like=True, tag=3):
+class ReplyFrame(msgspec.Struct, Generic[T], array_like=True, tag=3):
     id: int
     body: T
 
 
-class Failure(msgspec.Struct, array_like=True, tag=4):
+class FailureFrame(msgspec.Struct, array_like=True, tag=4):
     id: int
     error: Literal["unavailable", "invalid", "expired"]
     message: str
 
 
-class Notice(msgspec.Struct, Generic[T], array_like=True, tag=5):
+class NoticeFrame(msgspec.Struct, Generic[T], array_like=True, tag=5):
     """A message that expects no answer."""
 
     topic: str
     body: T
 
 
-class Pulse(msgspec.Struct, array_like=True, tag=6):
+class PulseFrame(msgspec.Struct, array_like=True, tag=6):
     """Says only that the sender is there."""
 
 
-Frame = Hello | Welcome | Call[T] | Reply[T] | Failure | Notice[T] | Pulse
+Frame = Hello | Welcome | Call[T] | ReplyFrame[T] | FailureFrame | NoticeFrame[T] | PulseFrame
 Received = Frame[msgspec.Raw]
 """Its body is left undecoded until the method or topic, and so its type, is known."""
 

@@ -15,7 +15,16 @@ from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, instances, local, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
-from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
+from galewatch.wire.frames import (
+    Call,
+    FailureFrame,
+    Hello,
+    NoticeFrame,
+    PulseFrame,
+    Received,
+    ReplyFrame,
+    Welcome,
+)
 from galewatch.wire.methods import Method, Rep, Req, Topic
 
 _ERRORS = {"unavailable": Unavailable, "invalid": InvalidInput, "expired": Expired}
@@ -113,7 +122,7 @@ class Link:
             if self._dialling is not None and not self._dialling.done():
                 self._held.append((topic.name, message))
         elif connection.writable.is_set():
-            connection.send(Notice(topic.name, message))
+            connection.send(NoticeFrame(topic.name, message))
 
     async def greet(self) -> Welcome | None:
         """Dials once. None if nothing answers."""
@@ -212,7 +221,7 @@ class Link:
                 if not self._is_foreign:
                     instances.confirm(welcome.name, welcome.instance, connection)
                 for topic, message in self._held:
-                    connection.send(Notice(topic, message))
+                    connection.send(NoticeFrame(topic, message))
             elif welcome.twin:
                 self._distrust, self._distrusted_until = welcome.refusal, time.monotonic() + _DISTRUST_S
             return welcome.refusal
@@ -282,9 +291,9 @@ class _Dialled(Connection):
             late = Unavailable(f"{self._label} did not answer within {call.timeout_s:.2g} s")
             call.timer = asyncio.get_running_loop().call_at(call.deadline, fail, answer, late)
 
-    def _take_answer(self, frame: Reply[msgspec.Raw] | Failure) -> None:
+    def _take_answer(self, frame: ReplyFrame[msgspec.Raw] | FailureFrame) -> None:
         call, answer = self.waiting[frame.id]
-        if isinstance(frame, Failure):
+        if isinstance(frame, FailureFrame):
             fail(answer, _ERRORS[frame.error](frame.message))
         elif not answer.done():
             try:
@@ -296,10 +305,10 @@ class _Dialled(Connection):
 
     def on_frame(self, frame: Received) -> None:
         match frame:
-            case Reply() | Failure():
+            case ReplyFrame() | FailureFrame():
                 if frame.id in self.waiting:
                     self._take_answer(frame)
-            case Pulse():
+            case PulseFrame():
                 pass
             case Welcome() if self.greeting.cancelled():
                 pass  # Its link has just been closed.
@@ -320,7 +329,7 @@ class _Dialled(Connection):
         if self._retired and not self.waiting:
             self.transport.abort()
         elif self.greeting.done() and (self._unanswered_beats > 1 or self.quiet_beats >= _IDLE_BEATS):
-            self.send(Pulse())
+            self.send(PulseFrame())
 
     def on_closed(self) -> None:
         if not self.greeting.done():

@@ -3,7 +3,7 @@
 import msgspec
 
 from galewatch.cluster.config import Machine, Port, Site
-from galewatch.cluster.roster import Roster
+from galewatch.cluster.roster import RosterFile
 from galewatch.errors import Unavailable
 from galewatch.trouble import Trouble
 from galewatch.wire.link import Link
@@ -29,7 +29,7 @@ class MachineStatus(msgspec.Struct, frozen=True):
     """Whether it runs a process that pages for its troubles."""
     unpaged: list[Trouble] = []
     """The troubles of peers that cannot page for themselves."""
-    roster: Roster | None = None
+    roster: RosterFile | None = None
     sighting: LaterGeneration | None = None
 
 

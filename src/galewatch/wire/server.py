@@ -13,7 +13,16 @@ from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, instances, local, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, GATHERED_BYTES_MAX, Connection
 from galewatch.wire.dial_back import DialBack
-from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
+from galewatch.wire.frames import (
+    Call,
+    FailureFrame,
+    Hello,
+    NoticeFrame,
+    PulseFrame,
+    Received,
+    ReplyFrame,
+    Welcome,
+)
 from galewatch.wire.methods import Method, Rep, Req, Topic
 
 _GREETING_BEATS_MAX = 25
@@ -106,15 +115,15 @@ class _Accepted(Connection):
             self.transport.abort()
         elif self._greeted and not self.spoke_last:
             # Bytes have arrived since our last word. Say so, even if they are only part of a large frame.
-            self.send(Pulse())
+            self.send(PulseFrame())
 
     def on_frame(self, frame: Received) -> None:
         match frame:
             case Call() if self._greeted:
                 self._start(frame)
-            case Notice() if self._greeted:
+            case NoticeFrame() if self._greeted:
                 self._deliver(frame)
-            case Pulse() if self._greeted:
+            case PulseFrame() if self._greeted:
                 pass
             case Hello() if not self._greeted:
                 self._greet(frame)
@@ -162,7 +171,7 @@ class _Accepted(Connection):
         self.send(welcome)
         self.transport.close()
 
-    def _deliver(self, notice: Notice[msgspec.Raw]) -> None:
+    def _deliver(self, notice: NoticeFrame[msgspec.Raw]) -> None:
         if notice.topic not in self._server.topics:
             raise Malformed(f"no topic is named {notice.topic!r}")
         topic, handler = self._server.topics[notice.topic]
@@ -174,15 +183,17 @@ class _Accepted(Connection):
 
     def _start(self, call: Call[msgspec.Raw]) -> None:
         if call.method not in self._server.methods:
-            self.send(Failure(call.id, "invalid", f"no method is named {call.method!r}"))
+            self.send(FailureFrame(call.id, "invalid", f"no method is named {call.method!r}"))
         elif self._in_flight >= CALLS_IN_FLIGHT_MAX or not self.writable.is_set():
-            self.send(Failure(call.id, "unavailable", "overloaded: too much is in flight on one connection"))
+            self.send(
+                FailureFrame(call.id, "unavailable", "overloaded: too much is in flight on one connection")
+            )
         else:
             method, handler = self._server.methods[call.method]
             request = frames.unpack(method.request, call.body)
             try:
                 if call.method in self._server.immediate:
-                    self.send(Reply(call.id, handler(request)))
+                    self.send(ReplyFrame(call.id, handler(request)))
                     return
                 if not isinstance(answer := handler(request), asyncio.Future):
                     answer = asyncio.ensure_future(answer)
@@ -198,7 +209,7 @@ class _Accepted(Connection):
         del self._server.answers[answer]
         if not answer.cancelled():
             try:
-                self._reply(frames.encode(Reply(call_id, answer.result())))
+                self._reply(frames.encode(ReplyFrame(call_id, answer.result())))
             except Exception as error:
                 self._fail(call_id, error)
 
@@ -212,10 +223,10 @@ class _Accepted(Connection):
 
     def _fail(self, call_id: int, error: Exception) -> None:
         if isinstance(error, Expired):
-            self.send(Failure(call_id, "expired", str(error)))
+            self.send(FailureFrame(call_id, "expired", str(error)))
         elif isinstance(error, Unavailable):
-            self.send(Failure(call_id, "unavailable", str(error)))
+            self.send(FailureFrame(call_id, "unavailable", str(error)))
         elif isinstance(error, InvalidInput):
-            self.send(Failure(call_id, "invalid", str(error)))
+            self.send(FailureFrame(call_id, "invalid", str(error)))
         else:
             self._server.failures.put_nowait(error)

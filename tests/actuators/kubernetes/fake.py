@@ -8,7 +8,7 @@ import json
 from datetime import UTC, datetime
 
 from galewatch.actuators.kubernetes.actuator import Kubernetes
-from galewatch.actuators.kubernetes.api import Api, ApiError, Page, _PageMetadata
+from galewatch.actuators.kubernetes.api import Api, ApiError, ListPage, _PageMetadata
 from tests.kubelet import workload
 
 NOW = 1_799_000_000
@@ -23,7 +23,7 @@ class FakeApi(Api):
     async def page(self, path, shape, **query):
         items = await self._call("GET", path, query)
         newest = max((int(one["metadata"]["resourceVersion"]) for one in items), default=0)
-        return Page(_PageMetadata(str(newest)), items)
+        return ListPage(_PageMetadata(str(newest)), items)
 
     async def _call(self, method, path, query, body=None):
         self.may_have_written |= method != "GET"

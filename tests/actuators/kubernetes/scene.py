@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import json
 
-from galewatch.actuators.base import Attempt, Outcome, Standing
+from galewatch.actuators.base import ActionInForce, Attempt, Outcome
 from galewatch.actuators.kubernetes.actuator import Kubernetes
 from tests.programs import eventually
 
@@ -48,7 +48,7 @@ async def allow(_):
 def tend(plane, attempt, permit=allow, beside=None):
     """How someone has undone it, if anyone has. `beside` is a rollback that the log has under way."""
     rolling_back = frozenset([beside.target] if beside else [])
-    standing = Standing(attempt.id, attempt.kind, attempt.target, rolling_back=rolling_back)
+    standing = ActionInForce(attempt.id, attempt.kind, attempt.target, rolling_back=rolling_back)
     return reply(plane, "tend", [standing], permit).get(attempt.id)
 
 

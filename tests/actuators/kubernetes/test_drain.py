@@ -9,7 +9,7 @@ from galewatch.actuators.base import Outcome
 from galewatch.actuators.kubernetes import api, eviction
 from galewatch.actuators.kubernetes import drain as draining
 from galewatch.actuators.kubernetes.api import Api
-from galewatch.actuators.kubernetes.mark import Mark
+from galewatch.actuators.kubernetes.mark import AttemptMark
 from tests.actuators.kubernetes.scene import (
     abort,
     action,
@@ -142,7 +142,7 @@ def drained_by_0_7_0(plane, node, state="done", has_cordoned=True):
     """It made no cordon of its own on a node that had one."""
     drain = action("drain_host", node)
     metadata = {
-        "labels": {"galewatch.io/attempt": str(Mark.of(drain, Outcome(state)))},
+        "labels": {"galewatch.io/attempt": str(AttemptMark.of(drain, Outcome(state)))},
         "annotations": {"galewatch.io/cordoned-by": drain.id} if has_cordoned else {},
     }
     patch = json.dumps({"metadata": metadata, "spec": {"unschedulable": True}})

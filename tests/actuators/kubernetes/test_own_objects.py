@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from galewatch.actuators.base import BLOCKED, Outcome, Standing
+from galewatch.actuators.base import BLOCKED, ActionInForce, Outcome
 from galewatch.actuators.kubernetes import PROTECTED_LABEL
 from galewatch.actuators.kubernetes.api import ApiError
 from tests.actuators.kubernetes.fake import NOW, FakeServer
@@ -147,7 +147,7 @@ def test_a_scale_whose_undo_the_log_has_lost_counts_as_undone(server, has_autosc
     if has_autoscaler:
         server.add_autoscaler("db", 3)
     server.ask("execute", up := scale(3))
-    in_backup = [Standing(up.id, up.kind, up.target)]
+    in_backup = [ActionInForce(up.id, up.kind, up.target)]
     assert not server.ask("tend", in_backup, allow)
     server.ask("execute", give_back())
     assert up.id in server.ask("tend", in_backup, allow)
@@ -180,7 +180,7 @@ def tended_with(server, pods):
     for number in range(2, pods):
         server.add_pod(f"db-{number}", "a", NOW)
     server.edit("resourcequotas", "galewatch-throttle")["status"] = {"used": {"pods": str(pods)}}
-    server.ask("tend", [Standing(throttle.id, throttle.kind, "shop")], allow)
+    server.ask("tend", [ActionInForce(throttle.id, throttle.kind, "shop")], allow)
     return server.all("resourcequotas")[0]
 
 

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from galewatch.actuators.base import Outcome
-from galewatch.executor.tending import Tending
+from galewatch.executor.tending import ActionReconciler
 from galewatch.gate import records
 from galewatch.gate.view.overview import overview
 from galewatch.log.entries import Head
@@ -46,7 +46,7 @@ def news_of_a_reopened_node(plane, actuator, is_marked, cluster=None):
         append=lambda record: answer(logged.append(record.note)),
         tend=lambda _, *arguments: ask(plane, "tend", *arguments),
     )
-    asyncio.run(Tending(machine, machine, machine, machine, machine).tend(actuator, lambda _: True))
+    asyncio.run(ActionReconciler(machine, machine, machine, machine, machine).tend(actuator, lambda _: True))
     return logged
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.actuators.base import Standing
+from galewatch.actuators.base import ActionInForce
 from tests.actuators.kubernetes.fake import NOW, FakeServer
 from tests.actuators.kubernetes.scene import action, allow
 
@@ -21,7 +21,7 @@ def limit_after_tending(server, throttle):
     pods = len(server.all("pods"))
     server.edit("statefulsets", "db")["status"]["replicas"] = pods
     server.edit(*QUOTA)["status"] = {"used": {"pods": str(pods)}, "hard": {"pods": "2"}}
-    server.ask("tend", [Standing(throttle.id, throttle.kind, "shop")], allow)
+    server.ask("tend", [ActionInForce(throttle.id, throttle.kind, "shop")], allow)
     return server.objects[QUOTA]["spec"]["hard"]["pods"]
 
 

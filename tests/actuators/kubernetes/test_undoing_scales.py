@@ -8,10 +8,10 @@ from itertools import permutations
 import msgspec
 import pytest
 
-from galewatch.actuators.base import Outcome, Standing
-from galewatch.actuators.kubernetes.mark import MARK_LABEL, Mark
+from galewatch.actuators.base import ActionInForce, Outcome
+from galewatch.actuators.kubernetes.mark import MARK_LABEL, AttemptMark
 from galewatch.actuators.kubernetes.steps import LABELS_MAX
-from galewatch.gate.upgrade.from_0_8.undos import name_what_undos_undo
+from galewatch_compat.from_0_8.undos import name_what_undos_undo
 from tests.actuators.kubernetes.fake import NOW, FakeServer
 from tests.actuators.kubernetes.scene import action, allow, deploy, execute
 from tests.actuators.kubernetes.test_own_objects import replicas, scale
@@ -97,7 +97,7 @@ def test_2357_only_the_item_that_was_undone_is_reported_as_such():
     both = [server.up("behind", 2, item=item) for item in "ab"]
     server.undo(both[0])
     assert list(
-        server.ask("tend", [Standing(up.id, up.kind, up.target, verb="scale") for up in both], allow)
+        server.ask("tend", [ActionInForce(up.id, up.kind, up.target, verb="scale") for up in both], allow)
     ) == [both[0].id]
 
 
@@ -145,7 +145,10 @@ def test_2361_the_last_scale_of_0_8_0_gives_back_only_what_its_bound_let_it_add(
 def test_2361_a_scale_of_0_8_0_is_not_taken_from_a_count_that_a_person_has_set(plane, name, is_put_back):
     deploy(plane, name, "v1", replicas=4)
     up = action("scale", f"{name}/web", by=3, max=20)
-    patch = {"metadata": {"labels": {MARK_LABEL: str(Mark.of(up, Outcome.DONE))}}, "spec": {"replicas": 7}}
+    patch = {
+        "metadata": {"labels": {MARK_LABEL: str(AttemptMark.of(up, Outcome.DONE))}},
+        "spec": {"replicas": 7},
+    }
     plane.kubectl("patch", "deployment/web", "-n", name, "--field-manager=galewatch", "-p", json.dumps(patch))
     assert execute(plane, action("restart", f"{name}/web")) is Outcome.RUNNING
     if is_put_back:

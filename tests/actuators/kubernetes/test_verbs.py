@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from galewatch.actuators.base import BLOCKED, Outcome, Standing
+from galewatch.actuators.base import BLOCKED, ActionInForce, Outcome
 from galewatch.actuators.kubernetes.templates import Template
 from tests.actuators.kubernetes.scene import (
     abort,
@@ -176,7 +176,9 @@ def test_a_drain_under_another_name_is_done_and_tended(plane, name):
     drain = replace(action("too_hot", name), verb="drain_host")
     assert [execute(plane, drain), settle(plane, drain)] == [Outcome.RUNNING, Outcome.DONE]
     plane.kubectl("taint", "node", name, "galewatch.io/drained-")
-    assert drain.id in reply(plane, "tend", [Standing(drain.id, drain.kind, name, verb=drain.verb)], allow)
+    assert drain.id in reply(
+        plane, "tend", [ActionInForce(drain.id, drain.kind, name, verb=drain.verb)], allow
+    )
 
 
 LADDER = """format: 1

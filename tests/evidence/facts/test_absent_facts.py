@@ -35,7 +35,7 @@ def test_a_host_that_returns_is_held_until_its_test_ends_and_pages_if_that_is_si
     stage.edit(inventory=fleet(hosts=6))
     stage.expire(after_s=121)
     assert (is_held(stage), is_held(stage, "h5")) == (True, False)
-    assert stage.seen.outlived_facts(stage.time) == [stage.series("burn_in", "h4")]
+    assert stage.observations.outlived_facts(stage.time) == [stage.series("burn_in", "h4")]
     say(stage, 0)
     assert not is_held(stage)
 

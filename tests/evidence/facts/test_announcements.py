@@ -35,7 +35,7 @@ def gist(stage, series, condition):
             pod.may_resume,
             *((pod.since, pod.began, pod.fired_ts) if pod.state == "firing" else ()),
         )
-        for pod in stage.seen.pods(series, condition)
+        for pod in stage.observations.pods(series, condition)
         if pod.counts
     )
 

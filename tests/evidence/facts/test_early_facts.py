@@ -29,14 +29,14 @@ def crowd(stage, value, test="memory"):
 
 
 def is_held(stage, host="h4"):
-    return explaining_fact(Need("drain_host", host), stage.seen)[0] is not None
+    return explaining_fact(Need("drain_host", host), stage.observations)[0] is not None
 
 
 def test_facts_that_hold_nothing_push_out_no_look_alike_and_leave_no_doubt(stage):
     say(stage, 1)
     crowd(stage, 0)
     stage.edit(inventory=fleet(hosts=6))
-    assert (stage.seen.fact(stage.series("burn_in", "h4")), is_held(stage, "h5")) == (1, False)
+    assert (stage.observations.fact(stage.series("burn_in", "h4")), is_held(stage, "h5")) == (1, False)
 
 
 def test_a_hosts_other_series_do_not_push_out_its_look_alike(stage):
@@ -44,7 +44,7 @@ def test_a_hosts_other_series_do_not_push_out_its_look_alike(stage):
     for number in range(2 * early.EVENTS_MAX):
         say(stage, 0, f"disk {number}")
     stage.edit(inventory=fleet(hosts=5))
-    assert stage.seen.fact_says(stage.series("burn_in", "h4"), 1)
+    assert stage.observations.fact_says(stage.series("burn_in", "h4"), 1)
 
 
 def test_a_host_whose_look_alike_may_have_been_dropped_joins_in_doubt_until_that_test_is_heard_of(stage):
@@ -55,7 +55,7 @@ def test_a_host_whose_look_alike_may_have_been_dropped_joins_in_doubt_until_that
     say(stage, 0, "disk")
     stage.expire(after_s=121)
     assert (is_held(stage), is_held(stage, "h0")) == (True, False)
-    assert stage.seen.outlived_facts(stage.time) == [stage.series("burn_in", "h4")]
+    assert stage.observations.outlived_facts(stage.time) == [stage.series("burn_in", "h4")]
     say(stage, 0)
     assert not is_held(stage)
 
@@ -79,7 +79,7 @@ def test_no_host_joins_free_while_a_test_runs_on_it(stage, seed):
         if draw.random() < 0.1:
             stage.restart()
     assert stage.saved() == unbroken.saved()
-    assert len(stage.seen.save().dropped) <= early.FAMILIES_MAX + 1
+    assert len(stage.observations.save().dropped) <= early.FAMILIES_MAX + 1
     stage.edit(inventory=fleet(hosts=24))
     assert all(is_held(stage, host) for (host, _), value in said.items() if value)
     stage.retract([stage.series("burn_in", host) for host in hosts], 1, stage.head)

@@ -12,8 +12,8 @@ from galewatch.policy.world import Need
 from tests.evidence.facts.test_facts import state, under
 from tests.evidence.stage import Stage, edited
 from tests.gate.rig import Rig
-from tests.gate.test_recoveries import level
 from tests.gate.test_recoveries import state as state_to_gate
+from tests.gate.test_recoveries import status
 
 SECOND_FACT = "\nsignals:", "\nsignals:\n  under_test: {of: host, role: fact}"
 SWITCH = "fact: burn_in", "fact: under_test"
@@ -21,7 +21,7 @@ MAPPING = "\nsignals:", "\nlabels: {signals: {burn_in: under_test}}\nsignals:"
 
 
 def is_held(stage):
-    return explaining_fact(Need("drain_host", "h0"), stage.seen)[0] is not None
+    return explaining_fact(Need("drain_host", "h0"), stage.observations)[0] is not None
 
 
 def say(stage, signal, value, which):
@@ -140,7 +140,7 @@ def test_an_early_fact_reaches_each_host_whose_name_is_its_own_with_a_port(hosts
     state_to_gate(rig, 1, {}, host="10.0.0.40")  # A gateway drops the port of a name that it does not know.
     rig.patch(hosts=[{"id": host, "rack": "r0", "aliases": its} for host, its in hosts.items()])
     rig.fail(*hosts)
-    assert all(level(rig, "drain_host", host).look_alike for host in hosts)
+    assert all(status(rig, "drain_host", host).look_alike for host in hosts)
 
 
 @pytest.mark.parametrize("resumes", [False, True])
@@ -167,7 +167,7 @@ def test_a_running_test_passes_only_to_an_exporter_that_takes_it_up_as_the_old_o
     stage.restart()
     has_moved = gap_s < 120 and (ends or scrapes > 1)
     assert state(stage, 0, new) != has_moved
-    assert stage.seen.outlived_facts(stage.time) == ([] if has_moved else [stage.series("burn_in")])
+    assert stage.observations.outlived_facts(stage.time) == ([] if has_moved else [stage.series("burn_in")])
     assert not state(stage, 0, old)
 
 

@@ -26,7 +26,7 @@ def state(stage, value, which, ts=None, after_s=1, host="h0"):
     """Returns whether the host is then held to be under test."""
     stage.time += after_s
     stage.append([Event(ts or stage.time, "burn_in", host=host, value=value)], [which])
-    return explaining_fact(Need("drain_host", host), stage.seen)[0] is not None
+    return explaining_fact(Need("drain_host", host), stage.observations)[0] is not None
 
 
 @pytest.mark.parametrize("origin", [Origin.SCRAPE, Origin.ALERT])
@@ -50,10 +50,10 @@ def test_a_look_alike_ends_a_minute_after_a_slow_peer_has_resolved_it_too(notifi
     if restarts:
         stage.restart()
     stage.expire(after_s=59)
-    because, changed_at = explaining_fact(Need("drain_host", "h0"), stage.seen)
+    because, changed_at = explaining_fact(Need("drain_host", "h0"), stage.observations)
     assert because and changed_at < stage.head
     stage.expire(after_s=2)
-    assert explaining_fact(Need("drain_host", "h0"), stage.seen) == (None, stage.head)
+    assert explaining_fact(Need("drain_host", "h0"), stage.observations) == (None, stage.head)
 
 
 def test_a_slow_peers_resolved_opens_no_gap_in_the_next_test():
@@ -81,7 +81,7 @@ def test_an_exporter_that_never_said_what_a_silent_one_holds_pages_and_ends_noth
     state(stage, 1, under("memory"))
     assert not ends or state(stage, None, under("memory") | ENDED)
     assert all(state(stage, 0, other, after_s=after_s) for after_s in (121, 15, 1000))
-    assert stage.seen.outlived_facts(stage.time) == [stage.series("burn_in")]
+    assert stage.observations.outlived_facts(stage.time) == [stage.series("burn_in")]
     assert all(state(stage, value, other) for value in (1, 0))
     assert not state(stage, 0, under("memory"))
 
@@ -91,7 +91,7 @@ def test_a_fact_that_holds_is_never_dropped_for_room(value):
     stage, tests = Stage(), [under(str(number)) for number in range(2 * VARIANTS_MAX)]
     state(stage, 1, under("memory"))
     assert all(state(stage, said, one, after_s=0.1) for said in (value, 0) for one in tests)
-    assert len(stage.seen.facts[stage.series("burn_in")]) <= VARIANTS_MAX + 1
+    assert len(stage.observations.facts[stage.series("burn_in")]) <= VARIANTS_MAX + 1
 
 
 def test_facts_that_came_before_their_host_keep_their_labels():
@@ -99,7 +99,7 @@ def test_facts_that_came_before_their_host_keep_their_labels():
     for value, test in (1, "memory"), *[(0, "disk")] * 9:
         state(stage, value, under(test), host="h4")
     stage.edit(inventory=fleet(hosts=5))
-    assert stage.seen.fact_says(stage.series("burn_in", "h4"), 1)
+    assert stage.observations.fact_says(stage.series("burn_in", "h4"), 1)
 
 
 def test_an_exporter_that_moves_during_a_test_ends_it_at_once():

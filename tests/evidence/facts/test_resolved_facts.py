@@ -34,7 +34,7 @@ def test_a_look_alike_ends_once_its_alert_has_stayed_resolved(reports):
     stage = Stage()
     holds_while(stage, 60, reports)
     assert holds_while(resolved(stage), 300, reports) == [True] * 29 + [False]
-    assert explaining_fact(Need("drain_host", "h0"), stage.seen)[1] >= stage.head - 1
+    assert explaining_fact(Need("drain_host", "h0"), stage.observations)[1] >= stage.head - 1
 
 
 @pytest.mark.parametrize("is_heard_to_fire", [False, True])
@@ -50,7 +50,7 @@ def test_the_wait_starts_again_when_a_host_is_back_from_a_long_outage_and_a_pers
     stage = Stage()
     holds_while(stage, 400)
     assert all(holds_while(resolved(stage), 1000, reports=False))
-    assert stage.seen.outlived_facts(stage.time) == [stage.series("burn_in")]
+    assert stage.observations.outlived_facts(stage.time) == [stage.series("burn_in")]
     holds = holds_while(stage, 380)
     assert all(holds[:30]) and not holds[-1]
 

@@ -50,7 +50,7 @@ def test_a_healthy_scope_never_pays_for_another():
 def test_a_series_that_fired_before_scopes_counted_recovers(stored, is_silent):
     stage = Stage()
     assert scrape(stage, {stored: 50}, times=4) == "firing"
-    await_labels(stage.seen, stage.time)
+    await_labels(stage.observations, stage.time)
     stage.restart()
     stage.expire(after_s=5000 * is_silent)
     assert "clear" not in [scrape(stage, {variant(Origin.SCRAPE, {"other": "one"}): 0}) for _ in range(4)]
@@ -67,17 +67,17 @@ def test_a_pod_that_fired_before_scopes_counted_recovers():
             stage.append(
                 [Event(stage.time, "error_rate", "cart", "h0", value=value, instance="pod")], [which]
             )
-        return stage.state(condition=next(iter(stage.seen.tables.by_signal["error_rate"])))
+        return stage.state(condition=next(iter(stage.observations.tables.by_signal["error_rate"])))
 
     assert send(1, UNSCOPED) == "firing"
-    await_labels(stage.seen, stage.time)
+    await_labels(stage.observations, stage.time)
     assert send(0, MEMORY) == "clear"
 
 
 def test_a_fact_from_before_scopes_counted_goes_to_one_scope():
     stage = Stage()
     state(stage, 1, UNSCOPED)
-    await_labels(stage.seen, stage.time)
+    await_labels(stage.observations, stage.time)
     stage.restart()
     assert [state(stage, *one) for one in [(1, MEMORY), (0, DISK), (0, MEMORY)]] == [True, True, False]
 
@@ -85,7 +85,7 @@ def test_a_fact_from_before_scopes_counted_goes_to_one_scope():
 def test_a_scope_that_never_said_what_such_a_fact_holds_does_not_end_it():
     stage = Stage()
     state(stage, 1, UNSCOPED)
-    await_labels(stage.seen, stage.time)
+    await_labels(stage.observations, stage.time)
     assert all(state(stage, 0, DISK, after_s=100) for _ in range(2))
-    assert stage.seen.outlived_facts(stage.time) == [stage.series("burn_in")]
+    assert stage.observations.outlived_facts(stage.time) == [stage.series("burn_in")]
     assert [state(stage, value, MEMORY) for value in (1, 0)] == [True, False]

@@ -9,7 +9,7 @@ from galewatch.errors import Malformed
 from galewatch.native.fold import WATCHED_PLACES, Fold, Routes
 from galewatch.native.layouts import SERIES, row_type
 from galewatch.native.packing import SERIES_PLAN, pack, packed_bytes_max, plan_for_rows, unpack
-from galewatch.native.table import Rule, Table
+from galewatch.native.table import ConditionTable, Rule
 
 ROWS = row_type(4), row_type(60, counts_bad=True, has_choice=True), row_type(4, marks=10, has_trace=False)
 PLANS = [(SERIES, SERIES_PLAN), *((one, plan_for_rows(one, samples)) for one in ROWS for samples in (3, 500))]
@@ -45,7 +45,7 @@ def test_a_plan_that_does_not_fit_is_refused(wrong):
 def test_a_healthy_row_packs_to_a_seventh():
     """This fails if the guesses no longer match what the fold writes."""
     table, routes, steps = (
-        Table(Rule(1.0, 5.0, -1.0, -4.0, samples=3, clears_samples=3), 1),
+        ConditionTable(Rule(1.0, 5.0, -1.0, -4.0, samples=3, clears_samples=3), 1),
         Routes(1),
         np.arange(20),
     )

@@ -66,7 +66,9 @@ def live(stage, services):
     stage.edit(inventory=fleet(services=services, on=["h1", "h2", "h3"]))
     stage.errors(0.9, hosts=["h0"], ago_s=1.5)
     stage.errors(*[0.9] * 6, hosts=["h1", "h3"])
-    stage.retract([stage.seen.numbers.fleet_number(stage.series("error_rate", "h3"))], stage.head, stage.head)
+    stage.retract(
+        [stage.observations.numbers.fleet_number(stage.series("error_rate", "h3"))], stage.head, stage.head
+    )
     stage.expire(1)
     return stage
 
@@ -82,7 +84,7 @@ def parts_of(capture, split):
 
 
 def parts(stage):
-    return parts_of(stage.seen.capture(), by_partition(stage.world))
+    return parts_of(stage.observations.capture(), by_partition(stage.world))
 
 
 def decoded(part):
@@ -91,7 +93,7 @@ def decoded(part):
 
 def slice_of(whole):
     stage = Stage(inventory=fleet(services=["cart"], on=["h0", "h1", "h2"]))
-    stage.seen.numbers = ByName(stage, whole)
+    stage.observations.numbers = ByName(stage, whole)
     return stage
 
 
@@ -112,16 +114,16 @@ def slice_of(whole):
 )
 def test_a_capture_shows_nothing_of_what_follows(change):
     stage = busy()
-    before, capture, split = parts(stage), stage.seen.capture(), by_partition(stage.world)
+    before, capture, split = parts(stage), stage.observations.capture(), by_partition(stage.world)
     change(stage)
     assert parts_of(capture, split) == before != parts(stage)
 
 
 def test_a_dropped_capture_costs_the_fold_nothing():
     stage = busy()
-    stage.seen.capture()
+    stage.observations.capture()
     stage.expire()
-    assert not any(table.native.frozen for _, _, table in stage.seen.tables)
+    assert not any(table.native.frozen for _, _, table in stage.observations.tables)
 
 
 def test_parts_in_any_order_make_the_whole_again():
@@ -144,8 +146,8 @@ def test_a_slice_takes_its_own_from_the_whole_and_gives_it_back_unchanged():
     whole = busy()
     sliced = slice_of(whole)
     sliced.edit(inventory=fleet(services=["cart"], on=["h3", "h2", "h1"]))
-    sliced.seen = Observations(sliced.world, sliced.notes, numbers=sliced.seen.numbers)
-    sliced.seen.restore(decoded(whole.saved()))
+    sliced.observations = Observations(sliced.world, sliced.notes, numbers=sliced.observations.numbers)
+    sliced.observations.restore(decoded(whole.saved()))
     assert sliced.state("h1", "service_errors") == whole.state("h1", "service_errors")
     for number in COMMON, partition_of("service", "cart"):
         assert parts(sliced)[number] == parts(whole)[number]
@@ -155,10 +157,10 @@ def test_a_slice_takes_its_own_from_the_whole_and_gives_it_back_unchanged():
 def test_a_running_fold_takes_a_part_only_in_place_of_what_it_has_dropped():
     stage = busy()
     before, series = stage.saved(), by_partition(stage.world)[partition_of("service", "cart")]
-    part = stage.seen.capture().part(series)
+    part = stage.observations.capture().part(series)
     with pytest.raises(Malformed, match="repeated"):
-        stage.seen.restore(part)
-    stage.seen.drop(series)
-    assert stage.seen.capture().part(series) == Observed(time=stage.seen.time)
-    stage.seen.restore(part)
+        stage.observations.restore(part)
+    stage.observations.drop(series)
+    assert stage.observations.capture().part(series) == Observed(time=stage.observations.time)
+    stage.observations.restore(part)
     assert stage.saved() == before

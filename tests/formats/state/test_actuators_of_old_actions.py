@@ -5,8 +5,8 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.upgrade.steps import name_actuators
 from galewatch.gate.view.overview import overview
+from galewatch_compat.steps import name_actuators
 from tests.gate.rig import ACTUATOR, Rig
 
 

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from galewatch.cluster.config import Site
 from galewatch.errors import InvalidInput
-from galewatch.gate.upgrade import old_folder
-from galewatch.gate.upgrade.from_0_4 import old_settings
 from galewatch.log.entries import Kind
-from galewatch_0_5_0.gate.records import Approve, Claim, Stop, pack_record
+from galewatch_compat import old_folder
+from galewatch_compat.from_0_4 import old_settings
+from galewatch_compat.release_0_5_0.gate.records import Approve, Claim, Stop, pack_record
 from tests.formats.fixtures import unpack
 from tests.formats.offline import Converted, Log
 
@@ -83,11 +83,11 @@ def test_every_member_has_every_decision_and_action(folder, name, damage):
 def test_a_checkpoint_and_the_whole_log_lead_to_the_same_state(folder):
     def parts(name):
         gate = Converted(folder, name).gate
-        seen = gate.partition.seen
-        failing = [seen.notices(service)[-1].failing for service in ("s24", "s25")]
+        observations = gate.partition.seen
+        failing = [observations.notices(service)[-1].failing for service in ("s24", "s25")]
         assert failing == [("service_errors",), ()]
-        tracks = msgspec.msgpack.encode(sorted(seen.tracks.by_series.items()))  # They hold NaNs.
-        return gate.memory, gate.arbiter.state, tracks, seen.save().rows.tobytes()
+        tracks = msgspec.msgpack.encode(sorted(observations.tracks.by_series.items()))  # They hold NaNs.
+        return gate.memory, gate.arbiter.state, tracks, observations.save().rows.tobytes()
 
     assert parts("n1") == parts("n4") == parts("n5")
 
@@ -113,11 +113,11 @@ def test_every_condition_keeps_its_state_and_its_run(folder):
     time, turning = gate.clock.time, 0
     for series, tracks in old.tracks.by_series.items():
         for name, cell in tracks[0].cells.items() if gate.world.present[series] else ():
-            reading = gate.seen.reading(series, name, time)
+            reading = gate.observations.reading(series, name, time)
             assert (reading.state, reading.toward) == (old.reading(series, name, time).state, cell.now.toward)
             turning += reading.toward is not None
     (h70,) = gate.world.series_about("hw_errors", "host", "h70")
-    assert time - 60 < gate.seen.run_dated(h70, "host_faulty") < time
+    assert time - 60 < gate.observations.run_dated(h70, "host_faulty") < time
     assert turning
 
 
@@ -138,7 +138,7 @@ def test_an_action_still_waits_for_its_approval_and_can_then_be_claimed(folder):
 
 def test_an_entry_that_killed_the_old_gate_starts_the_cluster_stopped(folder, tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
-        "from galewatch_0_5_0.migrate.old_gate.slots import Slots\n"
+        "from galewatch_compat.release_0_5_0.migrate.old_gate.slots import Slots\n"
         "sweep = Slots.sweep\n"
         "Slots.sweep = lambda slots: (sweep(slots), 1 / 0)\n"
     )

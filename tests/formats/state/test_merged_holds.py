@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.gate import checkpoint, records
 from galewatch.gate.gate import Gate
-from galewatch.gate.upgrade import reopen
+from galewatch_compat import reopen
 from tests.gate.rig import Rig
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
 

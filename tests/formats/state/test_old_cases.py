@@ -5,8 +5,8 @@ import pytest
 
 from galewatch.gate import checkpoint
 from galewatch.gate.arbiter.cases import Blocked, Case, Dismissed, Escalated, Idle, Interrupted, LookAlike
-from galewatch.gate.upgrade import steps
 from galewatch.policy.world import Need
+from galewatch_compat import steps
 from tests.gate.rig import Rig
 
 NEED = Need("drain_host", "h0")

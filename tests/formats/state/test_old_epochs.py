@@ -4,10 +4,10 @@ import msgspec
 import zstandard
 
 from galewatch.gate.checkpoint import Noted
-from galewatch.gate.upgrade import steps
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.former import FormerNames, Freed
 from galewatch.policy.slots import Numbering
+from galewatch_compat import steps
 from tests.gate.rig import Rig
 
 

@@ -8,10 +8,10 @@ import pytest
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.repair import Lost
-from galewatch.gate.history.rows import Chunk, Row, Rows
-from galewatch.gate.upgrade.from_0_6.forces import recall_forces
+from galewatch.gate.history.rows import Chunk, HistoryRow, HistoryRows
 from galewatch.log.ledger.rounds import WHOLE_LOG
 from galewatch.policy.parse import default_policy_text
+from galewatch_compat.from_0_6.forces import recall_forces
 from tests.formats.state.test_pooled_facts import LogOf
 from tests.gate.rig import Rig
 
@@ -27,9 +27,9 @@ def upgrade(rig, has_log=True, in_chunk=False, is_lost=False):
                 force.pop(name, None)
     rig.gate = Gate(msgspec.msgpack.encode(state))
     ended = sorted((one for one in rig.acts.values() if one.finished), key=lambda one: one.finished_position)
-    rows = [Row(one.number, one.finished, msgspec.json.encode(one)) for one in ended]
+    rows = [HistoryRow(one.number, one.finished, msgspec.json.encode(one)) for one in ended]
     chunk = Chunk("actions-0", 1, len(rig.decisions), rows[0].time, rows[-1].time)
-    actions = Rows("actions", [chunk]) if in_chunk else Rows("actions", recent=rows)
+    actions = HistoryRows("actions", [chunk]) if in_chunk else HistoryRows("actions", recent=rows)
 
     async def content(name):
         if is_lost:

@@ -5,8 +5,8 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.upgrade.from_0_8.holds import separate_holds
 from galewatch.matchers import Matchers, canonical
+from galewatch_compat.from_0_8.holds import separate_holds
 from tests.gate.rig import Rig
 
 pytestmark = pytest.mark.parametrize(

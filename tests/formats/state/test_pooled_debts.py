@@ -7,8 +7,8 @@ import pytest
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.variants import PLAIN, Origin, variant
 from galewatch.evidence.unlabelled import await_labels
-from galewatch.gate.upgrade.from_0_6.pooled_debts import recall_debtors
 from galewatch.policy.world import Need
+from galewatch_compat.from_0_6.pooled_debts import recall_debtors
 from tests.evidence.facts.test_scopes import DISK, MEMORY, UNSCOPED
 from tests.evidence.stage import Stage
 from tests.evidence.test_debts import labelled, scrape
@@ -24,8 +24,8 @@ def upgraded(*disks, has_log=True):
         event = Event(stage.time, "hw_errors", host="h0", value=50, labels={"disk": disk} if disk else None)
         stage.append([event], [PLAIN])
     stage.hardware(0, 0, host="h2")
-    asyncio.run(recall_debtors(LogOf(stage, has_log), stage.seen))
-    await_labels(stage.seen, stage.time)
+    asyncio.run(recall_debtors(LogOf(stage, has_log), stage.observations))
+    await_labels(stage.observations, stage.time)
     stage.restart()
     return stage
 
@@ -45,7 +45,7 @@ def test_no_labelled_series_pays_a_debt_that_the_log_does_not_give_it(disk, has_
     stage = upgraded(disk, has_log=has_log)
     assert "clear" not in [labelled(stage, sdb=0) for _ in range(5)]
     stage.expire(after_s=200)
-    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    assert stage.observations.lost_firing(stage.time) == [stage.series()]
     stage.hardware(0, 0, 0)
     assert stage.state() == "clear"
 
@@ -57,7 +57,7 @@ def test_no_labelled_series_pays_a_debt_that_the_log_does_not_give_it(disk, has_
 def test_a_series_that_fires_after_the_upgrade_pays_its_own_debt(stored, other, first):
     stage = Stage()
     scrape(stage, {stored: 0}, times=3)
-    await_labels(stage.seen, stage.time)
+    await_labels(stage.observations, stage.time)
     assert scrape(stage, {stored: 50}, times=3) == "firing"
     scrape(stage, {other: first})
     assert "clear" not in [scrape(stage, {other: 0}) for _ in range(5)]
@@ -68,7 +68,7 @@ def drained_on_a_scope(last=50):
     stage = Stage()
     scrape(stage, {UNSCOPED: 50}, times=3)
     scrape(stage, {UNSCOPED: last})
-    await_labels(stage.seen, stage.time, [Need("undrain_host", "h0")])
+    await_labels(stage.observations, stage.time, [Need("undrain_host", "h0")])
     stage.restart()
     return stage
 
@@ -81,7 +81,7 @@ def test_a_healthy_scope_does_not_undrain_a_host_for_a_silent_one(first, away_s)
     scrape(stage, {DISK: first})
     assert "clear" not in [scrape(stage, {DISK: 0}) for _ in range(5)]
     assert "clear" not in [scrape(stage, {DISK: 0}, gap_s=50) for _ in range(5)]
-    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    assert stage.observations.lost_firing(stage.time) == [stage.series()]
 
 
 @pytest.mark.parametrize(("last", "first"), [(50, 50), (5, 5), (5, 50)])
@@ -90,7 +90,7 @@ def test_a_scope_that_recovers_does_not_pay_for_a_silent_one_that_shared_its_row
     upgraded_at = stage.head
     scrape(stage, {MEMORY: first})
     assert "clear" not in [scrape(stage, {MEMORY: 0}, gap_s=15) for _ in range(20)]
-    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    assert stage.observations.lost_firing(stage.time) == [stage.series()]
     stage.retract([stage.series()], 1, upgraded_at)
     stage.expire()
     assert scrape(stage, {MEMORY: 0}, times=4) == "clear"

@@ -8,7 +8,7 @@ import pytest
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import PLAIN
-from galewatch.gate.upgrade.from_0_6.pooled_facts import recall_senders
+from galewatch_compat.from_0_6.pooled_facts import recall_senders
 from tests.evidence.facts.test_fact_successors import post
 from tests.evidence.stage import Stage
 
@@ -29,7 +29,7 @@ def upgraded(*tests, has_log=True):
     with mock.patch.object(Samples, "variant_of_statement", return_value=PLAIN):
         for test in tests:
             post(stage, 1, [PLAIN], test=test)
-    asyncio.run(recall_senders(LogOf(stage, has_log), stage.seen))
+    asyncio.run(recall_senders(LogOf(stage, has_log), stage.observations))
     stage.restart()
     return stage
 
@@ -44,7 +44,7 @@ def test_a_fact_holds_until_each_of_its_tests_has_ended(tests):
 def test_without_the_log_it_pages_and_ends_only_under_no_labels():
     stage = upgraded("memory", has_log=False)
     assert post(stage, 0, test="disk")
-    assert stage.seen.outlived_facts(stage.time + 200) == [stage.series("burn_in")]
+    assert stage.observations.outlived_facts(stage.time + 200) == [stage.series("burn_in")]
     assert not post(stage, 0)
 
 

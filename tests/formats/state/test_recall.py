@@ -11,8 +11,8 @@ from galewatch.evidence.facts.facts import Fact
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.upgrade.from_0_5 import recall
-from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
+from galewatch_compat.from_0_5 import recall
+from galewatch_compat.notices import notices_from_0_5_0, notices_from_0_6_0
 from tests.evidence.facts.test_fact_successors import say
 from tests.evidence.stage import Notes, Stage, edited
 from tests.evidence.test_upgrade import upgraded
@@ -25,13 +25,13 @@ def recalled(stage, retractions=(), is_of_0_4_0=False):
         async def entries_at(self, position, count):
             return [one for one in stage.entries if one.last >= position and one.first < position + count][:7]
 
-    recollection = recall.Recollection(stage.seen, retractions, is_of_0_4_0)
+    recollection = recall.Recollection(stage.observations, retractions, is_of_0_4_0)
     asyncio.run(recall.recall(Log(), recollection, stage.head, ()))
 
 
 def as_0_4_0_kept_it(stage):
     """Only the last two notices."""
-    *_, before, latest = stage.seen.notices("cart")
+    *_, before, latest = stage.observations.notices("cart")
     kept = [
         [before.version, -math.inf, before.position, None, [], []],
         [latest.version, latest.ts, latest.position, latest.ts, [], []],
@@ -39,8 +39,8 @@ def as_0_4_0_kept_it(stage):
     plain = msgspec.msgpack.decode(stage.saved())
     plain["notices"] = notices_from_0_5_0({stage.series("deploy"): kept}, stage.world)
     notices_from_0_6_0(plain, stage.world)
-    stage.seen = Observations(stage.world, Notes())
-    stage.seen.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))
+    stage.observations = Observations(stage.world, Notes())
+    stage.observations.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))
     stage.world.version = 1
 
 
@@ -49,13 +49,13 @@ def test_one_labelled_series_of_a_fact_does_not_end_another(is_recent, monkeypat
     stage, (memory, disk) = Stage(), (variant(Origin.ALERT, {"test": one}) for one in ("memory", "disk"))
     stage.append([Event(stage.time, "burn_in", host="h0", value=1)] * 2, [memory, disk])
     stage.hardware(*[0] * 30)
-    stage.seen = upgraded(stage)
+    stage.observations = upgraded(stage)
     monkeypatch.setattr(recall, "EVENTS_AT_ONCE", 10)
     monkeypatch.setattr(recall, "EVENTS_MAX", 100 if is_recent else 10)
     recalled(stage)
     for test, still_holds in (memory, True), (disk, False):
         stage.send("burn_in", 0, host="h0", variant=test)
-        assert stage.seen.fact_says(stage.series("burn_in"), 1) == still_holds
+        assert stage.observations.fact_says(stage.series("burn_in"), 1) == still_holds
 
 
 @pytest.mark.parametrize("is_recent", [False, True])
@@ -65,19 +65,19 @@ def test_a_series_that_0_5_0_dropped_holds_however_long_ago_it_spoke(is_recent, 
     for test in memory, disk:
         stage.append([Event(stage.time, "burn_in", host="h0", value=1)], [test])
     stage.hardware(*[0] * 30)
-    stage.seen = upgraded(stage)
+    stage.observations = upgraded(stage)
     monkeypatch.setattr(recall, "EVENTS_AT_ONCE", 10)
     monkeypatch.setattr(recall, "EVENTS_MAX", 100 if is_recent else 10)
     recalled(stage)
     assert say(stage, "burn_in", 0, memory)
-    assert stage.seen.outlived_facts(stage.time + 200) == [stage.series("burn_in")]
+    assert stage.observations.outlived_facts(stage.time + 200) == [stage.series("burn_in")]
     assert not say(stage, "burn_in", 0, disk)
 
 
 def test_a_fact_that_is_still_scraped_is_in_no_doubt(monkeypatch):
     stage, scraped = Stage(), variant(Origin.SCRAPE, {"test": "memory"})
     stage.send("burn_in", *[1] * 30, host="h0", variant=scraped)
-    stage.seen = upgraded(stage)
+    stage.observations = upgraded(stage)
     monkeypatch.setattr(recall, "EVENTS_AT_ONCE", 2)
     monkeypatch.setattr(recall, "EVENTS_MAX", 2)
     recalled(stage)
@@ -93,7 +93,7 @@ def test_the_log_tells_whether_a_version_under_0_5_0_ever_reported(reports, last
     stage.errors(*[0] * 3 * reports, hosts=ALL)
     stage.deploy("v3")
     stage.errors(*[0] * 9, hosts=ALL)
-    stage.seen = upgraded(stage)
+    stage.observations = upgraded(stage)
     assert (stage.release().last_good, stage.release().in_doubt) == (None, "v2")
     recalled(stage)
     assert stage.release().last_good == last_good
@@ -138,6 +138,6 @@ def test_a_fact_that_was_retracted_under_0_4_0_is_what_it_was_before(earlier):
     stage = Stage()
     stage.send("burn_in", *[earlier] * bool(earlier), host="h0")
     (at,), series = stage.send("burn_in", 1, host="h0"), stage.series("burn_in")
-    stage.seen.facts[series] = (Fact((), (1, at)),)
+    stage.observations.facts[series] = (Fact((), (1, at)),)
     recalled(stage, [Retraction([series], at, at)], is_of_0_4_0=True)
-    assert (stage.seen.fact(series), stage.seen.fact_in_doubt(series)) == (earlier, False)
+    assert (stage.observations.fact(series), stage.observations.fact_in_doubt(series)) == (earlier, False)

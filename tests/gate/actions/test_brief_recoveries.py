@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.lab.check.judge import judge
+from galewatch_lab.check.judge import judge
 from tests.check.rehearsed import rehearse
 from tests.gate.rig import Rig
 

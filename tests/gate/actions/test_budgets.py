@@ -5,8 +5,8 @@ import random
 import msgspec
 import pytest
 
-from galewatch.discovery.guard import Guard
-from galewatch.discovery.table import Table
+from galewatch.discovery.guard import LossGuard
+from galewatch.discovery.table import InventoryTable
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.overview import overview
@@ -282,14 +282,16 @@ def test_new_names_for_a_kind_and_its_timed_budget_refund_nothing(edits, has_lef
 @pytest.mark.parametrize("per", ["fleet", "rack"])
 def test_hosts_that_a_source_lacks_widen_no_budget_until_it_lists_them_again(per, restores):
     def follow(listed):
-        logged = Table(rig.gate.world.topology.inventory())
-        found = Table(Inventory([Host(host, "r") for host in listed], list(logged.tenants.values()), []))
+        logged = InventoryTable(rig.gate.world.topology.inventory())
+        found = InventoryTable(
+            Inventory([Host(host, "r") for host in listed], list(logged.tenants.values()), [])
+        )
         rig.patch(**msgspec.to_builtins(logged.patch_to(guard.admit(found, logged, (), 0))))
         rig.gate = Gate(rig.gate.checkpoint()) if restores else rig.gate
 
     inventory = bare_hosts() | {"hosts": [{"id": host, "rack": "r"} for host in HOSTS]}
     text = policy(f"few: {{type: budget, action: drain_host, per: {per}, share: 0.25}}")
-    rig, guard = Rig(text, inventory), Guard()
+    rig, guard = Rig(text, inventory), LossGuard()
     follow(HOSTS[:8])
     assert guard.held
     assert [bool(rig.request("drain_host", host).action) for host in HOSTS[:3]] == [True, True, False]
@@ -402,8 +404,10 @@ def test_tenants_and_services_that_a_source_lacks_widen_no_budget_until_it_lists
         return Inventory([Host("h0", "r")], list(map(Tenant, names[:count])), services)
 
     def follow(count):
-        logged = Table(rig.gate.world.topology.inventory())
-        rig.patch(**msgspec.to_builtins(logged.patch_to(guard.admit(Table(fleet(count)), logged, (), 0))))
+        logged = InventoryTable(rig.gate.world.topology.inventory())
+        rig.patch(
+            **msgspec.to_builtins(logged.patch_to(guard.admit(InventoryTable(fleet(count)), logged, (), 0)))
+        )
         rig.gate = Gate(rig.gate.checkpoint()) if restores else rig.gate
 
     text = f"""
@@ -416,7 +420,7 @@ actions:
 rules: {{few: {{type: budget, action: limit, per: fleet, share: 0.25}}}}
 """
     names = [f"x{number}" for number in range(40)]
-    rig, guard = Rig(text.encode(), msgspec.json.decode(msgspec.json.encode(fleet(40)))), Guard()
+    rig, guard = Rig(text.encode(), msgspec.json.decode(msgspec.json.encode(fleet(40)))), LossGuard()
     follow(8)
     assert guard.held
     assert [bool(rig.request("limit", name).action) for name in names[:3]] == [True, True, False]

@@ -6,7 +6,7 @@ import pytest
 from galewatch.gate import records
 from galewatch.gate.arbiter.targets import TargetState, Undone
 from galewatch.gate.gate import Gate
-from galewatch.gate.upgrade.steps import STEPS
+from galewatch_compat.steps import STEPS
 from tests.gate.actions.test_several_drains import drain, ecc, two_drains
 
 

@@ -46,8 +46,8 @@ def test_a_kept_census_equals_a_new_one_while_many_series_change_at_once(monkeyp
     rig, moved, compared = service_on(20), Shard.moved, []
 
     def checked(shard, series, position):
-        (kept,) = shard.seen.censuses.of(RESTART)
-        new = census.Census(RESTART, kept.premise, shard.seen)
+        (kept,) = shard.observations.censuses.of(RESTART)
+        new = census.Census(RESTART, kept.premise, shard.observations)
         compared.append((kept.agreeing, kept.unknown) == (new.agreeing, new.unknown))
         moved(shard, series, position)
 
@@ -66,7 +66,7 @@ def test_a_kept_census_still_follows_changes(after):
     if after == "a restore":
         rig.gate = Gate(rig.gate.checkpoint())
     else:
-        rig.gate.seen.drop(rig.gate.world.series["hw_errors"])
-    assert rig.gate.seen.censuses.of(RESTART)[0].agreeing == 0
+        rig.gate.observations.drop(rig.gate.world.series["hw_errors"])
+    assert rig.gate.observations.censuses.of(RESTART)[0].agreeing == 0
     rig.errors("s0", instances=20)
-    assert rig.gate.seen.censuses.of(RESTART)[0].agreeing == 20
+    assert rig.gate.observations.censuses.of(RESTART)[0].agreeing == 20

@@ -6,7 +6,7 @@ import pytest
 
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.unanimous import Review
-from galewatch.gate.shard.watches import Watch
+from galewatch.gate.shard.watches import NeedWatch
 from tests.evidence.rationing import limit
 from tests.gate.pods import ROLLBACK, Web
 from tests.gate.rig import Rig
@@ -38,7 +38,7 @@ def test_a_repeat_of_a_service_whose_errors_come_and_go_takes_at_most_one_verdic
 
 def test_repeats_of_a_failing_service_have_its_need_read_only_as_often_as_their_ration_allows(monkeypatch):
     limit(monkeypatch, "repeats", 1, per_s=1 / 50)
-    assert 0 < calls_for_ten_repeats(monkeypatch, Watch, "read") <= 8
+    assert 0 < calls_for_ten_repeats(monkeypatch, NeedWatch, "read") <= 8
 
 
 def test_a_repeat_that_waits_for_its_turn_is_still_a_deploy_if_it_follows_a_rollback(monkeypatch):
@@ -90,7 +90,7 @@ def test_a_repeat_that_is_only_noted_has_the_failures_that_judging_it_would_find
             web.scrape(good, bad, times=r.choice([1, 3, 4]))
             web.deploy("v1", age_s)
             web.wait(0.1)
-            found.append([one.failing for one in web.gate.seen.notices("web")])
+            found.append([one.failing for one in web.gate.observations.notices("web")])
         return found
 
     noted = failures()

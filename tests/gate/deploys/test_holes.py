@@ -220,7 +220,7 @@ def test_a_blank_notice_waits_for_its_service():
 
 def test_repeats_push_out_no_earlier_version_of_a_service_that_has_yet_to_join():
     web = joining_after(["v2", *["v3"] * 2 * early.EVENTS_MAX])
-    assert [one.version for one in web.gate.seen.notices("web")] == ["v1", "v2", "v3", "v3"]
+    assert [one.version for one in web.gate.observations.notices("web")] == ["v1", "v2", "v3", "v3"]
     assert early.EVENTS_MAX >= 2 * timeline.STINTS_MAX
 
 

@@ -5,7 +5,7 @@ import pytest
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
 from galewatch.gate import records
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 from galewatch.policy.parse import default_policy_text
 from tests.gate.pods import ROLLBACK, Web, pods
 from tests.gate.rig import refolded
@@ -100,7 +100,7 @@ def test_a_service_with_one_instance_needs_no_second():
 def test_a_deploy_resets_only_the_instances_that_pass_to_it(web):
     def states():
         series = web.gate.world.series_about("error_rate", "service", "web")
-        return sorted(web.gate.seen.reading(one, "service_errors").state for one in series)
+        return sorted(web.gate.observations.reading(one, "service_errors").state for one in series)
 
     web.scrape(V1[2:], V1[:2])
     web.deploy("v2")
@@ -118,7 +118,7 @@ def test_a_successor_inherits_a_failure_only_on_the_same_version(web, successors
     web.update(successors, V2)
     hold(web, False)
     assert web.proposed == expected
-    assert web.gate.arbiter.cases[ROLLBACK].level.has_gone == (expected is None)
+    assert web.gate.arbiter.cases[ROLLBACK].status.has_gone == (expected is None)
 
 
 @pytest.mark.parametrize(("origin", "at_first"), [(Origin.RULE, None), (Origin.SCRAPE, ("v3", "v1"))])
@@ -514,9 +514,11 @@ def test_a_dismissal_pages_and_ends_with_the_next_deploy(web):
 
 
 def test_pods_that_each_announce_their_version_cost_a_few_surveys(monkeypatch):
-    web, reads, read = Web(100), [], Table.pasts_at
+    web, reads, read = Web(100), [], ConditionTable.pasts_at
     web.scrape(bad=range(100))
-    monkeypatch.setattr(Table, "pasts_at", lambda table, slots: reads.extend(slots) or read(table, slots))
+    monkeypatch.setattr(
+        ConditionTable, "pasts_at", lambda table, slots: reads.extend(slots) or read(table, slots)
+    )
     for turn in range(50):
         web.send("deploy", None, service="web", text=f"v{2 - turn % 2}")
         web.wait(0.001)

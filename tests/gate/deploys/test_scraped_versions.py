@@ -45,7 +45,7 @@ def test_whatever_its_past_a_service_that_is_well_has_its_repeats_only_noted(pas
     rig.wait(150 * (past == "silence"))
     scrape(16)
     assert not work
-    assert rig.gate.seen.notices(service)[-1].ts == pytest.approx(rig.time - 15)
+    assert rig.gate.observations.notices(service)[-1].ts == pytest.approx(rig.time - 15)
 
 
 @pytest.mark.parametrize(("value", "is_judged"), [(0, False), (0.5, True)])
@@ -72,12 +72,15 @@ def test_a_repeat_that_is_only_noted_leaves_the_timeline_and_the_rollback_as_the
     take_if_idle = Deploys.take_if_idle
 
     def checked(deploys, series, new, position):
-        seen = deploys._seen
+        observations = deploys._observations
         if not take_if_idle(deploys, series, new, position):
             return False
-        noted, ledger = seen.histories.by_series[series], seen.histories.ledgers.get(series, BLANK)
-        seen.deploys.derive(series, noted, noted, ledger, position)
-        assert seen.histories.by_series[series] == noted
+        noted, ledger = (
+            observations.histories.by_series[series],
+            observations.histories.ledgers.get(series, BLANK),
+        )
+        observations.deploys.derive(series, noted, noted, ledger, position)
+        assert observations.histories.by_series[series] == noted
         return True
 
     monkeypatch.setattr(Deploys, "take_if_idle", checked)

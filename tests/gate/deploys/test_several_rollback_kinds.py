@@ -6,7 +6,7 @@ from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
 from tests.gate.deploys.test_version_cohorts import V2_AGAIN, once_settled
 from tests.gate.deploys.test_versions import V2, V3, hold, with_pods_on_v2
-from tests.gate.orders.test_shadows import TRIALS
+from tests.gate.orders.test_shadows import OUTCOME_CHECKS
 from tests.gate.pods import Web
 
 
@@ -17,7 +17,7 @@ def report(web, good=(), bad=(), times=1):
             web.send("latency_ms", 50, service="web", instance=name)
 
 
-@pytest.mark.parametrize("policy", [None, TRIALS], ids=["one kind", "two kinds"])
+@pytest.mark.parametrize("policy", [None, OUTCOME_CHECKS], ids=["one kind", "two kinds"])
 def test_healthy_latency_does_not_let_new_instances_outweigh_a_failing_version(policy):
     web = with_pods_on_v2(policy)
     report(web, bad=V2, times=5)
@@ -29,7 +29,7 @@ def test_healthy_latency_does_not_let_new_instances_outweigh_a_failing_version(p
     assert once_settled(web, V3) == ("v3", "v1")
 
 
-@pytest.mark.parametrize("policy", [None, TRIALS], ids=["one kind", "two kinds"])
+@pytest.mark.parametrize("policy", [None, OUTCOME_CHECKS], ids=["one kind", "two kinds"])
 def test_healthy_latency_does_not_vouch_for_a_version_whose_errors_were_all_bad(policy):
     web = Web(4, policy=policy)
     web.scrape(range(4))
@@ -43,7 +43,7 @@ def test_healthy_latency_does_not_vouch_for_a_version_whose_errors_were_all_bad(
     assert "deploy cannot tell" in web.paged
 
 
-def with_a_trial(share, own=0.5):
+def with_a_outcome_check(share, own=0.5):
     kind = (
         "rollback_trial: {target: service, reverts_deploy_within_s: 900,"
         f" when: [{{condition: service_errors, is: firing, on_more_than: {share}}}]}}"
@@ -73,16 +73,18 @@ VERDICTS = pytest.mark.parametrize(("hosts", "failing", "last_good"), [(4, 3, "v
 @pytest.mark.parametrize("share", [0.1, 0.5, 0.9])
 @pytest.mark.parametrize("mode", ["shadow", "live"])
 def test_a_kind_judges_versions_by_its_own_share(mode, share, hosts, failing, last_good):
-    web = after_two_deploys(hosts, failing, with_a_trial(share))
+    web = after_two_deploys(hosts, failing, with_a_outcome_check(share))
     web.record(records.SetMode("rollback_trial", mode))
     assert once_settled(web, range(hosts)) == ("v3", last_good)
 
 
 @VERDICTS
 @pytest.mark.parametrize("share", [0.1, 0.9])
-@pytest.mark.parametrize("then", [default_policy_text(), with_a_trial(0.5, own=0.2), with_a_trial(0.6)])
+@pytest.mark.parametrize(
+    "then", [default_policy_text(), with_a_outcome_check(0.5, own=0.2), with_a_outcome_check(0.6)]
+)
 def test_a_kind_keeps_its_own_verdicts_through_an_edit(then, share, hosts, failing, last_good):
-    web = after_two_deploys(hosts, failing, with_a_trial(share))
+    web = after_two_deploys(hosts, failing, with_a_outcome_check(share))
     web.scrape(range(hosts), times=160)
     web.configure(then)
     assert once_settled(web, range(hosts)) == ("v3", last_good)

@@ -7,8 +7,8 @@ import pytest
 
 from galewatch.evidence.conditions.heirs import condition_of
 from galewatch.gate.gate import Gate
-from galewatch.gate.upgrade.from_0_9.heirs import add_tables_for_heirs
 from galewatch.policy.parse import default_policy_text
+from galewatch_compat.from_0_9.heirs import add_tables_for_heirs
 from tests.gate.deploys.test_replaced_in_turn import V1, deleting_pods, on_v2, paged, swap
 from tests.gate.pods import Web
 from tests.gate.rig import refolded
@@ -33,8 +33,8 @@ def accused(web):
     """Lists the hosts and instances that the other kind's premise holds for."""
     found = []
     for need, case in sorted(web.gate.arbiter.cases.by_need.items()):
-        if need.kind == "delete_pod" and case.level.symptoms:
-            found += [item for item, level in case.level.items.items() if level.symptoms] or [need.target]
+        if need.kind == "delete_pod" and case.status.symptoms:
+            found += [item for item, status in case.status.items.items() if status.symptoms] or [need.target]
     return found
 
 

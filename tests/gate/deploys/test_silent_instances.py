@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.evidence.deploys.releases import current_release
 from galewatch.gate.gate import Gate
-from galewatch.lab.check.judge import judge
+from galewatch_lab.check.judge import judge
 from tests.check.rehearsed import rehearse
 from tests.gate.deploys.test_version_cohorts import deploy, on_v1, once_settled, swap
 from tests.gate.deploys.test_versions import V1, V2, V3, hold
@@ -56,7 +56,7 @@ def test_a_version_is_unknown_if_its_silent_instances_would_decide(
     web.gate = Gate(web.gate.checkpoint())
     to = {"well": "v1" if is_first else "v2", "failing": None if is_first else "v1"}.get(verdict)
     rollback = once_settled(web, running)
-    release = current_release(web.gate.seen.notices("web"), [], 900)
+    release = current_release(web.gate.observations.notices("web"), [], 900)
     if verdict == "failing" and is_first:
         assert (release.failing_before, release.in_doubt) == (("service_errors",), None)
     else:
@@ -74,7 +74,7 @@ def test_hosts_that_gave_way_to_pods_before_they_reported_do_not_count(hosts, fa
     web.scrape(V1[failing:], V1[:failing])
     deploy(web, "v2", V1, V2)
     web.scrape(bad=V2)
-    release = current_release(web.gate.seen.notices("web"), [], 900)
+    release = current_release(web.gate.observations.notices("web"), [], 900)
     assert (release.last_good, bool(release.failing_before), release.in_doubt) == ("v1", was_failing, None)
 
 

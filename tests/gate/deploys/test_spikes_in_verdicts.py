@@ -2,10 +2,10 @@
 
 import msgspec
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 

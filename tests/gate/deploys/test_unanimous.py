@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import LATE_S
-from galewatch.evidence.deploys import deploys, rollouts, stays, unanimous
+from galewatch.evidence.deploys import deploys, instance_periods, rollouts, unanimous
 from galewatch.evidence.deploys.unanimous import Review, unanimous_verdict
-from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.evidence.deploys.verdicts import VersionJudge
 from galewatch.policy.inventory import Patch
 from tests.evidence.histories import ALL_LAGS, SHORT_LAGS, Fold, outcome
 from tests.gate.pods import Web, pods
@@ -24,14 +24,14 @@ def churn(seed):
     rng, stint = random.Random(seed), SimpleNamespace(version="v1", kind="good")
     shape = rng.choice(["hosts", "listed", "unversioned"])
     fold = Fold(SimpleNamespace(shape=shape, width=40, stints=[stint]))
-    world, now, version, hosts = fold.seen.world, 1000.0, "v1", fold.hosts[: rng.randint(1, 4)]
+    world, now, version, hosts = fold.observations.world, 1000.0, "v1", fold.hosts[: rng.randint(1, 4)]
 
     def place():
         listed = {"version": version} if shape == "listed" else {}
         instances = [{"id": f"{host}-{listed.get('version')}", "host": host} | listed for host in hosts]
         service = fold.service | ({"instances": instances} if fold.is_listed else {"hosts": hosts})
         patch = msgspec.convert({"services": [service | {"version": version}]}, Patch)
-        fold.seen.follow(world.apply(patch, now), fold.position, now)
+        fold.observations.follow(world.apply(patch, now), fold.position, now)
         return world.series_about("error_rate", "service", "s")
 
     reporting = place()
@@ -55,9 +55,9 @@ def churn(seed):
 def test_a_unanimous_verdict_is_the_one_that_the_judge_would_give(monkeypatch):
     found = Counter()
 
-    def checked(seen, pasts, service, ledger, first, notice, time):
-        if usual := unanimous_verdict(seen, pasts, service, ledger, first, notice, time):
-            judge = Judge(seen, pasts, service, ledger, seen.deploys.shares, time)
+    def checked(observations, pasts, service, ledger, first, notice, time):
+        if usual := unanimous_verdict(observations, pasts, service, ledger, first, notice, time):
+            judge = VersionJudge(observations, pasts, service, ledger, observations.deploys.shares, time)
             assert replace(usual[0], is_unanimous=False) == judge.verdict(first, notice, [])
             found["moved" if ledger.departed else "still"] += 1
         return usual
@@ -71,7 +71,7 @@ def test_a_unanimous_verdict_is_the_one_that_the_judge_would_give(monkeypatch):
 
 
 def verdicts(seed):
-    return [one.before for fold in churn(seed) for one in fold.seen.notices("s") if one.before]
+    return [one.before for fold in churn(seed) for one in fold.observations.notices("s") if one.before]
 
 
 def test_the_next_versions_samples_do_not_make_a_version_fail():
@@ -82,7 +82,7 @@ def test_the_next_versions_samples_do_not_make_a_version_fail():
 
 def test_late_samples_say_the_same_whenever_they_are_filed(monkeypatch):
     lazy = list(map(verdicts, range(SEEDS)))
-    monkeypatch.setattr(stays, "UNFILED_MAX", 1)
+    monkeypatch.setattr(instance_periods, "UNFILED_MAX", 1)
     assert list(map(verdicts, range(SEEDS))) == lazy
 
 

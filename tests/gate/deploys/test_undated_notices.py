@@ -53,7 +53,7 @@ def after(versions):
 )
 def test_no_rollback_touches_its_hole_and_both_doctor_and_the_page_ask_for_a_time(versions, expected):
     web = after(versions)
-    problems = checks.undated_notices(web.gate.shard.seen.histories.undated())
+    problems = checks.undated_notices(web.gate.shard.observations.histories.undated())
     web.scrape(bad=HOSTS)
     assert (web.proposed, not problems) == (expected, bool(expected))
     if not expected:
@@ -115,4 +115,4 @@ def test_it_is_kept_among_dated_repeats_for_a_service_that_has_yet_to_join():
     web.wait(1)
     web.send("deploy", None, service="new", text="v2")
     web.patch(services=[{"id": "new", "group": "g", "tenant": "t", "version": "v1", "hosts": ["h0"]}])
-    assert list(web.gate.shard.seen.histories.undated()) == ["new"]
+    assert list(web.gate.shard.observations.histories.undated()) == ["new"]

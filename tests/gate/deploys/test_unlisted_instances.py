@@ -7,7 +7,7 @@ import pytest
 from galewatch.evidence.deploys import unlisted
 from galewatch.evidence.deploys.ledger import KEPT_S
 from galewatch.evidence.deploys.releases import current_release
-from galewatch.evidence.deploys.traces import Standing, continued, traces_of, word_of
+from galewatch.evidence.deploys.traces import TraceStanding, continued, traces_of, word_of
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
@@ -71,13 +71,13 @@ def test_what_is_left_out_leaves_the_version_unknown(monkeypatch, restarts, are_
         web.gate = Gate(web.gate.checkpoint())
     catch_up(web, are_versioned)
     assert once_settled(web, V3) is None
-    assert current_release(web.gate.seen.notices("web"), [], 900).in_doubt == "v2"
+    assert current_release(web.gate.observations.notices("web"), [], 900).in_doubt == "v2"
 
 
 def test_a_flood_is_kept_only_as_far_as_its_ration():
     web = on_v1()
     web.scrape(pods("v2", range(3), each=6000), times=6)
-    kept = web.gate.seen.histories.unlisted.newcomers
+    kept = web.gate.observations.histories.unlisted.newcomers
     assert 40_000 <= sum(len(one.samples) // 32 for one in kept) < 100_000
 
 
@@ -93,7 +93,7 @@ def test_they_call_for_no_action():
 def test_only_so_many_are_kept_and_only_so_long(monkeypatch):
     limit(monkeypatch, "newcomers", 4)
     web = on_v1()
-    kept = web.gate.seen.histories.unlisted
+    kept = web.gate.observations.histories.unlisted
     web.scrape(pods("v2", range(3), each=2), times=unlisted.SAMPLES_MAX + 5)
     assert len(kept.newcomers) == 4
     web.wait(KEPT_S + 1)
@@ -107,9 +107,12 @@ def standing(values, listed_at):
         if at == listed_at:
             swap(web, [], V2[:1])
         web.scrape(V2[:1] * (not is_bad), V2[:1] * is_bad, times=1)
-    seen, world = web.gate.seen, web.gate.world
-    table, slot = seen.tables.by_condition["service_errors"], world.topology.instance("web", None, V2[0])
-    early = seen.histories.ledgers[seen.histories.series_of("web")].early.get(slot, {})
+    observations, world = web.gate.observations, web.gate.world
+    table, slot = (
+        observations.tables.by_condition["service_errors"],
+        world.topology.instance("web", None, V2[0]),
+    )
+    early = observations.histories.ledgers[observations.histories.series_of("web")].early.get(slot, {})
     own = traces_of(table, world.topology.instances_of("service", world.targets["service"]["web"]))[slot]
     (trace,) = continued(early.get("service_errors", []), own, table.rule)
     word = word_of(trace, table.rule, (0, 0), (web.time, 0), False, [])
@@ -129,20 +132,20 @@ def test_one_that_fired_before_it_was_listed_is_well_only_after_a_healthy_run(se
     rng = random.Random(seed)
     values = [True] * 4 + [one == "x" for _ in range(6) for one in rng.choice([".x", "..x", ".xx"])] + [False]
     listed_at = rng.randint(3, 6)
-    assert standing(values, listed_at)[0] is not Standing.WELL
-    assert standing([*values, False, False], listed_at)[0] is Standing.WELL
+    assert standing(values, listed_at)[0] is not TraceStanding.WELL
+    assert standing([*values, False, False], listed_at)[0] is TraceStanding.WELL
 
 
 @pytest.mark.parametrize("listed_at", [1, 2])
 @pytest.mark.parametrize("run", ["xxx", "xxxx"])
 def test_one_whose_only_bad_run_the_listing_cuts_in_two_is_well_only_after_a_healthy_run(run, listed_at):
     values = [one == "x" for one in run + ".x.x..x..x.x..x.."]
-    assert standing(values, listed_at)[0] is not Standing.WELL
-    assert standing([*values, False], listed_at)[0] is Standing.WELL
+    assert standing(values, listed_at)[0] is not TraceStanding.WELL
+    assert standing([*values, False], listed_at)[0] is TraceStanding.WELL
 
 
 def test_one_whose_only_bad_run_gave_way_to_later_samples_is_well_only_after_a_healthy_run(monkeypatch):
     monkeypatch.setattr(unlisted, "SAMPLES_MAX", 6)
     values = [one == "x" for one in "xxx.x.x..x..x.x..x.."]
-    assert standing(values, 12)[0] is not Standing.WELL
-    assert standing([*values, False], 12)[0] is Standing.WELL
+    assert standing(values, 12)[0] is not TraceStanding.WELL
+    assert standing([*values, False], 12)[0] is TraceStanding.WELL

@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from galewatch.evidence.deploys.releases import Failure, Notice, Verdict, current_release
+from galewatch.evidence.deploys.releases import DeployNotice, Verdict, VersionFailure, current_release
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.variants import ENDED, Origin, variant
@@ -245,12 +245,12 @@ def test_the_heirs_of_failing_instances_are_of_a_deploy_whose_notice_comes_after
 
 @pytest.mark.parametrize(("calm_to", "last_good", "in_doubt"), [(50, None, "v1"), (205, "v1", None)])
 def test_a_version_that_failed_is_unknown_until_it_has_been_well_again(calm_to, last_good, in_doubt):
-    failing = (Failure("service_errors"),)
+    failing = (VersionFailure("service_errors"),)
     notices = [
-        Notice("v1", -math.inf, 0),
-        Notice("v2", 100, 1, 100, before=Verdict("v1", -math.inf, 100, failing)),
-        Notice("v1", 200, 2, before=Verdict("v2", 100, 200)),
-        Notice("v3", 210, 3, 210, before=Verdict("v1", 200, 210, calm_to={"service_errors": calm_to})),
+        DeployNotice("v1", -math.inf, 0),
+        DeployNotice("v2", 100, 1, 100, before=Verdict("v1", -math.inf, 100, failing)),
+        DeployNotice("v1", 200, 2, before=Verdict("v2", 100, 200)),
+        DeployNotice("v3", 210, 3, 210, before=Verdict("v1", 200, 210, calm_to={"service_errors": calm_to})),
     ]
     release = current_release(notices, (), 900)
     assert (release.last_good, release.in_doubt) == (last_good, in_doubt)

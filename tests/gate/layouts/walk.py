@@ -16,9 +16,9 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
-from galewatch.gate.dealer import outlining
+from galewatch.gate.dealer import summarize_inventory
 from galewatch.log.entries import Kind
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 from galewatch.policy import slots
 from galewatch.policy.inventory import Instance, Patch, Update
 from tests.evidence.rationing import neighbours
@@ -72,7 +72,7 @@ def shrink_limits(monkeypatch):
         small = ration._replace(burst=bursts.get(name, 3), per_s=ration.per_s and 2.0)
         monkeypatch.setitem(rations.RATIONS, name, small)
     monkeypatch.setattr(rations, "SERVICES_PER_LIMIT", 20)
-    monkeypatch.setattr(outlining, "TARGETS_PER_PIECE", 5)
+    monkeypatch.setattr(summarize_inventory, "TARGETS_PER_PIECE", 5)
     for of in slots.SPARE_MIN:
         monkeypatch.setitem(slots.SPARE_MIN, of, 3)
     short = Counter()
@@ -92,7 +92,7 @@ def shrink_limits(monkeypatch):
     watch(Absentees, "trim", lambda gone, *_: gone and gone[0].key[1] and "absent")
     watch(Unlisted, "_push_out", lambda *_: "newcomers")
     watch(
-        Table,
+        ConditionTable,
         "follow_fleet",
         lambda _, its, is_full: is_full and len(its.recorded_at_least("overflowed", 0)) and "variants",
     )

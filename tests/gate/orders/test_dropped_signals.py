@@ -15,12 +15,12 @@ from tests.gate.rig import Rig, policy_with
 from tests.gate.upgrade.test_reopening import reopened
 
 
-def trying(*trials):
+def trying(*outcome_checks):
     """The default policy, with a signal and a condition for each pair of a name and a subject."""
     thresholds = "fires: {above: 10}, clears: {below: 1}"
     return policy_with(
-        signals=[f"{name}: {{of: {of}}}" for name, of in trials],
-        conditions=[f"{name}_high: {{signal: {name}, {thresholds}}}" for name, _ in trials],
+        signals=[f"{name}: {{of: {of}}}" for name, of in outcome_checks],
+        conditions=[f"{name}_high: {{signal: {name}, {thresholds}}}" for name, _ in outcome_checks],
     )
 
 
@@ -32,7 +32,7 @@ def subject(rig, of):
 def state(rig, name, of):
     names = subject(rig, of)
     series = rig.gate.world.series_named(name, names.get("service"), names["host"], None)
-    return rig.gate.shard.seen.reading(series, f"{name}_high").state
+    return rig.gate.shard.observations.reading(series, f"{name}_high").state
 
 
 def test_edits_that_swap_a_signal_leave_the_number_of_series_bounded():
@@ -45,18 +45,18 @@ def test_edits_that_swap_a_signal_leave_the_number_of_series_bounded():
 
 @pytest.mark.parametrize("seed", range(6))
 def test_a_reused_number_brings_nothing_of_its_old_meaning(seed):
-    draw, rig, meanings, trials, indexes = random.Random(seed), Rig(), {}, [], []
+    draw, rig, meanings, outcome_checks, indexes = random.Random(seed), Rig(), {}, [], []
     replica = Beliefs(Slice.whole(World.unpack(rig.gate.world.pack())), 0)
     take, edits = rig.take, list[Edit]()
     rig.take = lambda output: (take(output), edits.extend(output.edits))
     rig.fail("h1")
     for step in range(20):
-        indexes = [*indexes[-2:], (rig.index(), trials)]
+        indexes = [*indexes[-2:], (rig.index(), outcome_checks)]
         if draw.random() < 0.1:
             rig.patch(hosts=[{"id": f"new-{step}-{number}", "rack": "x"} for number in range(300)])
         new = [(f"trial_{step}_{n}", draw.choice(["host", "instance"])) for n in range(draw.randrange(1, 5))]
-        trials = [one for one in trials if draw.random() < 0.3] + new
-        rig.configure(trying(*trials))
+        outcome_checks = [one for one in outcome_checks if draw.random() < 0.3] + new
+        rig.configure(trying(*outcome_checks))
         for index, known in indexes:  # Frames that the edits overtook.
             for name, of in known:
                 rig.send(name, 50, 50, 50, index=index, **subject(rig, of))
@@ -64,7 +64,7 @@ def test_a_reused_number_brings_nothing_of_its_old_meaning(seed):
         assert "firing" not in [state(rig, *one) for one in new]
         for name, of in new:
             rig.send(name, 50, 50, 50, **subject(rig, of))
-        assert {state(rig, *one) for one in trials} == {"firing"}
+        assert {state(rig, *one) for one in outcome_checks} == {"firing"}
         catalog = rig.gate.world.catalog
         for series in catalog.named_series():
             numbers = (catalog.freed_at(series) << 32 | series).tolist()

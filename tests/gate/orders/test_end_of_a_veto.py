@@ -7,7 +7,7 @@ from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
 from tests.gate.rig import Rig, policy_with
-from tests.gate.test_partitions import without_levels
+from tests.gate.test_partitions import without_statuses
 
 SPARE = {"id": "spare", "rack": "r0"}
 
@@ -144,7 +144,7 @@ def test_an_upgrade_does_not_take_a_silent_host_for_healthy(rig):
     rig.patch(hosts=[SPARE])
     cancel_drain(rig, "spare")
     rig.wait(130)
-    rig.gate = without_levels(rig.gate)
+    rig.gate = without_statuses(rig.gate)
     rig.gate.take_over()
     assert is_vetoed(rig)
     rig.heal("spare")

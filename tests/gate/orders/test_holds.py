@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.evidence.portrait import portray
 from galewatch.gate.arbiter import holds
-from galewatch.gate.arbiter.outline import Fleet
+from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.gate import Gate
 from galewatch.gate.records import Hold, NewGeneration, Stop
 from galewatch.gate.state.controls import Controls, Placed
@@ -106,7 +106,7 @@ def test_coming_under_a_hold_cancels_or_aborts_an_action(rig, cover, is_claimed)
 
 def test_why_gives_the_holds_reason_and_then_the_rule_that_blocks_in_its_place(rig):
     def why():
-        found = explain(rig.gate.view, "h5", portray(rig.gate.shards[0].seen, "host", "h5"))
+        found = explain(rig.gate.view, "h5", portray(rig.gate.shards[0].observations, "host", "h5"))
         return as_decided(found.prospects[DRAIN], rig.decisions[-1]), [one.select for one in found.holds]
 
     rig.request(DRAIN, "h1")
@@ -170,10 +170,10 @@ def test_a_hold_outlasts_a_recovery_and_the_time_that_the_cluster_was_down_does_
 
 def test_a_late_release_of_a_hold_that_has_expired_does_not_lift_the_next(rig):
     rig.hold(expires_s=5)
-    seen = rig.head
+    observations = rig.head
     rig.wait(6)
     rig.hold()
-    assert rig.hold(held=False, prefix=seen).error == "stale"
+    assert rig.hold(held=False, prefix=observations).error == "stale"
     assert rig.hold(held=False, prefix=rig.head, saw="nothing").error == "stale"
     assert rig.hold(held=False, prefix=rig.head).error is None
 
@@ -221,7 +221,9 @@ def test_orders_that_make_no_sense_are_refused(rig, monkeypatch):
 def test_a_hold_over_the_whole_fleet_looks_at_no_healthy_host():
     rig = Held(inventory=small_inventory(500))
     rig.fail("h5")
-    with mock.patch.object(Fleet, "labels_of", autospec=True, side_effect=Fleet.labels_of) as labels_of:
+    with mock.patch.object(
+        FleetSummary, "labels_of", autospec=True, side_effect=FleetSummary.labels_of
+    ) as labels_of:
         rig.hold("id=~.*", expires_s=5)
         rig.wait(6)
     assert {call.args[2] for call in labels_of.call_args_list} == {"h5"}

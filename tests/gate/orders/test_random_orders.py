@@ -77,7 +77,7 @@ class Walk:
         params = {}
         if gate.world.knows(need := Need(kind, target)):
             standing = gate.arbiter.targets.standing(gate.world.key_of(need))
-            notices, action = notices_for(need, gate.seen), gate.world.policy.actions[kind]
+            notices, action = notices_for(need, gate.observations), gate.world.policy.actions[kind]
             params = (
                 planned.params if (planned := plan(kind, action, standing, notices, self.rig.time)) else {}
             )

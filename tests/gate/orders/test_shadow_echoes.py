@@ -8,7 +8,7 @@ from galewatch.log.entries import Kind
 from galewatch.policy.parse import default_policy_text
 from tests.gate.deploys.test_samples_by_host import HOSTS, RULE, BehindAGateway, after_a_hotfix
 from tests.gate.deploys.test_version_cohorts import swap
-from tests.gate.orders.test_shadows import TRIALS
+from tests.gate.orders.test_shadows import OUTCOME_CHECKS
 from tests.gate.pods import ROLLBACK, Web, pods
 from tests.gate.rig import policy_with
 
@@ -19,7 +19,7 @@ INTERVAL = b"scrape_interval_s: 2\n"
 @pytest.mark.parametrize("listed", ["hosts", "pods", "pods with versions"])
 def test_a_shadows_recording_rule_delays_no_real_rollback(listed, errors_by):
     web, are_versioned = Web() if listed == "hosts" else BehindAGateway(3, []), "versions" in listed
-    assert web.configure(TRIALS + INTERVAL).error is None
+    assert web.configure(OUTCOME_CHECKS + INTERVAL).error is None
     if listed != "hosts":
         swap(web, [], pods("v1", HOSTS), are_versioned=are_versioned)
     for turn in range(10):
@@ -45,7 +45,7 @@ def test_a_shadow_with_another_share_changes_no_wait_of_the_real_rollback(share,
     web.deploy("v2")
     web.scrape(bad=HOSTS, times=10, variant=RULE)
     assert (web.proposed == ("v2", "v1")) == (were_failing == 1)
-    actions, notice = web.gate.world.policy.actions, web.gate.arbiter.cases.level(*ROLLBACK).notices[-1]
+    actions, notice = web.gate.world.policy.actions, web.gate.arbiter.cases.status(*ROLLBACK).notices[-1]
     for kind, its in (ROLLBACK[0], 0.5), ("rollback_trial", share):
         assert (notice.counts_from_for(actions[kind]) > web.time) == (were_failing / 3 > its)
 

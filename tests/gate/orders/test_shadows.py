@@ -9,7 +9,7 @@ from galewatch.gate.view.feed import Feeds
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig, policy_with
 
-TRIALS = policy_with(
+OUTCOME_CHECKS = policy_with(
     actions=[
         "rollback_slow: {target: service, reverts_deploy_within_s: 900,"
         " when: [{condition: service_slow, is: firing}]}",
@@ -18,14 +18,14 @@ TRIALS = policy_with(
 )
 
 
-def with_trials():
+def with_outcome_checks():
     rig = Rig()
-    assert rig.configure(TRIALS).error is None
+    assert rig.configure(OUTCOME_CHECKS).error is None
     return rig
 
 
 def test_a_shadow_rollback_does_not_hide_the_real_one():
-    rig = with_trials()
+    rig = with_outcome_checks()
     rig.errors("s4", 0, instances=3)
     rig.send("deploy", None, service="s4", text="v2")
     rig.errors("s4", 0, instances=3)  # These show that no sample of v1 is still on its way.
@@ -39,7 +39,7 @@ def test_a_shadow_rollback_does_not_hide_the_real_one():
 @pytest.mark.parametrize("seed", range(10))
 def test_shadows_change_no_real_decision_and_nothing_that_real_replicas_are_told(seed):
     def story(pretends):
-        rig, rng, told = with_trials(), random.Random(seed), []
+        rig, rng, told = with_outcome_checks(), random.Random(seed), []
         for number in range(2, 30):
             kind, target = rng.choice([("rollback_slow", "s4"), ("reboot", "h5")])
             if pretends:
@@ -66,7 +66,7 @@ def test_shadows_change_no_real_decision_and_nothing_that_real_replicas_are_told
 
 
 def test_only_the_replicas_of_a_shadow_wait_for_a_shadows_hold_down():
-    rig = with_trials()
+    rig = with_outcome_checks()
     rig.request("reboot", "h5")
     update = Feeds(rig.gate.view).open("n1", "s").take()
     assert update.standings["host:h5"].free_at == 0
@@ -78,7 +78,7 @@ def test_only_the_replicas_of_a_shadow_wait_for_a_shadows_hold_down():
 
 @pytest.mark.parametrize(("mode", "last_good"), [("shadow", "v2"), ("live", "v1")])
 def test_only_a_real_kinds_condition_makes_a_real_rollback_pass_over_a_version(mode, last_good):
-    rig = with_trials()
+    rig = with_outcome_checks()
     rig.record(records.SetMode("rollback_slow", mode))
     rig.errors("s4", 0, instances=3)
     rig.send("deploy", None, service="s4", text="v2")

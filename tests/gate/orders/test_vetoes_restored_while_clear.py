@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.gate import records
-from galewatch.lab.check.policy import REFERENCE, Kind
+from galewatch_lab.check.policy import REFERENCE, Kind
 from tests.check.test_absences import ON_ERRORS
 from tests.check.test_stories import Story
 

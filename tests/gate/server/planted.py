@@ -22,7 +22,7 @@ def plant_in_gate(name):
     from galewatch.errors import Unavailable
     from galewatch.gate import api, checkpoint
     from galewatch.gate.arbiter.slots import Slots
-    from galewatch.gate.crew import child
+    from galewatch.gate.children import child
     from galewatch.gate.dealer.dealer import Dealer
     from galewatch.gate.history import cadence, rows, snapshot
     from galewatch.gate.server import handover, layout
@@ -37,7 +37,7 @@ def plant_in_gate(name):
     child.LIMITS = pulse.Limits(blocked_s=5.0, cpu_s=1.0)
     upgraded = (HERE / f"upgraded-{name}").exists()
     if upgraded:
-        from galewatch.lab.simulation import later_release
+        from galewatch_lab.simulation import later_release
 
         later_release.install(True)
     load = handover.load
@@ -63,7 +63,7 @@ def plant_in_gate(name):
         return apply(gate, list(map(read_as_planted, entries)), *rest)
 
     def planted_consider(slots, need, consider=Slots.consider):
-        if need.target == "t1" and "undecidable" in slots._outline.policy.signals:
+        if need.target == "t1" and "undecidable" in slots._inventory_summary.policy.signals:
             raise OverflowError("planted")
         consider(slots, need)
 

@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.gate.crew.api import READY, Errand, Reply
-from galewatch.gate.crew.child import _Child
-from galewatch.gate.crew.crew import Answers
+from galewatch.gate.children.api import READY, ChildReply, ChildRequest
+from galewatch.gate.children.child import _Child
+from galewatch.gate.children.processes import ChildReplies
 
 
 @pytest.mark.parametrize(
@@ -24,12 +24,12 @@ from galewatch.gate.crew.crew import Answers
 )
 def test_a_read_that_fails_is_answered_with_its_error(error, told):
     async def read():
-        part, reply = mock.Mock(_plumbing=SimpleNamespace(line=0)), asyncio.Future()
-        part._parent.send = lambda sent: reply.set_result(msgspec.msgpack.decode(sent, type=Reply))
+        part, reply = mock.Mock(_channels=SimpleNamespace(line=0)), asyncio.Future()
+        part._parent.send = lambda sent: reply.set_result(msgspec.msgpack.decode(sent, type=ChildReply))
         handlers = {READY: mock.AsyncMock(side_effect=error("planted"))}
         async with asyncio.TaskGroup() as part._tasks:
-            _Child._begin(part, Errand(1, [0], READY.name, msgspec.msgpack.encode(None)), handlers)
+            _Child._begin(part, ChildRequest(1, [0], READY.name, msgspec.msgpack.encode(None)), handlers)
         with pytest.raises(told, match="planted"):
-            await Answers([reply], READY.reply.decode).all()
+            await ChildReplies([reply], READY.reply.decode).all()
 
     asyncio.run(read())

@@ -4,11 +4,11 @@ from galewatch.capture import sections_in
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import rows, snapshot
 from galewatch.gate.history.files import FOLDER, Files
-from galewatch.gate.history.rows import Row
+from galewatch.gate.history.rows import HistoryRow
 
 
 def decisions(*numbers):
-    return [Row(number, 100.0 + number, b'{"number":%d}' % number) for number in numbers]
+    return [HistoryRow(number, 100.0 + number, b'{"number":%d}' % number) for number in numbers]
 
 
 def test_no_flipped_bit_and_no_cut_gives_other_content(tmp_path):

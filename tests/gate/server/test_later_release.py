@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import psutil
 import pytest
 
-from galewatch.lab.simulation.later_release import WORDING
+from galewatch_lab.simulation.later_release import WORDING
 from tests.cluster import running_cluster, samples
 from tests.gate.server.conftest import ALL, await_seal, gate_of, order, planting, stopped
 from tests.programs import eventually

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from galewatch.cluster.config import Machine
-from galewatch.gate.api import Stance
+from galewatch.gate.api import LayoutStatus
 from galewatch.gate.server.layout import is_its_turn, reasons_itself
 from tests.cluster import running_cluster, samples
 from tests.gate.server.conftest import ALL, await_seal, planting
@@ -52,7 +52,7 @@ def test_a_member_leaves_cores_to_workers_unless_its_zone_has_another_machine():
 
 
 def stance(zone, is_current=True, wishes=False, is_changing=False):
-    return Stance(zone, is_current, wishes, is_changing)
+    return LayoutStatus(zone, is_current, wishes, is_changing)
 
 
 def test_gates_change_their_layouts_one_at_a_time_and_leave_two_running():

@@ -1,4 +1,4 @@
-"""The races between gates, on the real `Attested`, `Confirmer` and `Fold`, round a gate that is a toy."""
+"""The races between gates, on the real `Attested`, `Confirmer` and `GateFold`, round a gate that is a toy."""
 
 import asyncio
 import pickle
@@ -10,12 +10,12 @@ import pytest
 from galewatch.gate import records
 from galewatch.gate.history.cadence import Cadence, NewPeriod
 from galewatch.gate.history.rows import History
-from galewatch.gate.output import Output, Step
+from galewatch.gate.output import Output, StateStep
 from galewatch.gate.server import confirmer, process
-from galewatch.gate.server.confirmer import Confirmer, Diverged, Restart
-from galewatch.gate.server.fold import Failed, Fold
+from galewatch.gate.server.confirmer import Confirmer, Diverged, StartOver
+from galewatch.gate.server.fold import Failed, GateFold
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal, Vote, Waiting
+from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal, SealVote, Waiting
 from galewatch.log.ledger.orders import FORMAT
 from galewatch.watchdog import pulse
 
@@ -60,17 +60,17 @@ class ToyGate:
         for one in entries:
             if one.kind is Kind.RECORD:
                 self.digest += self.outcome
-                output.steps.append(Step(one.index, self.digest, b"", self.is_awaited))
+                output.steps.append(StateStep(one.index, self.digest, b"", self.is_awaited))
             self.clock.index = one.index
         return output
 
     def set_aside(self, one):
         self.clock.index, self.digest = one.index, self.digest + "set aside"
-        return Output(steps=[Step(one.index, self.digest, b"", True)])
+        return Output(steps=[StateStep(one.index, self.digest, b"", True)])
 
 
 def start(name, log):
-    return Fold(name, log.copy_of_ledger(), ToyGate(), History(), 0, range(0))
+    return GateFold(name, log.copy_of_ledger(), ToyGate(), History(), 0, range(0))
 
 
 class Scene:
@@ -126,7 +126,7 @@ class Scene:
                 fold.apply(one)
         except Failed:
             self.failed_in[name] = fold.confirmer.epoch
-        except Restart:
+        except StartOver:
             self.folds[name] = start(name, self.log)
         else:
             self.note_release(fold)
@@ -135,7 +135,7 @@ class Scene:
         fold = self.folds[name]
         try:
             fold.confirmer.learn(self.log.copy_of_ledger())
-        except Restart:
+        except StartOver:
             self.folds[name] = start(name, self.log)
         else:
             self.note_release(fold)
@@ -244,7 +244,7 @@ def test_bytes_that_are_no_statement_change_nothing():
 def test_a_gate_with_no_output_marks_only_when_another_waits_and_so_exposes_a_phantom():
     log = Log(5)
     faulty, *sound = (Confirmer(name, Attested(), 0, "") for name in "abc")
-    faulty.folded(5, [Step(3, "phantom", b"", True)])
+    faulty.folded(5, [StateStep(3, "phantom", b"", True)])
     for one in sound:
         one.folded(5, [])
         assert one.mark() is None
@@ -262,7 +262,7 @@ def test_a_long_backlog_is_confirmed_in_marks_of_bounded_size(monkeypatch, limit
     monkeypatch.setattr(confirmer, *limit)
     log, both = Log(20), [Confirmer(name, Attested(), 0, "") for name in "ab"]
     for one in both:
-        one.folded(20, [Step(index, str(index), bytes(10), True) for index in range(1, 21)])
+        one.folded(20, [StateStep(index, str(index), bytes(10), True) for index in range(1, 21)])
     while marks := [made for one in both if (made := one.mark())]:
         assert max(len(made.digests) for made in marks) <= 4
         log.say(*marks)
@@ -275,13 +275,13 @@ def test_steps_that_nobody_awaits_hold_nothing_back_and_are_marked_once_they_are
     one = Confirmer("a", Attested(), 0, "")
     for index in range(1, confirmer.UNMARKED_STEPS_MAX + 1):
         assert one.mark() is None
-        one.folded(index, [Step(index, str(index), b"", False)])
+        one.folded(index, [StateStep(index, str(index), b"", False)])
         assert one.released == index
     assert one.mark().through == confirmer.UNMARKED_STEPS_MAX
 
 
 def test_passes_are_cut_where_a_seal_may_be_due_and_round_entries_that_need_care():
-    fold = Fold("a", Attested(index=9, set_aside=[3]), ToyGate(), History(), 0, range(8, 9))
+    fold = GateFold("a", Attested(index=9, set_aside=[3]), ToyGate(), History(), 0, range(8, 9))
     cut = fold.read([entry(index, steady=2.0 * index) for index in range(1, 10)])
     assert [(list(one.indexes), one.period and one.period.number) for one in cut] == [
         ([1, 2], None),
@@ -306,7 +306,7 @@ def test_a_backlog_is_folded_in_short_passes():
 def test_a_busy_log_is_sealed_more_often_and_at_the_same_entries_whichever_seal_a_gate_starts_from():
     def due(entries, period, fleet_series=0):
         cadence = Cadence(period)
-        fold = Fold("a", Attested(index=99), ToyGate(), History(), period, range(0))
+        fold = GateFold("a", Attested(index=99), ToyGate(), History(), period, range(0))
         due = (one for one in fold.read(entries) if one.period and cadence.is_due(one.period, fleet_series))
         return [(one.indexes[-1], one.period.number) for one in due]
 
@@ -371,7 +371,7 @@ def seal(index, snapshot="s", rules=5, hands_over=False):
 
 
 def votes(voted, members, epoch=0):
-    return [Vote(member, epoch, voted) for member in members]
+    return [SealVote(member, epoch, voted) for member in members]
 
 
 def test_a_seal_takes_three_members_with_the_same_snapshot():

@@ -50,7 +50,9 @@ class OneGate:
         confirmed = max(self.gate.clock.index - self.unconfirmed, wanted.numbers)
         told, _, whole = self.recent.after(wanted.cursor, confirmed)
         told = replace(told, whole=whole() if whole else b"")
-        news = api.News(replace(told, cursor=replace(told.cursor, settings=self.gate.clock.index)), None)
+        news = api.GatewayNews(
+            replace(told, cursor=replace(told.cursor, settings=self.gate.clock.index)), None
+        )
         self.told.append(copy_of(news).names)
         return copy_of(news)
 
@@ -80,7 +82,7 @@ def test_a_copy_that_follows_the_news_stays_equal_through_growth_and_epochs(rig,
 
 def test_a_first_inventory_is_told_whole_so_that_the_gate_keeps_none_of_its_names(rig):
     recent = RecentNames(gate := Gate(), epoch=0)
-    before = recent.after(api.Cursor(), 0).names.cursor
+    before = recent.after(api.NewsCursor(), 0).names.cursor
     recent.publish(gate.apply(rig.entries))
     told, _, whole = recent.after(before, gate.clock.index)
     assert not told.aliases.hosts and not told.aliases.services
@@ -237,7 +239,7 @@ def test_a_gate_takes_no_step_for_each_name_when_it_tells_all_of_a_large_fleet(r
     calls, recent = [], RecentNames(rig.gate, 0)
     sys.setprofile(lambda *call: calls.append(call[1]))
     try:
-        told = recent.after(api.Cursor(), 0)
+        told = recent.after(api.NewsCursor(), 0)
     finally:
         sys.setprofile(None)
     assert len(calls) < 2000
@@ -261,9 +263,9 @@ def test_all_names_are_those_of_one_moment_though_patches_come_before_they_are_p
         return not rig.patch(**rng.choice(patches)).error
 
     async def ask_any(*_):
-        told, _, whole = RecentNames(rig.gate, 0).after(api.Cursor(), 0)
+        told, _, whole = RecentNames(rig.gate, 0).after(api.NewsCursor(), 0)
         assert sum(change_something() for _ in range(30)) > 3
-        return api.News(replace(told, whole=whole()), None)
+        return api.GatewayNews(replace(told, whole=whole()), None)
 
     for _ in range(30):
         change_something()
@@ -285,7 +287,7 @@ def test_all_names_are_those_of_one_moment_though_patches_come_before_they_are_p
 
 async def catalog_at(gates, index):
     return read_whole(
-        (await gates.ask(api.NEWS, api.NewsWanted(api.Cursor(), index, index))).names.whole
+        (await gates.ask(api.NEWS, api.NewsWanted(api.NewsCursor(), index, index))).names.whole
     ).catalog
 
 

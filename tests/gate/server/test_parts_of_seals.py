@@ -8,7 +8,6 @@ from unittest import mock
 
 import pytest
 
-from galewatch.bell import Bell
 from galewatch.errors import Unavailable
 from galewatch.gate.history import repair, snapshot
 from galewatch.gate.history.files import FOLDER, Files
@@ -18,6 +17,7 @@ from galewatch.gate.server.fold import Candidate
 from galewatch.gate.server.sealer import Sealer
 from galewatch.log.ledger.attestations import Attested, Seal
 from galewatch.log.storage.disk import Folder
+from galewatch.notifier import Notifier
 from galewatch.recovery.salvage import has_survived
 
 SERIES = 5 * snapshot.SERIES_PER_PART
@@ -55,7 +55,7 @@ def pair(tmp_path, monkeypatch):
     """A member with one peer, and no archive."""
     ours, theirs = Files(tmp_path / "ours"), Files(tmp_path / "theirs")
     monkeypatch.setattr(
-        repair, "Archiver", lambda *_: mock.Mock(fetch=mock.AsyncMock(side_effect=Unavailable))
+        repair, "HistoryArchiver", lambda *_: mock.Mock(fetch=mock.AsyncMock(side_effect=Unavailable))
     )
     file_of = mock.AsyncMock(side_effect=lambda _, name: theirs.packed(name))
     gates = SimpleNamespace(peers=lambda: [SimpleNamespace(name="n2")], file_of=file_of)
@@ -163,7 +163,7 @@ def test_a_seal_that_fills_the_disk_gives_back_the_room_that_it_took(pair, tmp_p
     fold, before = SimpleNamespace(attested=Attested(seals=[seal(pair.ours, 1)])), pair.ours.names()
     candidate = Candidate(Seal(2, 2, 2, "", "", 0), SERIES, History(), sections(state(2)))
     with mock.patch.object(Folder, "write", write_until_full), pytest.raises(OSError, match="No space"):
-        asyncio.run(Sealer(fold, pair.ours, pair.repair, Bell(), None)._seal(candidate))
+        asyncio.run(Sealer(fold, pair.ours, pair.repair, Notifier(), None)._seal(candidate))
     assert on_disk(tmp_path / "ours") == before
 
 

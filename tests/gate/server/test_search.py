@@ -16,8 +16,8 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gate.history import index, reader, rows
 from galewatch.gate.history.files import Files
-from galewatch.gate.history.reader import Reader
-from galewatch.gate.history.rows import History, Row
+from galewatch.gate.history.reader import HistoryReader
+from galewatch.gate.history.rows import History, HistoryRow
 from galewatch.gateway.api import decisions, why_target
 from galewatch.gateway.backend.polls import DecisionPolls
 
@@ -67,7 +67,7 @@ class Past:
         self.restart()
 
     def restart(self):
-        self.reader = Reader(self.history, self.content, Files(self.data, index.FOLDER))
+        self.reader = HistoryReader(self.history, self.content, Files(self.data, index.FOLDER))
         self.opened.clear()
 
     def grow(self, count):
@@ -78,13 +78,13 @@ class Past:
             if pick([True, False]):
                 one |= {"outcome": "act", "action": {"id": f"a-{number}"}}
                 self.live[f"a-{number}"] = SimpleNamespace(state="claimed", number=number)
-            history.decisions.recent.append(Row(number, number, json.dumps(one).encode()))
+            history.decisions.recent.append(HistoryRow(number, number, json.dumps(one).encode()))
             self.truth.append(one | {"action_state": one["action"] and "claimed", "action_outcome": None})
             if len(self.live) > 6:
                 its = self.truth[self.live.pop(pick(list(self.live))).number - 1]
                 state = its["action_state"] = pick(["done", "done", "failed", "cancelled"])
                 ended = {"number": its["number"], "kind": its["kind"], "state": state}
-                history.actions.recent.append(Row(its["number"], number, json.dumps(ended).encode()))
+                history.actions.recent.append(HistoryRow(its["number"], number, json.dumps(ended).encode()))
                 self.unjudged += [its] * (state != "cancelled")
             if len(self.unjudged) > 6:
                 its = self.unjudged.pop(pick(range(7)))
@@ -106,7 +106,9 @@ class Past:
         return api.Decisions(lines, total, 0, looked_to)
 
     async def page(self, wanted, after=0, limit=1000, before=0, with_actions=True):
-        read = api.Read(0, after, limit, 0, None if wanted == api.Filter() else wanted, before, with_actions)
+        read = api.ReadDecisions(
+            0, after, limit, 0, None if wanted == api.Filter() else wanted, before, with_actions
+        )
         return [json.loads(line) for line in (await decisions.read_page(self, read))[0]]
 
     def expected(self, wanted, after=0, limit=1000, before=0):
@@ -161,7 +163,7 @@ async def test_more_kinds_than_fit_a_byte_are_told_apart(tmp_path):
     past = Past(tmp_path, 0)
     for number in range(1, 601):
         one = {"number": number, "time": 0, "kind": f"k{number}", "subject": "h1"}
-        past.history.decisions.recent.append(Row(number, 0, json.dumps(one).encode()))
+        past.history.decisions.recent.append(HistoryRow(number, 0, json.dumps(one).encode()))
     for number in 1, 255, 257, 600:
         assert [one["number"] for one in await past.page(api.Filter(kind=f"k{number}"))] == [number]
 

@@ -7,12 +7,12 @@ import socket
 import pytest
 import uvloop
 
-from galewatch.gate.crew.streams import Stream
+from galewatch.gate.children.streams import ChildStream
 
 
 @pytest.fixture
 def ends():
-    streams = [Stream(end.detach()) for end in socket.socketpair()]
+    streams = [ChildStream(end.detach()) for end in socket.socketpair()]
     yield streams
     for stream in streams:
         stream._socket.close()

@@ -4,8 +4,8 @@ import msgspec
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.upgrade import steps
-from galewatch.gate.upgrade.from_0_9.former_members import set_former_actuators_aside
+from galewatch_compat import steps
+from galewatch_compat.from_0_9.former_members import set_former_actuators_aside
 from tests.executor.test_drills import OLD
 from tests.gate.rig import ACTUATOR, Rig
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
@@ -37,7 +37,7 @@ def test_only_a_cluster_that_acts_on_their_fleet_goes_on_stopping_them(
     monkeypatch.setattr(steps, "upgrade", upgrade)
     rig = Rig()
     if mode != "live":  # The first policy's kinds are live with no order.
-        for kind in rig.gate.arbiter.outline.policy.actions:
+        for kind in rig.gate.arbiter.inventory_summary.policy.actions:
             rig.record(records.SetMode(kind, mode))
     if is_stopped:
         rig.record(records.Stop(True))

@@ -8,15 +8,15 @@ import pytest
 
 from galewatch.gate import checkpoint, records
 from galewatch.gate.arbiter.targets import TargetState
-from galewatch.gate.history.rows import Chunk, History, Row, Rows
-from galewatch.gate.state.actions import Act
+from galewatch.gate.history.rows import Chunk, History, HistoryRow, HistoryRows
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import UNAPPROVED, Controls, Placed
 from galewatch.gate.state.coverage import Coverage
-from galewatch.gate.upgrade import reopen
-from galewatch.gate.upgrade.from_0_8.authors import recall_authors
 from galewatch.log.ledger.attestations import Attested
 from galewatch.matchers import Matchers, canonical
 from galewatch.policy.items import item_of
+from galewatch_compat import reopen
+from galewatch_compat.from_0_8.authors import recall_authors
 from tests.gate.upgrade.test_reopening import mark_of
 
 
@@ -56,7 +56,7 @@ FIRST = "ada", "ada cancelled it"
 def act(unit, ended, kind="stop", by="agent", state="cancelled", target="h1", **more):
     same = {"id": "a", "number": 1, "of": "host", "params": {}, "fence": 1, "position": 1}
     item = item_of({"name": unit})
-    return Act(
+    return ActionRecord(
         **same, kind=kind, target=target, by=by, item=item, state=state, finished_position=ended, **more
     )
 
@@ -68,7 +68,9 @@ def recalled(ended, in_chunk, unfinished=None):
         hold = records.Hold("host", "h1", True, "stop", "recovery", labels={"name": unit})
         controls.place(Placed(msgspec.structs.replace(hold, author=FIRST[0], reason=FIRST[1]), 10, 0))
     lines = [msgspec.json.encode(one) for one in ended]
-    actions = Rows("actions", [Chunk("c", 0, 0, 0, 0)], [Row(0, 0, line) for line in lines[in_chunk:]])
+    actions = HistoryRows(
+        "actions", [Chunk("c", 0, 0, 0, 0)], [HistoryRow(0, 0, line) for line in lines[in_chunk:]]
+    )
 
     async def content(_):
         return b"\n".join(lines[:in_chunk])

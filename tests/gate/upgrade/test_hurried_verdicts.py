@@ -9,9 +9,9 @@ from tests.gate.upgrade.test_reopening import reopened
 
 def test_a_reopening_dates_a_hurried_verdict_as_the_running_gate_did(monkeypatch):
     def dated(gate):
-        if gate.shard.seen.notices(service)[-1].before is None:
+        if gate.shard.observations.notices(service)[-1].before is None:
             pytest.fail("the deploy has no verdict")
-        return gate.shard.seen.changed_at(gate.shard.seen.histories.series_of(service))
+        return gate.shard.observations.changed_at(gate.shard.observations.histories.series_of(service))
 
     limit(monkeypatch, "verdicts", 1, per_s=1 / 7)
     rig = Rig()

@@ -6,9 +6,9 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gate import checkpoint
 from galewatch.gate.history.rows import History
-from galewatch.gate.upgrade import reopen
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.attestations import Attested
+from galewatch_compat import reopen
 from tests.evidence.facts.test_scopes import DISK, UNSCOPED
 from tests.gate.rig import Rig, policy_with
 from tests.gate.upgrade.test_reopening import mark_of
@@ -29,7 +29,7 @@ def reopened(rig):
 
 def state_of(rig):
     series = rig.gate.world.series_named("hw_errors", None, "h1", None)
-    return rig.gate.shard.seen.reading(series, "host_faulty", rig.gate.clock.time).state
+    return rig.gate.shard.observations.reading(series, "host_faulty", rig.gate.clock.time).state
 
 
 @pytest.mark.parametrize(("is_from_0_6_0", "state"), [(True, "clear"), (False, "firing")])

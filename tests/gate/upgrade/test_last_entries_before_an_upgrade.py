@@ -10,9 +10,9 @@ from galewatch.evidence.frames.variants import UNLABELLED, Origin
 from galewatch.evidence.premises import explaining_fact
 from galewatch.gate import checkpoint
 from galewatch.gate.gate import Gate
-from galewatch.gate.upgrade import reopen
 from galewatch.log.entries import Kind
 from galewatch.policy.world import Need
+from galewatch_compat import reopen
 from tests.evidence.facts.test_scopes import DISK, MEMORY, UNSCOPED
 from tests.gate.rig import Rig, policy_with
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened, state_of
@@ -48,7 +48,7 @@ def take_over(rig):
 
 
 def is_under_test(rig):
-    return explaining_fact(Need("drain_host", "h1"), rig.gate.seen)[0] is not None
+    return explaining_fact(Need("drain_host", "h1"), rig.gate.observations)[0] is not None
 
 
 @pytest.mark.parametrize(("stored", "later"), [({"disk": "a"}, {"disk": "a"}), ({}, {})])

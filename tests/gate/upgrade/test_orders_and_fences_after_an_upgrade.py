@@ -3,8 +3,8 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.upgrade import steps
-from galewatch.gate.upgrade.from_0_9.restraints import upgrade_restraints
+from galewatch_compat import steps
+from galewatch_compat.from_0_9.restraints import upgrade_restraints
 from tests.gate.actions.test_fences import claimed, refuse
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
 from tests.gate.upgrade.test_restraints_of_0_9_0 import with_one_stop

@@ -9,8 +9,8 @@ import pytest
 from galewatch.errors import Expired
 from galewatch.gate import checkpoint
 from galewatch.gate.gate import Gate
-from galewatch.gate.upgrade.from_0_8.receipts import leave_receipts
 from galewatch.log.ledger.attestations import Attested
+from galewatch_compat.from_0_8.receipts import leave_receipts
 from tests.gate.orders.test_orders_set_aside import ORDERS, set_aside
 
 

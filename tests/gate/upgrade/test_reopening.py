@@ -7,15 +7,15 @@ from galewatch.errors import Malformed, Refusal
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
-from galewatch.gate.lasting import Rows, Table, Watch
 from galewatch.gate.server.confirmer import Confirmer
-from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
-from galewatch.lab.simulation import later_release
+from galewatch.gate.state_diff import ChangedRows, ChangeTracker, TrackedDict
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested
 from galewatch.policy import slots
 from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import World
+from galewatch_compat.reopen import MarkedRows, Reopening
+from galewatch_lab.simulation import later_release
 from tests.gate.orders.test_named_actuators import naming
 
 
@@ -68,7 +68,7 @@ def test_a_release_that_numbers_series_otherwise_still_reads_the_frames(rig, mon
     reopening = Reopening(History(), None, marked.between("", digest), digest)
     reopening.refold(rig.entries, Attested())
     cases = reopening.finish().arbiter.state.cases
-    assert [need.target for need, case in cases.items() if case.level.symptoms] == ["one"]
+    assert [need.target for need, case in cases.items() if case.status.symptoms] == ["one"]
 
 
 def test_an_acknowledged_patch_and_stop_stand_though_the_new_rules_would_refuse_them(rig, monkeypatch):
@@ -114,18 +114,18 @@ class State(msgspec.Struct):
         lambda table: table.update(b=9, z=1, y=2),
         lambda table: table.setdefault("n", table.pop("a")),
         lambda table: table.__setitem__("a", table.pop("a")),
-        Table.clear,
-        Table.popitem,
+        TrackedDict.clear,
+        TrackedDict.popitem,
     ],
 )
 def test_the_rows_of_any_change_give_the_same_table_in_the_same_order(change):
     state, copy = State({"a": 1, "b": 2}), {"state": {"table": {"a": 1, "b": 2}, "count": 0}}
-    watch = Watch({"state": state}, (), {})
+    watch = ChangeTracker({"state": state}, (), {})
     change(state.table)
     state.count += 1
-    msgspec.msgpack.decode(msgspec.msgpack.encode(watch.take()), type=Rows).apply_to(copy)
+    msgspec.msgpack.decode(msgspec.msgpack.encode(watch.take()), type=ChangedRows).apply_to(copy)
     assert msgspec.json.encode(copy["state"]) == msgspec.json.encode(state)
-    assert watch.take() == Rows()
+    assert watch.take() == ChangedRows()
 
 
 def test_the_marks_carry_the_tables_that_an_order_gives_whole(rig):

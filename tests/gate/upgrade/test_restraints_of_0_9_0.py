@@ -3,8 +3,8 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.upgrade import steps
-from galewatch.gate.upgrade.from_0_9.restraints import upgrade_restraints
+from galewatch_compat import steps
+from galewatch_compat.from_0_9.restraints import upgrade_restraints
 from tests.gate.orders.test_departures import WHOLE_HOST, Pods
 from tests.gate.orders.test_each_persons_word import Mounts
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened

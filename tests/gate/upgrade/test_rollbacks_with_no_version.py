@@ -7,8 +7,8 @@ import pytest
 
 from galewatch.gate import checkpoint
 from galewatch.gate.gate import Gate
-from galewatch.gate.history.rows import Row, Rows
-from galewatch.gate.upgrade.from_0_8.rollbacks import recall_rollbacks
+from galewatch.gate.history.rows import HistoryRow, HistoryRows
+from galewatch_compat.from_0_8.rollbacks import recall_rollbacks
 from tests.gate.orders.test_returned_services import leave_and_return, vote
 from tests.gate.rig import Rig
 
@@ -17,7 +17,9 @@ def upgrade(rig, ended, is_forgotten):
     saved = checkpoint.decode(rig.gate.checkpoint())
     if is_forgotten:
         del saved.arbiter.targets[ended.key]
-    actions = Rows("actions", recent=[Row(ended.number, ended.finished, msgspec.json.encode(ended))])
+    actions = HistoryRows(
+        "actions", recent=[HistoryRow(ended.number, ended.finished, msgspec.json.encode(ended))]
+    )
     policy, now = rig.gate.world.policy, saved.memory.clock.time
     asyncio.run(recall_rollbacks(actions, None, saved.arbiter.targets, policy, now))
     rig.gate = Gate(checkpoint.encode(saved))

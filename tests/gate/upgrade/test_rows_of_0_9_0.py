@@ -3,7 +3,7 @@
 import msgspec
 
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.gate.upgrade.from_0_9.rows import forget_inferences
+from galewatch_compat.from_0_9.rows import forget_inferences
 from tests.evidence.stage import Stage, edited
 from tests.evidence.test_debts import SDA, scrape
 
@@ -20,8 +20,8 @@ def upgraded(stage):
         ]
     forget_inferences({"partition 0": {"observed": observed}})
     new = Stage(edited(scrape_s=None))
-    new.time, new.head, new.seen = stage.time, stage.head, Observations(new.world, new.notes)
-    new.seen.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(observed), type=Observed))
+    new.time, new.head, new.observations = stage.time, stage.head, Observations(new.world, new.notes)
+    new.observations.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(observed), type=Observed))
     return new
 
 
@@ -36,5 +36,5 @@ def test_a_host_that_has_just_fired_goes_on_firing_and_then_waits_to_clear():
 
 def test_the_mark_of_a_second_exporter_goes():
     scrape(stage := Stage(), {SDA: 50}, times=3)
-    stage.seen.tables.by_condition["host_faulty"].rows["flags"][1] |= DOUBLED
-    assert not (upgraded(stage).seen.tables.by_condition["host_faulty"].rows["flags"] & DOUBLED).any()
+    stage.observations.tables.by_condition["host_faulty"].rows["flags"][1] |= DOUBLED
+    assert not (upgraded(stage).observations.tables.by_condition["host_faulty"].rows["flags"] & DOUBLED).any()

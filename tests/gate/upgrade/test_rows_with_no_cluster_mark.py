@@ -11,7 +11,7 @@ from galewatch.evidence.frames import frame, provenance
 from galewatch.ingest import otlp
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.series import SeriesReader
-from galewatch.log.entries import Batch, Kind
+from galewatch.log.entries import FrameBatch, Kind
 from tests.ingest.decoding import attributes, metrics
 from tests.runbooks.site import DRAINS, Site, policy_of
 
@@ -41,7 +41,7 @@ def send_as_0_8_0_stored_it(site):
     rows = replace(rows, kinships=rows.kinships & ~provenance.LABELLED | known, label_table=b"")
     stored = frame._stored.decode(frame.pack_frame([rows]))
     payload = msgspec.msgpack.encode(replace(stored, labelled_at=frame._compressed(np.array([-1, 0]))))
-    site._append(Kind.EVENTS, payload, 2, [Batch(2)], [])
+    site._append(Kind.EVENTS, payload, 2, [FrameBatch(2)], [])
 
 
 def send_by_a_gateway_that_has_yet_to_hear_of_the_signals(site):

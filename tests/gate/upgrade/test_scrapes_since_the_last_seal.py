@@ -9,9 +9,9 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.premises import explaining_fact
 from galewatch.gate import checkpoint
-from galewatch.gate.upgrade import reopen
 from galewatch.log.entries import Kind
 from galewatch.policy.world import Need
+from galewatch_compat import reopen
 from tests.gate.rig import Rig, policy_with
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened, state_of
 
@@ -53,6 +53,12 @@ def test_a_recording_rule_that_repeats_one_scrape_does_not_fire(rig):
 
 def test_a_scraped_fact_is_stored_as_it_was(rig):
     scrape(rig, Origin.SCRAPE, 1, signal="burn_in")
-    before = explaining_fact(Need("drain_host", "h1"), rig.gate.seen), rig.gate.seen.save().facts
+    before = (
+        explaining_fact(Need("drain_host", "h1"), rig.gate.observations),
+        rig.gate.observations.save().facts,
+    )
     reopened(rig)
-    assert (explaining_fact(Need("drain_host", "h1"), rig.gate.seen), rig.gate.seen.save().facts) == before
+    assert (
+        explaining_fact(Need("drain_host", "h1"), rig.gate.observations),
+        rig.gate.observations.save().facts,
+    ) == before

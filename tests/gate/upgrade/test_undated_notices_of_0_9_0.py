@@ -4,14 +4,14 @@ import msgspec
 import pytest
 
 from galewatch.evidence.deploys.ledger import BLANK
-from galewatch.evidence.deploys.releases import Notice, Verdict, current_release
+from galewatch.evidence.deploys.releases import DeployNotice, Verdict, current_release
 from galewatch.evidence.deploys.timeline import arranged
 from galewatch.evidence.stored.observed import Observed
-from galewatch.gate.upgrade.from_0_9.undated_notices import make_holes_of_undated_notices
+from galewatch_compat.from_0_9.undated_notices import make_holes_of_undated_notices
 
 
 def stored(version, previous, ts, **fields):
-    notice = Notice(version, ts, int(ts), ts, before=Verdict(previous, ts - 100, ts))
+    notice = DeployNotice(version, ts, int(ts), ts, before=Verdict(previous, ts - 100, ts))
     return msgspec.msgpack.decode(msgspec.msgpack.encode(notice)) | fields
 
 

@@ -18,7 +18,7 @@ from galewatch.gate.api import WAIT_S
 from galewatch.gate.state.clock import LAG_S_MAX
 from galewatch.gateway.api import configuration
 from galewatch.gateway.intake import admission, intake, pace, statements
-from galewatch.log.entries import Appended, Stored
+from galewatch.log.entries import Appended, BatchStored
 from galewatch.replica import api
 from galewatch.replica.server.feeder import Feeder
 from tests.gateway.intake.test_shares import StuckGates, store
@@ -52,7 +52,7 @@ class Cluster(StuckGates):
     async def _append(self, kind, payload, batches, **_):
         self.done_at = await self.head_index() + sum(batch.count for batch in batches) / self.capacity
         self.lags.append((self.clock.now, self.done_at - self.clock.now))
-        return Appended(self.done_at, [Stored(1, batch.count) for batch in batches])
+        return Appended(self.done_at, [BatchStored(1, batch.count) for batch in batches])
 
     async def head_index(self):
         start = max(self.done_at, self.clock.now + 0.1)
@@ -219,7 +219,9 @@ class Scraped(Cluster):
 
 @pytest.mark.parametrize("notice_s", [100e-6, 125e-6])
 def test_a_scrape_of_every_version_is_taken_and_so_is_ordinary_load_beside_it(notice_s, clock, monkeypatch):
-    monkeypatch.setattr(pace.Window, "has_room", lambda *_: True)  # As if it came through many gateways.
+    monkeypatch.setattr(
+        pace.InFlightWindow, "has_room", lambda *_: True
+    )  # As if it came through many gateways.
     (cluster := Scraped(clock, 600_000)).notice_s = notice_s
     cluster.run([(1200, 10, 85)] * 5).scraping.result()
     assert cluster.worst_lag() > admission.LATE_S

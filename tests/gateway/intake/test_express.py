@@ -10,8 +10,8 @@ import uvloop
 from aiohttp import web
 
 from galewatch.gateway.http import bodies, connections
-from galewatch.gateway.http.connections import Connection, Connections
-from galewatch.gateway.http.express import ExpressConnection, Route
+from galewatch.gateway.http.connections import Connections, HttpConnection
+from galewatch.gateway.http.express import ExpressConnection, ExpressRoute
 from galewatch.gateway.http.http import as_json_errors
 from galewatch.gateway.http.transfers import Transfers
 from tests.gateway.test_connections import answer, tls  # noqa: F401
@@ -60,8 +60,10 @@ async def serving(contexts, is_express=True):
     app[bodies.UPLOADS] = Transfers(1 << 26)
     app.add_routes([web.route("*", path, handle) for path in ("/", "/other")])
     await (runner := web.AppRunner(app, auto_decompress=False)).setup()
-    routes = {"POST /": Route(partial(as_json_errors, handler=handle), True)}
-    held = Connections(10, int, kind=partial(ExpressConnection, app, routes) if is_express else Connection)
+    routes = {"POST /": ExpressRoute(partial(as_json_errors, handler=handle), True)}
+    held = Connections(
+        10, int, kind=partial(ExpressConnection, app, routes) if is_express else HttpConnection
+    )
     await held.listen(runner.server, *(address := ("127.0.0.1", free_port())), contexts[0])
     reader, writer = await asyncio.open_connection(*address, ssl=contexts[1])
     with closing(writer):

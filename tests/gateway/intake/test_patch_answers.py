@@ -6,8 +6,8 @@ import pytest
 
 from galewatch.errors import Unavailable
 from galewatch.gate.api import Lookup
-from galewatch.gate.patch_answers import PatchAnswers
-from galewatch.gate.state.memory import Answer
+from galewatch.gate.patch_answers import PatchAnswerStream
+from galewatch.gate.state.memory import OrderAnswer
 
 
 def stream(gates=("sound",)):
@@ -24,7 +24,7 @@ def stream(gates=("sound",)):
         return await reply
 
     calls, held = asyncio.Queue(), set()
-    return PatchAnswers(lambda: gates, ask), calls
+    return PatchAnswerStream(lambda: gates, ask), calls
 
 
 def test_one_call_names_all_that_wait_and_none_waits_for_a_later_patch():
@@ -33,7 +33,7 @@ def test_one_call_names_all_that_wait_and_none_waits_for_a_later_patch():
         waits = {index: answers.wait_for(Lookup(index, index), 3600) for index in (7, 5, 9)}
         asked, reply = await calls.get()
         waits[8] = answers.wait_for(Lookup(8, 8), 3600)
-        reply.set_result([Answer(position=5), Answer(error="conflict")])
+        reply.set_result([OrderAnswer(position=5), OrderAnswer(error="conflict")])
         assert (asked, (await waits[5]).position, (await waits[7]).error) == ([5, 7, 9], 5, "conflict")
         asked, reply = await calls.get()
         assert asked == [8, 9] and calls.empty() and not waits[9].done()
@@ -48,7 +48,7 @@ def test_each_patch_has_its_own_patience():
         (await calls.get())[1].set_exception(Unavailable("behind"))
         assert await hasty is None
         asked, reply = await calls.get()
-        reply.set_result([Answer(position=2)])
+        reply.set_result([OrderAnswer(position=2)])
         assert (asked, (await patient).position) == ([2], 2)
 
     asyncio.run(scenario())
@@ -60,7 +60,7 @@ def test_a_patch_is_answered_by_whichever_gate_has_come_so_far(nearer):
         answers, calls = stream([*nearer, "sound"])
         for index in 1, 2:
             waiting = answers.wait_for(Lookup(index, index), 3600)
-            (await calls.get())[1].set_result([Answer(position=index)])
+            (await calls.get())[1].set_result([OrderAnswer(position=index)])
             assert (await waiting).position == index
 
     asyncio.run(asyncio.wait_for(scenario(), 20))
@@ -70,10 +70,10 @@ def test_no_other_gate_is_asked_while_the_nearest_is_prompt(monkeypatch):
     async def ask(gate, lookups):
         asked.append(gate)
         await asyncio.sleep(0.01)
-        return [Answer(position=one.index) for one in lookups]
+        return [OrderAnswer(position=one.index) for one in lookups]
 
     async def scenario():
-        answers = PatchAnswers(lambda: ["near", "far"], ask)
+        answers = PatchAnswerStream(lambda: ["near", "far"], ask)
         for index in 1, 2:
             await answers.wait_for(Lookup(index, index), 3600)
 

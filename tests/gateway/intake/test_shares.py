@@ -12,8 +12,8 @@ from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.gateway.intake import pace
 from galewatch.gateway.intake.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
-from galewatch.gateway.intake.shares import RESERVED_EVENTS, Shares
-from galewatch.log.entries import Appended, Batch, Stored
+from galewatch.gateway.intake.shares import RESERVED_EVENTS, SenderShares
+from galewatch.log.entries import Appended, BatchStored, FrameBatch
 from galewatch.log.ledger.basis import Basis
 from galewatch.policy.parse import default_policy_text, parse_policy
 
@@ -30,25 +30,25 @@ def reserved(shares, second, demands):
 
 
 def test_a_flood_gets_none_of_the_reserve_and_senders_of_all_modest_sizes_get_all_they_ask():
-    shares, modest = Shares(), {MODEST: 12_000} | dict.fromkeys(range(10, 210), 100)
+    shares, modest = SenderShares(), {MODEST: 12_000} | dict.fromkeys(range(10, 210), 100)
     reserved(shares, 1, {FLOOD: 1_000_000} | modest)
     assert reserved(shares, 2, {FLOOD: 1_000_000} | modest) == {FLOOD: 0} | modest
 
 
 def test_a_flood_under_ever_new_names_gets_no_more_than_the_reserve():
-    shares = Shares()
+    shares = SenderShares()
     assert sum(1000 * shares.take(name, 1000, 1.5) for name in range(1000)) == RESERVED_EVENTS
 
 
 def test_a_sender_that_has_calmed_down_is_modest_again():
-    shares = Shares()
+    shares = SenderShares()
     reserved(shares, 1, {FLOOD: 1_000_000})
     assert not shares.is_modest(FLOOD, 2.5)
     assert shares.is_modest(FLOOD, 3.5)
 
 
 def test_a_flood_that_is_turned_away_does_not_become_modest():
-    shares = Shares()
+    shares = SenderShares()
     reserved(shares, 1, {FLOOD: 1_000_000})
     for second in 2, 3, 4:
         assert not shares.is_modest(FLOOD, second)
@@ -56,7 +56,7 @@ def test_a_flood_that_is_turned_away_does_not_become_modest():
 
 
 def test_a_new_flood_leaves_what_the_modest_were_taking():
-    shares = Shares()
+    shares = SenderShares()
     reserved(shares, 1, {MODEST: 12_000})
     for _ in range(100):
         shares.take(FLOOD, 1000, 2)
@@ -77,7 +77,7 @@ class StuckGates:
         self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)
 
     async def _append(self, kind, payload, batches, resend, basis, is_modest, is_hurried):
-        return Appended(1, [Stored(1, batch.count) for batch in batches])
+        return Appended(1, [BatchStored(1, batch.count) for batch in batches])
 
     async def _book(self, work_s, is_spent=False, key=None):
         return 0
@@ -93,7 +93,7 @@ def store(intake, sender, count, named=None, size=0):
     """With the signal that they are `named` by, if they carry their names."""
     details = [Detail(row, key=(named, None, "h1", None)) for row in range(count if named else 0)]
     rows = Rows(np.ones(count, np.int64), np.zeros(count), np.zeros(count), details, 1)
-    return asyncio.create_task(intake.store_rows(sender, rows, Batch(count), size or count))
+    return asyncio.create_task(intake.store_rows(sender, rows, FrameBatch(count), size or count))
 
 
 @pytest.fixture
@@ -170,7 +170,7 @@ def test_bulky_requests_that_the_leader_holds_back_keep_nobody_else_waiting(one_
             appended.extend(batch.seq for batch in batches if batch.producer == "bulky")
             if any(batch.count == 2 for batch in batches):
                 await backend.let_go.wait()
-            return Appended(1, [Stored(1, batch.count) for batch in batches])
+            return Appended(1, [BatchStored(1, batch.count) for batch in batches])
 
         def send(sender, batch, text):
             columns = np.ones(batch.count, np.int64), np.zeros(batch.count), np.zeros(batch.count)
@@ -179,9 +179,9 @@ def test_bulky_requests_that_the_leader_holds_back_keep_nobody_else_waiting(one_
 
         backend.log.append, intake = append, Intake(backend)
         running = asyncio.create_task(intake.run())
-        held = [send(FLOOD, Batch(2, "bulky", seq), "x" * (3 << 20)) for seq in range(1, 9)]
-        held.append(send(FLOOD + 10, Batch(1, "bulky", 9), "short"))
-        await asyncio.wait_for(send(MODEST, Batch(1, "modest", 1), "short"), 10)
+        held = [send(FLOOD, FrameBatch(2, "bulky", seq), "x" * (3 << 20)) for seq in range(1, 9)]
+        held.append(send(FLOOD + 10, FrameBatch(1, "bulky", 9), "short"))
+        await asyncio.wait_for(send(MODEST, FrameBatch(1, "modest", 1), "short"), 10)
         assert not any(one.done() for one in held)
         backend.let_go.set()
         await asyncio.gather(*held)
@@ -197,14 +197,14 @@ def test_the_leader_is_told_which_frames_are_of_modest_senders(one_period):
 
         async def append(kind, payload, batches, resend, basis, is_modest, is_hurried):
             flags.append(is_modest)
-            return Appended(1, [Stored(1, batch.count) for batch in batches])
+            return Appended(1, [BatchStored(1, batch.count) for batch in batches])
 
         backend.log.append, intake = append, Intake(backend)
         running = asyncio.create_task(intake.run())
         await store(intake, MODEST, 10_000)
         await store(intake, FLOOD, RESERVED_EVENTS + 1)
         bulky = Rows(np.ones(1, np.int64), np.zeros(1), np.zeros(1), [Detail(0, "x" * (1 << 20))], 1)
-        await intake.store_rows(FLOOD + 10, bulky, Batch(1), 1 << 20)
+        await intake.store_rows(FLOOD + 10, bulky, FrameBatch(1), 1 << 20)
         assert flags == [True, False, False]
         running.cancel()
 

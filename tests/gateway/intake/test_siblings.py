@@ -6,14 +6,14 @@ from unittest import mock
 
 from galewatch.gateway.api.status import read_status
 from galewatch.gateway.backend import siblings
-from galewatch.gateway.backend.scrapers import Scrapers
-from galewatch.gateway.backend.siblings import Report, Siblings, Tally
+from galewatch.gateway.backend.scrapers import ScraperWarnings
+from galewatch.gateway.backend.siblings import SiblingCounts, SiblingReport, Siblings
 from galewatch.gateway.backend.unmatched import Example, Unmatched, UnmatchedView, joined
 from tests.wire.test_rpc import make_site
 
 
 def report(number, started_at, count):
-    return Report(number, started_at, {("n",): count}, UnmatchedView(0, 0, []))
+    return SiblingReport(number, started_at, {("n",): count}, UnmatchedView(0, 0, []))
 
 
 async def status_at(gateway):
@@ -27,7 +27,7 @@ async def status_at(gateway):
 
 
 def test_a_sum_never_falls_and_counts_nothing_that_an_earlier_first_gateway_showed():
-    tally, sums = Tally(started_at=10), []
+    tally, sums = SiblingCounts(started_at=10), []
     for one in (1, 5, 700), (1, 5, 703), (2, 11, 20), (1, 12, 1), (1, 12, 2):
         tally.add(report(*one))
         sums.append(tally.counts.get(("n",), 0))
@@ -42,7 +42,7 @@ def test_a_series_that_came_to_two_gateways_is_one_example():
 
 def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypatch):
     async def scenario():
-        second, replies = Siblings(make_site(tmp_path), None, Unmatched(), Scrapers()), asyncio.Queue()
+        second, replies = Siblings(make_site(tmp_path), None, Unmatched(), ScraperWarnings()), asyncio.Queue()
         second._first = SimpleNamespace(call=lambda *_: replies.get())
         reporting, waits = asyncio.create_task(second.keep_reporting(dict)), []
         for is_answered in True, False, True:
@@ -62,7 +62,7 @@ def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypa
 
 def test_a_silent_gateway_is_named_before_it_is_restarted(tmp_path):
     async def scenario():
-        first = Siblings(make_site(tmp_path), mock.AsyncMock(), Unmatched(), Scrapers())
+        first = Siblings(make_site(tmp_path), mock.AsyncMock(), Unmatched(), ScraperWarnings())
         await first._on_report(report(1, 0, 0))
         for _ in range(siblings.MISSED_REPORTS_MAX):
             await first.keep(2)

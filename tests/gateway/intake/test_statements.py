@@ -12,8 +12,8 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.gateway.intake import statements
 from galewatch.gateway.intake.intake import Intake
-from galewatch.gateway.intake.statements import Statements
-from galewatch.log.entries import Batch
+from galewatch.gateway.intake.statements import StatementQueue
+from galewatch.log.entries import FrameBatch
 from galewatch.log.ledger.basis import Outdated
 from galewatch.log.raft import ration
 from galewatch.log.requests import Declined
@@ -30,7 +30,7 @@ class Leader:
     """Its clock stands still, and it notes the waits that it would ask for."""
 
     def __init__(self):
-        self.ration, self.waits = ration.Ration(), []
+        self.ration, self.waits = ration.StatementRation(), []
 
     async def book(self, work_s, key=None):
         if isinstance(wait_s := self.ration.book(work_s, 0, key=key), Declined):
@@ -76,28 +76,28 @@ def test_the_copies_of_a_batch_at_five_gateways_share_one_turn():
         leader.ration.book({"deploy": (ration.CREDIT_S + 0.3) * ration.SHARES["deploy"]}, 0)
         for seq in 1, 2, 3:
             for intake in intakes:
-                await intake.store_rows(FLOOD, rows, Batch(1200, "file", seq, 7), 1000)
+                await intake.store_rows(FLOOD, rows, FrameBatch(1200, "file", seq, 7), 1000)
         assert leader.waits == pytest.approx([0.5] * 5 + [0.7] * 5 + [0.9] * 5)
 
     on_five_gateways(scene)
 
 
 def test_a_turn_is_not_kept_for_a_copy_that_comes_much_later():
-    book, later = ration.Ration().book, ration.REMEMBERED_S + 1
+    book, later = ration.StatementRation().book, ration.REMEMBERED_S + 1
     work_s = {"deploy": 7.5 * ration.SHARES["deploy"]}
     assert book(work_s, 0, key="a") == book(work_s, later, key="b") == 0
     assert book(work_s, later, key="a") == pytest.approx(7.5)
 
 
 def test_an_overrun_counts_once():
-    book = ration.Ration().book
+    book = ration.StatementRation().book
     for _ in range(5):
         book({"deploy": 3}, 0, is_spent=True, key="a+1")
     assert book({"deploy": 1}, 0) == pytest.approx((3 + 1) / ration.SHARES["deploy"] - ration.CREDIT_S)
 
 
 def test_an_overrun_puts_off_the_turns_to_come_and_one_that_is_too_far_off_is_given_back():
-    book, body = ration.Ration().book, {"deploy": 7.5 * ration.SHARES["deploy"]}
+    book, body = ration.StatementRation().book, {"deploy": 7.5 * ration.SHARES["deploy"]}
     one_second = {"deploy": ration.SHARES["deploy"]}
     assert (book(body, 0, key="a"), book(body, 0, key="b")) == pytest.approx((0, 7.5))
     book(one_second, 1, is_spent=True)
@@ -116,7 +116,9 @@ def test_a_request_asks_again_after_its_wait():
         return waits.pop(0)
 
     async def scene():
-        async with Statements(SimpleNamespace(log=SimpleNamespace(book=book))).turn(FLOOD, {"deploy": 1}, 5):
+        async with StatementQueue(SimpleNamespace(log=SimpleNamespace(book=book))).turn(
+            FLOOD, {"deploy": 1}, 5
+        ):
             assert not waits
 
     asyncio.run(scene())
@@ -137,7 +139,7 @@ def test_a_scrape_of_10_000_hosts_facts_does_not_wait_for_gates_that_are_behind(
 def test_whatever_is_booked_a_gate_that_is_much_slower_than_estimated_is_soon_idle_again(
     account, slower, behind_s, seed
 ):
-    draw, book, now, turns = random.Random(seed), ration.Ration().book, 0.0, []
+    draw, book, now, turns = random.Random(seed), ration.StatementRation().book, 0.0, []
     largest_s = draw.choice([0.01, 0.3, 2.5])
     while now < 300:
         now, work_s = now + draw.expovariate(50), draw.uniform(0, largest_s)
@@ -165,7 +167,7 @@ def priced(taking, rows):
 
 @pytest.mark.parametrize("size", [500, 2000, 40_000])
 def test_a_scrape_of_40_000_unchanged_versions_every_15_s_never_waits(size):
-    taking, book = Statements(StuckGates()), ration.Ration().book
+    taking, book = StatementQueue(StuckGates()), ration.StatementRation().book
     bodies = [notices(range(first, first + size), "v1") for first in range(0, 40_000, size)]
     assert [priced(taking, rows) for rows in bodies] == (works := [priced(taking, rows) for rows in bodies])
     assert not any(book(work_s, 15.0 * scrape) for scrape in range(100) for work_s in works)
@@ -175,7 +177,7 @@ def test_a_scrape_of_40_000_unchanged_versions_every_15_s_never_waits(size):
 @pytest.mark.parametrize("account", ["fact", "deploy"])
 def test_3000_of_the_dearest_statements_a_second_are_taken_after_a_burst_of_50_000(account, size):
     dearest_s = {"fact": 64 * statements.VARIANT_S, "deploy": statements.NEW_VERSION_S}[account]
-    book, work_s = ration.Ration().book, {account: size * (statements.WORK_S[account] + dearest_s)}
+    book, work_s = ration.StatementRation().book, {account: size * (statements.WORK_S[account] + dearest_s)}
     times = [0.0] * (50_000 // size) + [n * size / 3000 for n in range(1, 600 * 3000 // size)]
     assert not any(isinstance(book(work_s, time), Declined) for time in times)
 
@@ -185,7 +187,7 @@ def test_a_new_version_costs_more_than_a_repeat_until_it_has_been_stored():
         async def cost_s(version):
             booked.clear()
             with contextlib.suppress(Unavailable):
-                await intakes[0].store_rows(FLOOD, notices(range(1000), version), Batch(1000), 1000)
+                await intakes[0].store_rows(FLOOD, notices(range(1000), version), FrameBatch(1000), 1000)
             return booked[0]["deploy"]
 
         intakes[0]._backend.let_go.set()
@@ -200,7 +202,7 @@ def test_a_new_version_costs_more_than_a_repeat_until_it_has_been_stored():
 
 
 def test_facts_cost_more_as_their_series_gain_variants():
-    signals, estimate = StuckGates().settings.policy.signals, Statements(StuckGates()).estimate
+    signals, estimate = StuckGates().settings.policy.signals, StatementQueue(StuckGates()).estimate
 
     def work_s(labels):
         details = [Detail(row, key=("burn_in", None, "h1", None)) for row in range(len(labels))]
@@ -215,7 +217,7 @@ def test_facts_cost_more_as_their_series_gain_variants():
 
 def test_a_request_that_must_be_made_anew_books_once():
     async def scene():
-        taking = Statements(SimpleNamespace(log=(leader := Leader())))
+        taking = StatementQueue(SimpleNamespace(log=(leader := Leader())))
         work_s = {"deploy": 1000 * statements.WORK_S["deploy"]}
         with pytest.raises(Outdated):
             async with taking.turn(FLOOD, work_s, 5):
@@ -250,7 +252,7 @@ def overrun_of(requests, took_s, monkeypatch, is_release=False):
 
     async def scene():
         (backend := StuckGates()).log.book, backend.gates.await_majority = book, await_majority
-        running = asyncio.create_task((taking := Statements(backend)).run())
+        running = asyncio.create_task((taking := StatementQueue(backend)).run())
         for work_s in requests:
             async with taking.turn(FLOOD, work_s, 5, is_release=is_release):
                 pass

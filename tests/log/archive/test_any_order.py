@@ -17,7 +17,7 @@ from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.entries import Kind
 from galewatch.log.ledger import retention
 from galewatch.log.segment import Segment, Span
-from galewatch.log.server.history import History
+from galewatch.log.server.history import SegmentReader
 from tests.log.archive.test_archive_moves import _AtOnce
 from tests.log.archive.test_archive_moves import play as play
 from tests.log.archive.test_expiry import expire, on_disks
@@ -135,7 +135,9 @@ class Operator:
 
     def _history(self, name):
         stage = self._stage
-        return History(stage.members[name], stage.disks[name], self._scene.archivers[name], self._ask_peer)
+        return SegmentReader(
+            stage.members[name], stage.disks[name], self._scene.archivers[name], self._ask_peer
+        )
 
     async def _ask_peer(self, name, span):
         return None if self._stage.members[name].read(span).archived else self._stage.read(name, span)
@@ -158,7 +160,7 @@ class Operator:
                     got |= {entry.index: entry.payload for entry in await self._read(name, index)}
                 except Unavailable as error:
                     got |= dict.fromkeys(
-                        range(index, member.store.shelf.holding(index).last_index + 1), type(error)
+                        range(index, member.store.sealed_segments.holding(index).last_index + 1), type(error)
                     )
         return {index: got[index] for index in self._acknowledged}
 

@@ -145,7 +145,7 @@ def sealed_by_a_log_of(payload):
     stage = Stage.running(1)
     for _ in range(60):
         stage.write(payload)
-    return stage.disks["a"], stage.members["a"].store.shelf.segments[0]
+    return stage.disks["a"], stage.members["a"].store.sealed_segments.segments[0]
 
 
 def archive_at(address, machine="a"):
@@ -156,19 +156,19 @@ def archive_at(address, machine="a"):
 
 def test_a_damaged_object_is_replaced_but_another_historys_is_left_alone(tmp_path):
     disk, local = sealed_by_a_log_of(b"ours")
-    shelf = archive_at(tmp_path)
-    marker = shelf.take(disk, local)
+    sealed_segments = archive_at(tmp_path)
+    marker = sealed_segments.take(disk, local)
     stored = tmp_path / "test" / marker.object_name
     stored.write_bytes(stored.read_bytes().replace(b"ours", b"rot!", 1))
     with pytest.raises(Unavailable, match="damaged in the archive"):
-        shelf.read(marker, Span(1, None, 1000))
-    shelf.take(disk, local)
+        sealed_segments.read(marker, Span(1, None, 1000))
+    sealed_segments.take(disk, local)
     other_disk, namesake = sealed_by_a_log_of(b"else")
     assert namesake == local
-    shelf.take(other_disk, namesake)
+    sealed_segments.take(other_disk, namesake)
     other_marker = Segment.named(*other_disk.ending(".archived"))
-    assert shelf.read(marker, Span(3, None, 1000))[0].payload == b"ours"
-    assert shelf.read(other_marker, Span(3, None, 1000))[0].payload == b"else"
+    assert sealed_segments.read(marker, Span(3, None, 1000))[0].payload == b"ours"
+    assert sealed_segments.read(other_marker, Span(3, None, 1000))[0].payload == b"else"
 
 
 def test_a_copy_of_the_cluster_leaves_the_plain_names_to_the_original(tmp_path):
@@ -254,7 +254,7 @@ def test_a_peers_disk_is_read_before_the_archive(tmp_path):
             (tmp_path / "archive").rename(tmp_path / "away")
             newest = Segment.named(max(cluster.data("n1").glob("*.archived")).name)
             link = Link(Site.load(tmp_path, "n1"), cluster.cluster.machines[0], Port.LOG)
-            read = api.Read(Span(newest.first_index, None, 1000), 0)
+            read = api.ReadLog(Span(newest.first_index, None, 1000), 0)
             assert (await eventually(lambda: link.call(api.READ, read, 5)))[0].index == newest.first_index
             link.close()
 

@@ -85,7 +85,12 @@ class Scene:
         return sorted((self.folder / name / "test").glob("*.segment"))
 
     def markers(self):
-        return {one for m in self.stage.members.values() for one in m.store.shelf.segments if one.archived}
+        return {
+            one
+            for m in self.stage.members.values()
+            for one in m.store.sealed_segments.segments
+            if one.archived
+        }
 
     async def until(self, condition):
         async with asyncio.timeout(30):
@@ -96,17 +101,21 @@ class Scene:
     async def fill(self, segments):
         for _ in range(20 * segments):
             self.stage.write()
-        shelves = [member.store.shelf for member in self.stage.members.values()]
-        await self.until(lambda: all(len(shelf.local) <= 1 + zone for zone, shelf in enumerate(shelves)))
+        shelves = [member.store.sealed_segments for member in self.stage.members.values()]
+        await self.until(
+            lambda: all(
+                len(sealed_segments.local) <= 1 + zone for zone, sealed_segments in enumerate(shelves)
+            )
+        )
 
     def name_as_0_6_0_did(self):
         for marker in self.markers():
             plain, folder = marker._replace(digest=""), self.folder / "old" / "test"
             (folder / marker.object_name).rename(folder / plain.object_name)
             for name, member in self.stage.members.items():
-                if marker in member.store.shelf.segments:
+                if marker in member.store.sealed_segments.segments:
                     self.stage.disks[name].rename(marker.name, plain.name)
-                    member.store.shelf.add(plain)
+                    member.store.sealed_segments.add(plain)
 
     def restore(self):
         self.stage.kill(*self.stage.names)
@@ -383,8 +392,8 @@ def test_segments_stay_on_disk_until_two_seals_have_passed_them(play):
         for _ in range(200):
             scene.stage.write()
         seal_at(head := scene.stage.write().index)
-        shelf = scene.stage.members["a"].store.shelf
-        await scene.until(lambda: shelf.local[0].last_index > needed_after)
+        sealed_segments = scene.stage.members["a"].store.sealed_segments
+        await scene.until(lambda: sealed_segments.local[0].last_index > needed_after)
         await asyncio.sleep(0.1)
         assert max(marker.last_index for marker in scene.markers()) <= needed_after
         seal_at(head + 1)

@@ -11,7 +11,7 @@ from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.entries import Head, Kind
 from galewatch.log.ledger import retention
 from galewatch.log.segment import Segment, Span
-from galewatch.log.server.history import History
+from galewatch.log.server.history import SegmentReader
 from tests.log.archive.test_archive_moves import play as play
 from tests.log.expiring import make_due, say
 
@@ -116,11 +116,11 @@ def test_a_backup_does_not_miss_what_its_original_has_deleted_since(play):
         scene.restore()
         await scene.fill(2)
         assert not scene.troubles
-        history = History(scene.stage.members["a"], scene.stage.disks["a"], scene.archivers["a"], None)
+        history = SegmentReader(scene.stage.members["a"], scene.stage.disks["a"], scene.archivers["a"], None)
         with pytest.raises(Expired):
             await history.read(oldest, Span(1, None, 1), False)
         for member in scene.stage.members.values():
-            assert member.store.shelf.holding(1) == oldest
+            assert member.store.sealed_segments.holding(1) == oldest
         scene.assert_all_is_in = lambda _: None
         scene.set("new")
         await scene.until(lambda: scene.archives.gathered)

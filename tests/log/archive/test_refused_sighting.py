@@ -12,7 +12,7 @@ from galewatch.log.archive import archiver, object_store, sightings
 from galewatch.log.archive.archive import Archive
 from galewatch.log.archive_setting import Archives
 from galewatch.log.entries import Head, Latest
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 
 
 class Bucket:
@@ -86,7 +86,7 @@ def leaders_archiver(monkeypatch, bucket, log):
     member = SimpleNamespace(
         leads=True, members=SimpleNamespace(generation=0), store=SimpleNamespace(ledger=ledger)
     )
-    return archiver.Archiver(site, member, None, Settings(trouble_s=0), lambda _: None)
+    return archiver.Archiver(site, member, None, LogSettings(trouble_s=0), lambda _: None)
 
 
 async def until(condition):

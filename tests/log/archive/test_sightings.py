@@ -41,7 +41,7 @@ def generations_begun(tmp_path, monkeypatch):
         bundle = SimpleNamespace(id=cluster, generation=recovery)
         site = SimpleNamespace(data=tmp_path, machine=machine, cluster=bundle)
         with pytest.raises(asyncio.CancelledError):
-            asyncio.run(lookout.WorkersLookout(site).until_new_generation())
+            asyncio.run(lookout.WorkerRewindDetector(site).until_new_generation())
         return len(log.causes)
 
     return look

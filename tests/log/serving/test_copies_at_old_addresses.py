@@ -30,7 +30,7 @@ def test_a_write_goes_to_the_original_whoever_answers_first(tmp_path, seed):
     # A worker that slept through the replacements needs the original's members to outnumber the copy's.
     if has_roster := dice.random() < 0.5:
         site.roster.parent.mkdir(exist_ok=True)
-        roster.write(site, roster.Roster(9, [*members, WORKER], retired=replaced))
+        roster.write(site, roster.RosterFile(9, [*members, WORKER], retired=replaced))
     down = dice.sample(members, dice.choice([0, 1, 2, 5]) if has_roster else 2 - len(replaced))
     up, of_copy, written = (
         [one.name for one in members if one not in down],
@@ -42,10 +42,10 @@ def test_a_write_goes_to_the_original_whoever_answers_first(tmp_path, seed):
         async def view(*_):
             await asyncio.sleep(dice.uniform(0, 0.001 if name in of_copy else 0.4))
             if name in of_copy:
-                return api.View(7, of_copy[0], Members(MACHINES), None)
+                return api.LeaderView(7, of_copy[0], Members(MACHINES), None)
             if name not in up:
                 raise Unavailable("down")
-            return api.View(3, up[0], Members(members), None)
+            return api.LeaderView(3, up[0], Members(members), None)
 
         def write(*_):
             if name not in up + of_copy:

@@ -55,7 +55,7 @@ class Member:
 
     async def call(self, *_):
         self._scene.views += 1
-        return api.View(self._scene.term, self._scene.leader, Members(MACHINES), None)
+        return api.LeaderView(self._scene.term, self._scene.leader, Members(MACHINES), None)
 
     def start(self, *_):
         loop, reply = asyncio.get_running_loop(), api.FromLeader(appended=Appended(1, []))

@@ -10,7 +10,7 @@ import pytest
 from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
 from galewatch.log.server import process as server
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage import disk
 from tests.log.processes import Processes, Producer, eventually
 
@@ -58,7 +58,7 @@ def test_a_member_with_an_unreadable_file_is_repaired_by_its_peers(tmp_path, mon
 
             with spoil(max(tmp_path.glob(file)), monkeypatch):
                 running = asyncio.create_task(
-                    server.serve(Site.load(tmp_path, "n5"), Settings(segment_entries=200))
+                    server.serve(Site.load(tmp_path, "n5"), LogSettings(segment_entries=200))
                 )
                 await eventually(is_whole)
                 await producer.check()

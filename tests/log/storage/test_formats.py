@@ -11,10 +11,10 @@ from hypothesis import strategies as st
 
 from galewatch.errors import Malformed
 from galewatch.log import api, records, segment
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.segment import Segment, Span
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.survey import survey
 from galewatch.log.storage.tail import Tail
 from galewatch.wire.frames import unpack
@@ -26,7 +26,7 @@ fuzz = settings(max_examples=200)
 def entries_of(counts, payload=b"rows"):
     firsts = itertools.accumulate(counts, initial=1)
     return [
-        Entry(index, 1, first, count, 0.0, 0.0, Kind.EVENTS, [Batch(count, "p", index)], [], payload)
+        Entry(index, 1, first, count, 0.0, 0.0, Kind.EVENTS, [FrameBatch(count, "p", index)], [], payload)
         for index, (first, count) in enumerate(zip(firsts, counts, strict=False), 1)
     ]
 
@@ -68,7 +68,7 @@ VALUES = st.recursive(
 @given(st.lists(st.integers(0, 4), min_size=1, max_size=40).filter(any), st.data())
 def test_memory_and_disk_both_find_exactly_the_entries_that_cover_some_positions(counts, data):
     entries = entries_of(counts, bytes(20_000))
-    tail = Tail(Ledger(1).last, Settings())
+    tail = Tail(Ledger(1).last, LogSettings())
     for entry in entries:
         tail.append(entry)
     span = Span(data.draw(st.integers(1, sum(counts))), data.draw(st.integers(1, 30)), 1 << 30)
@@ -130,7 +130,7 @@ def test_a_later_format_is_named_as_such(monkeypatch):
 def stopped():
     stage = Stage.running(1)
     for number in range(70):
-        stage.write(b"rows", [Batch(2, "p", number + 1)])
+        stage.write(b"rows", [FrameBatch(2, "p", number + 1)])
     stage.kill("a")
     stage.start("a")
     return stage
@@ -142,7 +142,7 @@ def test_a_harmed_folder_is_either_in_doubt_or_has_lost_nothing(stopped, data):
     disk, store = stopped.disks["a"].copy(same_identities=True), stopped.members["a"].store
     file = disk.files[data.draw(st.sampled_from(["promises", "snapshot", *disk.ending(".open")]))]
     file.data[:] = data.draw(harmed(bytes(file.data)))
-    found = survey(disk, store.testimony, "test", stopped.settings)
+    found = survey(disk, store.witness_record, "test", stopped.settings)
     assert found.promises.doubt or (found.promises, found.tail.last) == (store.promises, store.tail.last)
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.log.entries import Batch, Kind
+from galewatch.log.entries import FrameBatch, Kind
 from tests.log.stage import Stage
 from tests.log.storage.test_full_disks import fill, make_room
 
@@ -15,7 +15,7 @@ def test_two_members_that_have_missed_more_than_their_reserves_help_to_store_a_s
     fill(stage, *full)
     stage.run(2)
     for _ in range(150):
-        stage.write(bytes(2500), [Batch(1)])
+        stage.write(bytes(2500), [FrameBatch(1)])
         stage.run(0.02)
     stage.kill(gone := leader if lost == "the leader" else follower)
     stage.run(3)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.log.entries import Batch, Kind
+from galewatch.log.entries import FrameBatch, Kind
 from galewatch.log.requests import Declined
 from galewatch.log.storage.reserve import RESERVE
 from tests.log.stage import Stage, machine, records
@@ -71,7 +71,7 @@ def test_five_full_disks_take_a_stop_and_nothing_else(then):
     stage.run(3)
     fill(stage, *stage.members)
     assert full_members(stage) == set(stage.members)
-    for request in stage.submit(b"claim"), stage.submit(b"evidence", [Batch(1)]):
+    for request in stage.submit(b"claim"), stage.submit(b"evidence", [FrameBatch(1)]):
         assert isinstance(stage.answers[request], Declined)
     stop = stage.write(b"stop", kind=Kind.STOP)
     stage.write(b"mark", kind=Kind.MARK)

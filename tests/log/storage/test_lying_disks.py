@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.errors import InvalidInput
-from galewatch.log.messages import Accepted, Append, Canvass, Piece
+from galewatch.log.messages import Append, AppendAccepted, Piece, RequestVote
 from galewatch.log.raft.member import Member
 from tests.log.stage import MemoryDisk, Stage, records
 
@@ -265,7 +265,7 @@ def test_a_whole_machine_rolled_back_holds_candidates_to_what_its_peers_report()
     stage.kill(a, b, c)  # So nobody remembers what C acknowledged.
     stage.disks[c], stage.witnesses[c] = old
     stage.heal()
-    stage.hold = lambda to, message: isinstance(message, Canvass) and message.sender in (a, b)
+    stage.hold = lambda to, message: isinstance(message, RequestVote) and message.sender in (a, b)
     stage.start(a, b, c)
     stage.run(1.5)
     stage.release()
@@ -315,7 +315,7 @@ def test_a_vote_from_a_disk_that_has_since_been_wiped_elects_nobody():
     """
     stage = with_history()
     a, c, x, y, z = stage.cast
-    stage.hold = lambda to, message: isinstance(message, Canvass) and not message.trial and to == y
+    stage.hold = lambda to, message: isinstance(message, RequestVote) and not message.trial and to == y
     stage.partition([a, z], [c, x, y])
     stage.frozen = {a, z}
     stage.cut |= {(c, y), (y, c)}
@@ -331,7 +331,7 @@ def test_a_vote_from_a_disk_that_has_since_been_wiped_elects_nobody():
     stage.write(b"committed meanwhile")
     stage.partition([a, c, z], [x, y])
     stage.frozen = set()
-    stage.held = [(to, message) for to, message in stage.held if isinstance(message, Canvass)]
+    stage.held = [(to, message) for to, message in stage.held if isinstance(message, RequestVote)]
     stage.release()
     assert stage.members[y].store.promises.vote == x
     assert not stage.members[x].leads
@@ -342,7 +342,7 @@ def test_a_vote_from_a_disk_that_has_since_been_wiped_elects_nobody():
 def test_a_snapshot_does_not_cost_a_member_the_whole_segments_that_it_holds():
     stage = Stage.running()
     a, b, *_ = stage.cast
-    stage.hold = lambda to, message: isinstance(message, Accepted)
+    stage.hold = lambda to, message: isinstance(message, AppendAccepted)
     for _ in range(60):
         stage.submit()
     stage.kill(b)
@@ -392,7 +392,7 @@ def test_a_segment_is_copied_even_if_every_piece_comes_too_late():
         late, stage.held = stage.held, []
         for to, piece in late:
             stage.members[to].receive(piece)
-    assert stage.members[name].store.shelf.holding(1)
+    assert stage.members[name].store.sealed_segments.holding(1)
 
 
 def test_another_clusters_data_folder_is_refused():

@@ -13,7 +13,7 @@ from galewatch.gate.history.snapshot import write
 from galewatch.log import messages
 from galewatch.log.ledger.retention import seconds_in
 from galewatch.log.segment import Segment
-from galewatch.log.storage.forecast import DAY_S, Forecast
+from galewatch.log.storage.forecast import DAY_S, DiskForecast
 from galewatch.recovery.backup import back_up
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import salvage
@@ -96,7 +96,7 @@ def test_members_that_restart_and_cannot_elect_miss_nothing(stage):
     say(stage, make_due(stage))
     assert first_indexes(stage) == {None}
     stage.lose_power(*stage.names)
-    stage.hold = lambda _, message: isinstance(message, messages.Canvass)
+    stage.hold = lambda _, message: isinstance(message, messages.RequestVote)
     stage.start(*stage.names)
     stage.run(12)
     assert first_indexes(stage) == {None} and not stage.leader and not troubles(stage)
@@ -138,7 +138,7 @@ def test_a_backup_has_no_hole_and_is_refused_without_a_seal(stage, tmp_path):
 
 def watched(free_at, seconds):
     """The forecast at the end, and when it first alarmed."""
-    forecast, alarmed_at = Forecast(), math.inf
+    forecast, alarmed_at = DiskForecast(), math.inf
     for now in range(0, seconds, 10):
         forecast.note(now, free_at(now))
         alarmed_at = min(alarmed_at, now if forecast.is_alarming else math.inf)

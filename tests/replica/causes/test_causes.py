@@ -7,14 +7,14 @@ import msgspec
 import numpy as np
 import pytest
 
+from galewatch.backtest.rehearsal import NAME, Rehearsal
+from galewatch.backtest.zone import fetch_witnesses
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.state.memory import Retracted
-from galewatch.lab.replay.rehearsal import NAME, Rehearsal
-from galewatch.lab.replay.zone import fetch_witnesses
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
@@ -151,7 +151,9 @@ def over_the_wire(offer):
 
 def offer_of(stances, slots):
     return over_the_wire(
-        exchange.offer(stances.beliefs, stances.prefix, exchange.Wanted("error_rate", slots.tobytes()))
+        exchange.offer(
+            stances.beliefs, stances.prefix, exchange.SummariesWanted("error_rate", slots.tobytes())
+        )
     )
 
 
@@ -248,7 +250,9 @@ def test_a_retraction_voids_only_the_votes_that_read_its_series_and_ends_no_sess
     shop.run(2, failing=["other0", "other1"])
     shop.run_until(shop.time + 0.3)
     assert shop.rolled_back() == ["other1"]
-    assert bytes(shop.stances().beliefs.seen.save().records) == bytes(shop._gate.seen.save().records)
+    assert bytes(shop.stances().beliefs.observations.save().records) == bytes(
+        shop._gate.observations.save().records
+    )
     shop.run(4, failing=["other0"])
     assert shop.rolled_back() == ["other1", "other0"]
 

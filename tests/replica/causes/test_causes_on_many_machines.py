@@ -5,8 +5,8 @@ import random
 import time
 
 from galewatch.cluster.config import PORTS_PER_MACHINE
-from galewatch.lab.bench.ports import free_ports
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
+from galewatch_lab.bench.ports import free_ports
 from tests.cluster import QUICK, Cluster, webhook
 
 MACHINES = 15

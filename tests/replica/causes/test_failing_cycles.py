@@ -6,10 +6,10 @@ s1 is deployed, and s1 and s11 call each other.
 import msgspec
 import pytest
 
+from galewatch.backtest.rehearsal import Rehearsal
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.gate import records
-from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Inventory, parse_patch
 from tests.cluster import small_inventory
 from tests.replica.causes.test_alerts_as_witnesses import BY_ALERTS

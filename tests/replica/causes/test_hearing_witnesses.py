@@ -10,7 +10,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
 from galewatch.replica.reasoner import Conclusion
 from galewatch.replica.repair import exchange
-from galewatch.replica.server.peers import Peers
+from galewatch.replica.server.peers import PeerWorkers
 from tests.replica.causes.test_causes import USERS, Shop, over_the_wire, worker
 from tests.replica.outages import alerts
 
@@ -41,7 +41,7 @@ def shop():
 def peers_of(by_zone):
     """For a worker of zone 0."""
     site = SimpleNamespace(machine=Machine("me", "", 0, 0, False), number=0)
-    peers = Peers(site, None, None)
+    peers = PeerWorkers(site, None, None)
     peers._links = {(Machine(f"p{zone}", "", 0, zone, False), 0): Peer(one) for zone, one in by_zone.items()}
     return peers
 
@@ -82,7 +82,7 @@ def test_it_hears_of_alerts_in_its_zone_mates_groups():
     shop.run(1)
     mate.beliefs.surroundings.summaries.forget(series_of(mate, "db"))
     shop.deploy("user0")
-    mate.beliefs.seen.fold(alerts(series_of(mate, "db"), shop.position, shop.time))
+    mate.beliefs.observations.fold(alerts(series_of(mate, "db"), shop.position, shop.time))
     shop.run(4, failing=["user0"])
     fetch(ours, {0: mate})
     assert implicated(ours) == [["the dependency db"]]

@@ -7,14 +7,14 @@ import numpy as np
 import pytest
 
 from galewatch.evidence import premises
-from galewatch.evidence.deploys.releases import Notice, Verdict
+from galewatch.evidence.deploys.releases import DeployNotice, Verdict
 from galewatch.evidence.premises import Standing
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Patch, Service
 from galewatch.policy.world import Need
 from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.causes.witnesses import Draws
-from galewatch.replica.voting.plans import Plans
+from galewatch.replica.voting.plans import PlanCache
 from tests.replica.outages import POLICY, Scene
 
 
@@ -60,19 +60,19 @@ def test_an_acquittal_stands_until_a_witness_rises(rises):
     scene.deploy(0)
     scene.fail(0)
     assert scene.verdict(0) == "the deploy"
-    acquittal = scene.survey(0).acquittal
+    cleared_survey = scene.survey(0).cleared_survey
     failing = {"a neighbour": [3], "its dependency": [1], "a dependant": [2], "the fleet": range(4, 20)}
     scene.fail(*failing.get(rises, [4]))
     scene.run(1)
     inquiry = scene.surveyor.inquiry(Need("rollback_deploy", "s0"), scene.time)
-    assert inquiry.upholds(acquittal) == (rises == "nothing")
+    assert inquiry.upholds(cleared_survey) == (rises == "nothing")
 
 
 def test_a_kept_plan_ends_on_time_and_follows_the_standing():
-    need, plans, action = Need("rollback_deploy", "s0"), Plans(), POLICY.actions["rollback_deploy"]
+    need, plans, action = Need("rollback_deploy", "s0"), PlanCache(), POLICY.actions["rollback_deploy"]
     notices = (
-        Notice("v1", -math.inf, 0),
-        Notice("v2", 100.0, 7, 100.0, before=Verdict("v1", -math.inf, 100.0)),
+        DeployNotice("v1", -math.inf, 0),
+        DeployNotice("v2", 100.0, 7, 100.0, before=Verdict("v1", -math.inf, 100.0)),
     )
     ends, found = 100.0 + action.reverts_deploy_within_s, []
     for standing, time in [

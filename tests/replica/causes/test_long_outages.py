@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from galewatch.lab.replay.rehearsal import NAME
-from galewatch.lab.replay.zone import fetch_witnesses
+from galewatch.backtest.rehearsal import NAME
+from galewatch.backtest.zone import fetch_witnesses
 from tests.replica.causes.test_causes import USERS, Shop
 from tests.replica.mates import Mates
 

@@ -300,7 +300,7 @@ def test_a_wiped_worker_gets_its_baselines_back_from_a_peer_and_its_news_from_th
     scene = failing(ON_S1)
     scene.run(2)
     wiped, series = Summaries(scene.world, 1), np.arange(scene.world.catalog.size)
-    wiped.seed_from(scene.seen)
+    wiped.seed_from(scene.observations)
     ours = scene.world.series_about("error_rate", "service", "s0")
     assert (wiped.of(ours)["elevated"] & 0b11 == 0b11).all()
     assert wiped.rows["learnt"].max() < scene.summaries.rows["learnt"].max()

@@ -22,19 +22,19 @@ from pathlib import Path
 from typing import TypeVar
 
 from galewatch.actuators.base import (
+    ActionInForce,
+    ActuatorReply,
     Attempt,
     Outcome,
     Permit,
     Recognise,
-    Reply,
-    Standing,
     Withheld,
     any_action,
     unconditionally,
 )
 from galewatch.actuators.fence import given_at
 from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Unreachable
-from galewatch.actuators.kubernetes.change import Change, Declined, Deleted, annotations, labels
+from galewatch.actuators.kubernetes.change import ChangeDeclined, Deleted, ObjectChange, annotations, labels
 from galewatch.actuators.kubernetes.delete_pod import DeletePod
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
 from galewatch.actuators.kubernetes.identity import cluster_uid, mismatch
@@ -43,12 +43,12 @@ from galewatch.actuators.kubernetes.mark import (
     CLUSTER_LABEL,
     MARK_LABEL,
     NOTE_ANNOTATION,
-    Mark,
+    AttemptMark,
     annotated_action,
     cluster_of,
 )
 from galewatch.actuators.kubernetes.restart import Restart
-from galewatch.actuators.kubernetes.rollback import Rollback
+from galewatch.actuators.kubernetes.rollback import WorkloadRollback
 from galewatch.actuators.kubernetes.scale import Scale
 from galewatch.actuators.kubernetes.stranded import stranded_pods
 from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
@@ -58,10 +58,10 @@ T = TypeVar("T")
 NOTE_CHARS_MAX = 1000
 WRITE_TRIES = 8  # Status updates change an object's version too, so a conflict is routine.
 
-CHANGES: dict[str, type[Change]] = {
+CHANGES: dict[str, type[ObjectChange]] = {
     "drain_host": Drain,
     "undrain_host": Undrain,
-    "rollback_deploy": Rollback,
+    "rollback_deploy": WorkloadRollback,
     "throttle_tenant": Throttle,
     "unthrottle_tenant": Unthrottle,
     "restart": Restart,
@@ -70,7 +70,7 @@ CHANGES: dict[str, type[Change]] = {
 }
 """By verb."""
 
-_NOTHING_TO_UNDO = Reply(Outcome.DONE, "the target was deleted, so there is nothing to undo")
+_NOTHING_TO_UNDO = ActuatorReply(Outcome.DONE, "the target was deleted, so there is nothing to undo")
 
 
 class Kubernetes:
@@ -78,17 +78,17 @@ class Kubernetes:
         self._recognise = recognise
         self._connector = Connector(kubeconfig_path)
 
-    async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
+    async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
         return await self._call(partial(_execute, attempt, self._recognise), permit)
 
-    async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
+    async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
         return await self._call(partial(_settle, attempt, None), permit)
 
-    async def abort(self, attempt: Attempt, reason: str) -> Reply:
+    async def abort(self, attempt: Attempt, reason: str) -> ActuatorReply:
         return await self._call(partial(_settle, attempt, reason), unconditionally)
 
     async def tend(
-        self, in_force: Sequence[Standing], permit: Callable[[Standing], Awaitable[None]]
+        self, in_force: Sequence[ActionInForce], permit: Callable[[ActionInForce], Awaitable[None]]
     ) -> dict[str, str]:
         undone = {}
         with contextlib.suppress(Unreachable, ApiError):
@@ -96,7 +96,9 @@ class Kubernetes:
                 served = await cluster_uid(api) if any(standing.cluster for standing in in_force) else ""
                 for standing in (standing for standing in in_force if standing.cluster in ("", served)):
                     api.permit = partial(permit, standing)
-                    with contextlib.suppress(ApiError, Declined, Withheld):  # It is looked at again soon.
+                    with contextlib.suppress(
+                        ApiError, ChangeDeclined, Withheld
+                    ):  # It is looked at again soon.
                         if note := await _tend(standing, api):
                             undone[standing.id] = note
         return undone
@@ -129,7 +131,7 @@ class Kubernetes:
     async def close(self) -> None:
         self._connector.log_out()
 
-    async def _call(self, work: Callable[[Api], Awaitable[Reply]], permit: Permit) -> Reply:
+    async def _call(self, work: Callable[[Api], Awaitable[ActuatorReply]], permit: Permit) -> ActuatorReply:
         api = None
         try:
             async with self._connector.session() as api:
@@ -138,9 +140,11 @@ class Kubernetes:
         except Withheld:
             if not (api and api.may_have_written):
                 raise
-            reply = Reply(Outcome.LOST)
+            reply = ActuatorReply(Outcome.LOST)
         except Unreachable as error:
-            reply = Reply(Outcome.LOST if api and api.may_have_written else Outcome.UNSENT, str(error))
+            reply = ActuatorReply(
+                Outcome.LOST if api and api.may_have_written else Outcome.UNSENT, str(error)
+            )
         return dataclasses.replace(reply, note=reply.note[:NOTE_CHARS_MAX])
 
 
@@ -155,70 +159,74 @@ async def _why_elsewhere(attempt: Attempt, api: Api) -> str | None:
     return None if served == attempt.cluster else mismatch(attempt.cluster, served)
 
 
-async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Reply:
+async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> ActuatorReply:
     if why := await _why_elsewhere(attempt, api):
-        return Reply(Outcome.UNSENT, why)  # So it waits and pages. A failure would let a ladder climb.
+        return ActuatorReply(
+            Outcome.UNSENT, why
+        )  # So it waits and pages. A failure would let a ladder climb.
     try:
         change = _change_for(attempt, api)
         return await _despite_conflicts(partial(_make_edit, change, recognise))
-    except Declined as error:
-        return Reply(Outcome.REFUSED, str(error))
+    except ChangeDeclined as error:
+        return ActuatorReply(Outcome.REFUSED, str(error))
     except Deleted as what:
         return _without(what, attempt)
     except ApiError as error:
         if error.gone and (change.is_undo or attempt.undoes):
             return _NOTHING_TO_UNDO
         if error.permanent and not (api.may_have_written and await _may_have_run(change)):
-            return Reply(Outcome.REFUSED, str(error))
+            return ActuatorReply(Outcome.REFUSED, str(error))
         # A proxy's 502, or any answer to a proxy's second try, may follow a write that was made.
-        return Reply(Outcome.LOST if api.may_have_written else Outcome.DEFERRED, str(error), error.wait_s)
+        return ActuatorReply(
+            Outcome.LOST if api.may_have_written else Outcome.DEFERRED, str(error), error.wait_s
+        )
 
 
-async def _may_have_run(change: Change) -> bool:
+async def _may_have_run(change: ObjectChange) -> bool:
     try:
-        mark = Mark.on(await change.read())
-    except (ApiError, Declined, Deleted):
+        mark = AttemptMark.on(await change.read())
+    except (ApiError, ChangeDeclined, Deleted):
         return True
     return mark is not None and not mark.precedes(change.attempt)
 
 
-def _without(what: Deleted, attempt: Attempt) -> Reply:
-    return Reply(Outcome.DONE if attempt.undoes else Outcome.OVERRULED, f"someone removed {what}")
+def _without(what: Deleted, attempt: Attempt) -> ActuatorReply:
+    return ActuatorReply(Outcome.DONE if attempt.undoes else Outcome.OVERRULED, f"someone removed {what}")
 
 
-async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply:
+async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> ActuatorReply:
     if why := await _why_elsewhere(attempt, api):
-        return Reply(Outcome.CANNOT_SETTLE, why)
+        return ActuatorReply(Outcome.CANNOT_SETTLE, why)
     try:
         change = _change_for(attempt, api)
-    except Declined:
-        return Reply(Outcome.VOID)  # `execute` refuses this attempt whenever it is asked.
+    except ChangeDeclined:
+        return ActuatorReply(Outcome.VOID)  # `execute` refuses this attempt whenever it is asked.
     try:
         return await _despite_conflicts(partial(_follow_up, change, abort_reason))
-    except Declined as error:
-        return Reply(Outcome.CANNOT_SETTLE, str(error))
+    except ChangeDeclined as error:
+        return ActuatorReply(Outcome.CANNOT_SETTLE, str(error))
     except Deleted as what:
         return _without(what, attempt)
     except ApiError as error:
         if error.gone:
             return _NOTHING_TO_UNDO if change.is_undo or attempt.undoes else change.once_deleted
-        return Reply(Outcome.LOST, str(error), error.wait_s)
+        return ActuatorReply(Outcome.LOST, str(error), error.wait_s)
 
 
-async def _tend(standing: Standing, api: Api) -> str | None:
+async def _tend(standing: ActionInForce, api: Api) -> str | None:
     attempt = Attempt(standing.id, 0, 0, standing.kind, standing.target, {}, verb=standing.verb)
     change = _change_for(attempt, api)
     target = await change.read()
-    mark = Mark.on(target)
+    mark = AttemptMark.on(target)
     if not standing.went_here and not (mark and mark.is_of(attempt.id)):
         return None  # Nothing shows that it was done to this object, so nothing shows that it was undone.
     # Another mark proves nothing: the log may have lost that action. If it has not, the gate drops this news.
     return await change.tend(target, standing)
 
 
-def _change_for(attempt: Attempt, api: Api) -> Change:
+def _change_for(attempt: Attempt, api: Api) -> ObjectChange:
     if (verb := attempt.verb or attempt.kind) not in CHANGES:
-        raise Declined(f"the Kubernetes actuator does only {', '.join(CHANGES)}")
+        raise ChangeDeclined(f"the Kubernetes actuator does only {', '.join(CHANGES)}")
     return CHANGES[verb](api, attempt)
 
 
@@ -233,9 +241,9 @@ async def _despite_conflicts(step: Callable[[], Awaitable[T]]) -> T:
     return await step()
 
 
-async def _make_edit(change: Change, recognise: Recognise) -> Reply:
+async def _make_edit(change: ObjectChange, recognise: Recognise) -> ActuatorReply:
     attempt, target = change.attempt, await change.read()
-    mark = Mark.on(target)
+    mark = AttemptMark.on(target)
     if mark and not mark.is_of(attempt.id) and (other := _action_behind(mark, target)):
         await recognise(other, mark.fence)
     if mark is None or mark.precedes(attempt):
@@ -246,41 +254,43 @@ async def _make_edit(change: Change, recognise: Recognise) -> Reply:
     if mark.state is not Outcome.VOID and mark.records(attempt):
         # Our write landed, and the conflict came from the library's resend.
         return await _tidied(change, _recorded(mark, target))
-    is_own_void = mark == Mark.of(attempt, Outcome.VOID)
+    is_own_void = mark == AttemptMark.of(attempt, Outcome.VOID)
     note = f"it is fenced off by the label {MARK_LABEL}={mark}"
-    return Reply(Outcome.REFUSED, note, is_fenced=True, conflict="other" if is_own_void else "fence")
+    return ActuatorReply(Outcome.REFUSED, note, is_fenced=True, conflict="other" if is_own_void else "fence")
 
 
-async def _tidied(change: Change, reply: Reply) -> Reply:
+async def _tidied(change: ObjectChange, reply: ActuatorReply) -> ActuatorReply:
     """A running attempt tidies as it goes on. Any other is not called done while a further try may help."""
     try:
         await _despite_conflicts(change.tidy)
-    except (Declined, Deleted, Withheld):
+    except (ChangeDeclined, Deleted, Withheld):
         pass
     except (ApiError, Unreachable) as error:
         if reply.outcome is Outcome.DONE and not (isinstance(error, ApiError) and error.permanent):
-            return Reply(Outcome.LOST, str(error))
+            return ActuatorReply(Outcome.LOST, str(error))
     return reply
 
 
-def _action_behind(mark: Mark, target: Object) -> str | None:
+def _action_behind(mark: AttemptMark, target: Object) -> str | None:
     """None if the annotation is gone, or is an older one that `kubectl rollout undo` has put back."""
     action = annotated_action(target)
     return action if mark.is_of(action) else None
 
 
-async def _follow_up(change: Change, abort_reason: str | None) -> Reply:
+async def _follow_up(change: ObjectChange, abort_reason: str | None) -> ActuatorReply:
     attempt = change.attempt
     target = await change.read()
-    mark = Mark.on(target)
+    mark = AttemptMark.on(target)
     if mark is None or mark.precedes(attempt):
-        return await _record(change, target, Reply(Outcome.VOID))
+        return await _record(change, target, ActuatorReply(Outcome.VOID))
     if not mark.is_of(attempt.id):
         if given_at(mark.fence) < given_at(attempt.fence):
-            return Reply(Outcome.VOID, conflict="fence")  # The mark is of an action that the log lost.
-        raise Declined(f"a later action has replaced its mark with {mark}")
+            return ActuatorReply(
+                Outcome.VOID, conflict="fence"
+            )  # The mark is of an action that the log lost.
+        raise ChangeDeclined(f"a later action has replaced its mark with {mark}")
     if mark.attempt != attempt.attempt:
-        return Reply(Outcome.VOID)  # Nothing else allows a later attempt at the same action.
+        return ActuatorReply(Outcome.VOID)  # Nothing else allows a later attempt at the same action.
     if mark.state is Outcome.DONE:
         return await _tidied(change, _recorded(mark, target))
     if mark.state is not Outcome.RUNNING:
@@ -294,10 +304,10 @@ async def _follow_up(change: Change, abort_reason: str | None) -> Reply:
     return await _record(change, target, reply)
 
 
-async def _record(change: Change, target: Object, reply: Reply) -> Reply:
+async def _record(change: ObjectChange, target: Object, reply: ActuatorReply) -> ActuatorReply:
     """Store the object with its new mark."""
     attempt = change.attempt
-    labels(target)[MARK_LABEL] = str(Mark.of(attempt, reply.outcome))
+    labels(target)[MARK_LABEL] = str(AttemptMark.of(attempt, reply.outcome))
     labels(target)[CLUSTER_LABEL] = cluster_of(attempt.id)
     annotations(target)[ACTION_ANNOTATION] = f"{attempt.verb or attempt.kind} {attempt.id}: {reply.outcome}"
     if reply.outcome is not Outcome.VOID:  # The next attempt at an undo may need its action's note.
@@ -308,7 +318,7 @@ async def _record(change: Change, target: Object, reply: Reply) -> Reply:
     return reply
 
 
-def _recorded(mark: Mark, target: Object) -> Reply:
-    return Reply(
+def _recorded(mark: AttemptMark, target: Object) -> ActuatorReply:
+    return ActuatorReply(
         mark.state, "" if mark.state is Outcome.VOID else annotations(target).get(NOTE_ANNOTATION, "")
     )

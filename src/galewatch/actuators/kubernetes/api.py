@@ -110,7 +110,7 @@ class _PageMetadata(msgspec.Struct, rename="camel"):
     continue_: str = msgspec.field(default="", name="continue")
 
 
-class Page(msgspec.Struct, Generic[T]):
+class ListPage(msgspec.Struct, Generic[T]):
     metadata: _PageMetadata
     items: list[T]
 
@@ -159,12 +159,12 @@ class Api:
         return await self._call("GET", path, {})
 
     async def items(self, path: str, **selectors: str) -> list[Object]:
-        pages = self.pages(path, Page[Object], PAGE_SIZE, **selectors)
+        pages = self.pages(path, ListPage[Object], PAGE_SIZE, **selectors)
         return [item async for page in pages for item in page.items]
 
     async def pages(
-        self, path: str, shape: type[Page[T]], size: int, **selectors: str
-    ) -> AsyncIterator[Page[T]]:
+        self, path: str, shape: type[ListPage[T]], size: int, **selectors: str
+    ) -> AsyncIterator[ListPage[T]]:
         """One consistent list, which is at least as new as this call."""
         query = {**selectors, "limit": str(size)}
         while True:
@@ -173,7 +173,7 @@ class Api:
                 return
             query["continue"] = page.metadata.continue_
 
-    async def page(self, path: str, shape: type[Page[T]], **query: str) -> Page[T]:
+    async def page(self, path: str, shape: type[ListPage[T]], **query: str) -> ListPage[T]:
         while True:
             try:
                 async with self._answer("GET", path, query) as response:

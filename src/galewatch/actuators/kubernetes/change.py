@@ -9,7 +9,7 @@ from typing import ClassVar
 import xxhash
 
 from galewatch.actuators import wall_time
-from galewatch.actuators.base import Attempt, Outcome, Reply, Standing
+from galewatch.actuators.base import ActionInForce, ActuatorReply, Attempt, Outcome
 from galewatch.actuators.kubernetes.api import Api, Object
 
 LIVE_PODS = "status.phase!=Succeeded,status.phase!=Failed"
@@ -23,7 +23,7 @@ _ACTIONS_LABEL = re.compile(
 _NAME = re.compile(r"[a-z0-9]([-.a-z0-9]{0,251}[a-z0-9])?")
 
 
-class Declined(Exception):
+class ChangeDeclined(Exception):
     """The action must not be done to the object as it stands. The message says why."""
 
 
@@ -31,11 +31,11 @@ class Deleted(Exception):
     """An object that the attempt may have edited has gone. The message names it."""
 
 
-class Change(abc.ABC):
+class ObjectChange(abc.ABC):
     """One edit to one object, and perhaps work that follows from it."""
 
     is_undo: ClassVar[bool] = False
-    once_deleted: ClassVar[Reply] = Reply(Outcome.OVERRULED, "the target was deleted")
+    once_deleted: ClassVar[ActuatorReply] = ActuatorReply(Outcome.OVERRULED, "the target was deleted")
     """How an attempt ends if its object goes, with whatever was done to it."""
 
     def __init__(self, api: Api, attempt: Attempt) -> None:
@@ -76,30 +76,30 @@ class Change(abc.ABC):
         return False
 
     @abc.abstractmethod
-    async def edit(self, target: Object) -> Reply:
+    async def edit(self, target: Object) -> ActuatorReply:
         """Edit the object in memory, and say how the attempt stands once that is stored. Writes nothing."""
 
     async def tidy(self) -> None:
         """Make a write that should follow the edit at once. It must be safe to repeat."""
         return
 
-    async def advance(self, target: Object) -> Reply:
+    async def advance(self, target: Object) -> ActuatorReply:
         """Carry on after an edit that left the attempt running. Any machine may call this, at any time."""
-        return Reply(Outcome.DONE)
+        return ActuatorReply(Outcome.DONE)
 
     def stands(self, target: Object) -> bool:
         """Whether the edit of a running attempt is still in place, so that it may evict."""
         return True
 
-    async def cut_short(self, target: Object, reason: str) -> Reply:
+    async def cut_short(self, target: Object, reason: str) -> ActuatorReply:
         """How a running attempt ends if it is never advanced again."""
-        return Reply(Outcome.FAILED, f"aborted: {reason}")
+        return ActuatorReply(Outcome.FAILED, f"aborted: {reason}")
 
     async def finish(self, target: Object) -> None:
         """Clear up after a running attempt, just before its end is stored with `target`."""
         return
 
-    async def tend(self, target: Object, standing: Standing) -> str | None:
+    async def tend(self, target: Object, standing: ActionInForce) -> str | None:
         """Look after an action that has ended and is in force. If someone has undone it, say how."""
         return None
 
@@ -116,7 +116,7 @@ def _place(collection: str, found: Object) -> str:
 def checked(name: str) -> str:
     """A name goes into a path, where an empty or odd one could mean another object, or all of them."""
     if not _NAME.fullmatch(name):
-        raise Declined(f"{name[:300]!r} is not a Kubernetes name")
+        raise ChangeDeclined(f"{name[:300]!r} is not a Kubernetes name")
     return name
 
 

@@ -10,11 +10,11 @@ broken one may need a rollback, or its own `delete_pod`.
 from datetime import datetime
 
 from galewatch.actuators import wall_time
-from galewatch.actuators.base import BLOCKED, Outcome, Reply
-from galewatch.actuators.kubernetes.api import ApiError, Object, Page
+from galewatch.actuators.base import BLOCKED, ActuatorReply, Outcome
+from galewatch.actuators.kubernetes.api import ApiError, ListPage, Object
 from galewatch.actuators.kubernetes.change import (
     LIVE_PODS,
-    Declined,
+    ChangeDeclined,
     checked,
     controller,
     is_overdue,
@@ -22,8 +22,8 @@ from galewatch.actuators.kubernetes.change import (
     is_terminating,
     labels,
 )
-from galewatch.actuators.kubernetes.eviction import Guard, mark_against
-from galewatch.actuators.kubernetes.owners import EVICTING_LABEL, TURN_LABEL, Peers
+from galewatch.actuators.kubernetes.eviction import EvictionGuard, mark_against
+from galewatch.actuators.kubernetes.owners import EVICTING_LABEL, TURN_LABEL, PeerPods
 from galewatch.actuators.kubernetes.workloads import (
     BEGAN_ON_LABEL,
     WorkloadChange,
@@ -46,50 +46,60 @@ class DeletePod(WorkloadChange):
         self._pod_name = checked(str(self.attempt.params.get("instance", "")).rpartition("/")[2])
         return super().locate(target)
 
-    async def edit(self, target: Object) -> Reply:
+    async def edit(self, target: Object) -> ActuatorReply:
         name, pod = self._pod_name, await self._pod()
         stranger = f"{name} is not a pod of the {target['kind']} {self.name}"
         # The agent has its name from the inventory, so there was such a pod. A person may have mistyped.
         is_known = not self.attempt.by_person and name.startswith(f"{self.name}-"[:GENERATED_PREFIX_MAX])
         if pod is None and not is_known:
-            raise Declined(stranger)
+            raise ChangeDeclined(stranger)
         if pod is None or (target["kind"] == "StatefulSet" and self._is_successor(pod)):
-            return Reply(Outcome.DONE, f"{name} had gone already")
+            return ActuatorReply(Outcome.DONE, f"{name} had gone already")
         await self.finish(target)  # An earlier one may never have been finished.
-        peers = Peers(self.api, pod, target)
+        peers = PeerPods(self.api, pod, target)
         family = await peers.family()
         if family is None or family.workload != target["metadata"]["uid"]:
-            raise Declined(stranger)
+            raise ChangeDeclined(stranger)
         if (node := pod["spec"].get("nodeName")) != (host := str(self.attempt.params.get("host", ""))):
-            raise Declined(f"{name} is on {node or 'no node'}, and not on {host!r}")
+            raise ChangeDeclined(f"{name} is on {node or 'no node'}, and not on {host!r}")
         if not self.attempt.by_person and (why := await peers.protection(family)):
-            raise Declined(f"{name} {why}")
+            raise ChangeDeclined(f"{name} {why}")
         if why := mark_against(pod, self):
-            raise Declined(f"{name} {why}")
+            raise ChangeDeclined(f"{name} {why}")
         is_last = is_serving(pod) and not await peers.peer_in(family)
         if is_last and await self._broken_beside(pod, target) >= target["spec"]["replicas"] - 1:
-            raise Declined(f"{name} is its workload's last ready pod")
+            raise ChangeDeclined(f"{name} is its workload's last ready pod")
         labels(target)[EVICTING_LABEL] = pod["metadata"]["uid"]
         note_template(target)
-        return Reply(Outcome.RUNNING)
+        return ActuatorReply(Outcome.RUNNING)
 
-    async def advance(self, target: Object) -> Reply:
+    async def advance(self, target: Object) -> ActuatorReply:
         if (pod := await self._doomed(target)) is None:
-            return Reply(Outcome.DONE)
+            return ActuatorReply(Outcome.DONE)
         if is_overdue(pod):
-            return Reply(Outcome.RUNNING, f"{BLOCKED}{self._pod_name} has not ended in its grace period")
+            return ActuatorReply(
+                Outcome.RUNNING, f"{BLOCKED}{self._pod_name} has not ended in its grace period"
+            )
         if TURN_LABEL not in labels(target):
             await self._take_turn(target)
-        guard = Guard(self, target)
+        guard = EvictionGuard(self, target)
         obstacle = await guard.evict(pod)
         if obstacle and was_deployed_since(target):
-            return Reply(Outcome.FAILED, f"someone deployed another version while it waited: {obstacle}")
+            return ActuatorReply(
+                Outcome.FAILED, f"someone deployed another version while it waited: {obstacle}"
+            )
         if await self._waits_in_vain(guard, pod, target):
-            return Reply(Outcome.FAILED, obstacle)
-        return Reply(Outcome.RUNNING, f"{BLOCKED}{obstacle}" if obstacle else f"{self._pod_name} is ending")
+            return ActuatorReply(Outcome.FAILED, obstacle)
+        return ActuatorReply(
+            Outcome.RUNNING, f"{BLOCKED}{obstacle}" if obstacle else f"{self._pod_name} is ending"
+        )
 
-    async def cut_short(self, target: Object, reason: str) -> Reply:
-        return await super().cut_short(target, reason) if await self._doomed(target) else Reply(Outcome.DONE)
+    async def cut_short(self, target: Object, reason: str) -> ActuatorReply:
+        return (
+            await super().cut_short(target, reason)
+            if await self._doomed(target)
+            else ActuatorReply(Outcome.DONE)
+        )
 
     async def finish(self, target: Object) -> None:
         for label in EVICTING_LABEL, TURN_LABEL, WAITING_LABEL, BEGAN_ON_LABEL:
@@ -97,14 +107,14 @@ class DeletePod(WorkloadChange):
 
     async def _broken_beside(self, pod: Object, target: Object) -> int:
         """How many of the workload's other pods are."""
-        if (family := await Peers(self.api, pod, target).family()) is None:
+        if (family := await PeerPods(self.api, pod, target).family()) is None:
             return 0
         path = f"api/v1/namespaces/{self._namespace}/pods"
         pods = await self.api.items(path, labelSelector=family.selector, fieldSelector=LIVE_PODS)
         others = (one for one in pods if one["metadata"]["uid"] != pod["metadata"]["uid"])
         return sum(controller(one).get("uid") in family.owners and _is_broken(one) for one in others)
 
-    async def _waits_in_vain(self, guard: Guard, pod: Object, target: Object) -> bool:
+    async def _waits_in_vain(self, guard: EvictionGuard, pod: Object, target: Object) -> bool:
         if not guard.lacks_peer:
             return bool(guard.refused_under and await self._broken_beside(pod, target))
         others = max(1, target["spec"]["replicas"] - 1)  # A pool's member has none, and still has peers.
@@ -119,7 +129,7 @@ class DeletePod(WorkloadChange):
     async def _take_turn(self, target: Object) -> None:
         """Without the right to list nodes it gets none, and relies on no pod that another action takes."""
         try:
-            nodes = await self.api.page("api/v1/nodes", Page[Object], limit="1")
+            nodes = await self.api.page("api/v1/nodes", ListPage[Object], limit="1")
         except ApiError as error:
             if error.status != 403:
                 raise
@@ -132,19 +142,19 @@ class DeletePod(WorkloadChange):
     def _is_successor(self, pod: Object) -> bool:
         earliest, latest = self.api.made_between(pod)
         if earliest <= self.attempt.decided_at < latest:
-            raise Declined(
+            raise ChangeDeclined(
                 f"{self._pod_name} was made at about the time of the decision, so it may be a later pod of"
                 " that name"
             )
         if self.attempt.ailed_ts < latest <= self.attempt.decided_at:
-            raise Declined(
+            raise ChangeDeclined(
                 f"{self._pod_name} is no older than its last bad sample, which may be an earlier pod's"
             )
         return earliest > self.attempt.decided_at
 
     async def _doomed(self, target: Object) -> Object | None:
         if EVICTING_LABEL not in labels(target):
-            raise Declined(f"someone removed the label {EVICTING_LABEL}, which said which pod to evict")
+            raise ChangeDeclined(f"someone removed the label {EVICTING_LABEL}, which said which pod to evict")
         pod = await self._pod()
         return pod if pod and pod["metadata"]["uid"] == labels(target)[EVICTING_LABEL] else None
 

@@ -6,13 +6,13 @@ machines use the same one. A pod that tolerates the taint and comes back has a n
 
 from datetime import timedelta
 
-from galewatch.actuators.base import BLOCKED, Outcome, Reply, Standing
+from galewatch.actuators.base import BLOCKED, ActionInForce, ActuatorReply, Outcome
 from galewatch.actuators.kubernetes import taint
 from galewatch.actuators.kubernetes.api import Object
 from galewatch.actuators.kubernetes.change import (
     LIVE_PODS,
-    Change,
-    Declined,
+    ChangeDeclined,
+    ObjectChange,
     annotations,
     checked,
     controller,
@@ -20,7 +20,7 @@ from galewatch.actuators.kubernetes.change import (
     is_terminating,
     some_of,
 )
-from galewatch.actuators.kubernetes.eviction import Guard, name_of
+from galewatch.actuators.kubernetes.eviction import EvictionGuard, name_of
 from galewatch.actuators.kubernetes.owners import TURN_ANNOTATION
 from galewatch.actuators.kubernetes.ownership import hand_back_taints
 
@@ -31,23 +31,23 @@ DELETION_PATIENCE = timedelta(seconds=60)
 REOPENED = "someone reopened the node"
 
 
-class _NodeChange(Change):
+class _NodeChange(ObjectChange):
     def locate(self, target: str) -> tuple[str, str]:
         return "api/v1/nodes", checked(target)
 
 
 class Drain(_NodeChange):
     # An autoscaler deletes a node as soon as it is empty. That must neither page nor refund the budget.
-    once_deleted = Reply(Outcome.DONE, "the node was deleted")
+    once_deleted = ActuatorReply(Outcome.DONE, "the node was deleted")
 
-    async def edit(self, target: Object) -> Reply:
+    async def edit(self, target: Object) -> ActuatorReply:
         if objection := self._objection(await self._pods()):
-            raise Declined(objection)
+            raise ChangeDeclined(objection)
         _clear_progress(target)
         taint.close(target, self.attempt.id)
-        return Reply(Outcome.RUNNING)
+        return ActuatorReply(Outcome.RUNNING)
 
-    async def advance(self, target: Object) -> Reply:
+    async def advance(self, target: Object) -> ActuatorReply:
         if overruled := _overruled(target):
             return overruled
         pods = await self._pods()
@@ -55,10 +55,10 @@ class Drain(_NodeChange):
         remaining = [pod for pod in pods if listed is None or pod["metadata"]["uid"] in listed.split()]
         # Pods can arrive, or lose their owners, after the check in `edit`.
         if objection := self._objection(remaining or pods):
-            return Reply(Outcome.FAILED, objection)
+            return ActuatorReply(Outcome.FAILED, objection)
         if not remaining:
             late = some_of([name_of(pod) for pod in pods])
-            return Reply(Outcome.DONE, late and f"these pods came after the taint, and stay: {late}")
+            return ActuatorReply(Outcome.DONE, late and f"these pods came after the taint, and stay: {late}")
         if listed is None or TURN_ANNOTATION not in annotations(target):
             annotations(target)[PODS_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in remaining)
             annotations(target)[TURN_ANNOTATION] = target["metadata"]["resourceVersion"]
@@ -68,13 +68,15 @@ class Drain(_NodeChange):
     def stands(self, target: Object) -> bool:
         return not _overruled(target)
 
-    async def cut_short(self, target: Object, reason: str) -> Reply:
-        return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays closed: {reason}")
+    async def cut_short(self, target: Object, reason: str) -> ActuatorReply:
+        return _overruled(target) or ActuatorReply(
+            Outcome.FAILED, f"aborted, and the node stays closed: {reason}"
+        )
 
     async def finish(self, target: Object) -> None:
         _clear_progress(target)
 
-    async def tend(self, target: Object, standing: Standing) -> str | None:
+    async def tend(self, target: Object, standing: ActionInForce) -> str | None:
         return None if taint.is_closed(target) else REOPENED
 
     async def _pods(self) -> list[Object]:
@@ -93,23 +95,23 @@ class Drain(_NodeChange):
                 objections.append(f'these pods {harm}, and the param {param} is not "yes": {some_of(names)}')
         return "; ".join(objections)
 
-    async def _evict_all(self, pods: list[Object], target: Object, is_first: bool) -> Reply:
-        guard = Guard(self, target, force=self.allows("force"), is_first=is_first)
+    async def _evict_all(self, pods: list[Object], target: Object, is_first: bool) -> ActuatorReply:
+        guard = EvictionGuard(self, target, force=self.allows("force"), is_first=is_first)
         obstacles = [obstacle for pod in pods if (obstacle := await guard.evict(pod))]
         if (node := guard.refused_under) and taint.announce(node):
             await self.api.write(self.collection, node)
         note = f"waiting for {some_of([name_of(pod) for pod in pods])}"
-        return Reply(Outcome.RUNNING, f"{BLOCKED}{note}; {obstacles[0]}" if obstacles else note)
+        return ActuatorReply(Outcome.RUNNING, f"{BLOCKED}{note}; {obstacles[0]}" if obstacles else note)
 
 
 class Undrain(_NodeChange):
     is_undo = True
 
-    async def edit(self, target: Object) -> Reply:
+    async def edit(self, target: Object) -> ActuatorReply:
         taint.reopen(target)
         _clear_progress(target)
         note = "the cordon is someone else's, so it stays" if taint.is_cordoned(target) else ""
-        return Reply(Outcome.DONE, note)
+        return ActuatorReply(Outcome.DONE, note)
 
     async def tidy(self) -> None:
         node = await self.read()
@@ -123,11 +125,11 @@ def _clear_progress(node: Object) -> None:
     taint.end_announcement(node)
 
 
-def _overruled(node: Object) -> Reply | None:
+def _overruled(node: Object) -> ActuatorReply | None:
     if not taint.is_closed(node):
-        return Reply(Outcome.OVERRULED, REOPENED)
+        return ActuatorReply(Outcome.OVERRULED, REOPENED)
     if taint.cordon_was_replaced(node):
-        return Reply(Outcome.OVERRULED, "someone replaced the cordon with their own")
+        return ActuatorReply(Outcome.OVERRULED, "someone replaced the cordon with their own")
     return None
 
 

@@ -17,15 +17,15 @@ import time
 
 from galewatch.actuators.kubernetes.api import ApiError, Object, TooLate
 from galewatch.actuators.kubernetes.change import (
-    Change,
+    ObjectChange,
     annotations,
     controller,
     is_serving,
     is_terminating,
     labels,
 )
-from galewatch.actuators.kubernetes.mark import Mark
-from galewatch.actuators.kubernetes.owners import Peers
+from galewatch.actuators.kubernetes.mark import AttemptMark
+from galewatch.actuators.kubernetes.owners import PeerPods
 
 # Reads that took longer than this license no eviction: the process may have been paused.
 CHECK_LIFETIME_S = 3.0
@@ -38,12 +38,12 @@ _MARKS = {
 """The annotations by which autoscalers leave a pod alone, each with the one value that allows an eviction."""
 
 
-class Guard:
+class EvictionGuard:
     """For one round of a running action. `target` is the object that bears its mark."""
 
     def __init__(
         self,
-        change: Change,
+        change: ObjectChange,
         target: Object,
         *,
         force: bool = False,
@@ -63,7 +63,7 @@ class Guard:
         """Returns what keeps the pod, if anything does. One that has changed waits for the next round."""
         if self._is_over or is_terminating(pod):
             return ""
-        peers, name = Peers(self._api, pod, self._target), name_of(pod)
+        peers, name = PeerPods(self._api, pod, self._target), name_of(pod)
         family = await peers.family()
         if not self._force and (not controller(pod) or (family and family.is_orphaned)):
             return f"{name} has no controller to recreate it"
@@ -81,7 +81,7 @@ class Guard:
         target, latest, peer = await asyncio.gather(
             self._change.read(), peers.reread(pod), peers.reread(peer)
         )
-        if Mark.on(target) != Mark.on(self._target) or not self._change.stands(target):
+        if AttemptMark.on(target) != AttemptMark.on(self._target) or not self._change.stands(target):
             self._is_over = True  # The next round finds out how the action has ended.
             return ""
         if latest is None or _as_judged(latest) != _as_judged(pod):
@@ -107,7 +107,7 @@ class Guard:
         return ""
 
 
-def mark_against(pod: Object, change: Change) -> str:
+def mark_against(pod: Object, change: ObjectChange) -> str:
     """Says why the pod's annotations keep this action from evicting it. Empty if they do not."""
     if change.attempt.by_person or change.allows(OVERRIDE_PARAM) or not (marks := _marks_on(pod)):
         return ""

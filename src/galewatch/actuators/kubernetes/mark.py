@@ -9,7 +9,7 @@ from typing import NamedTuple
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.fence import given_at
 from galewatch.actuators.kubernetes.api import Api, Object
-from galewatch.actuators.kubernetes.change import Declined, annotations, hashed, labels
+from galewatch.actuators.kubernetes.change import ChangeDeclined, annotations, hashed, labels
 
 MARK_LABEL = "galewatch.io/attempt"
 CLUSTER_LABEL = "galewatch.io/written-by"
@@ -20,23 +20,23 @@ NOTE_ANNOTATION = "galewatch.io/note"
 _MARK = re.compile(r"v1\.(\d+)\.(\d+)\.([0-9a-f]{8})\.(running|done|failed|overruled|void)")
 
 
-class Mark(NamedTuple):
+class AttemptMark(NamedTuple):
     fence: int
     attempt: int
     action: str  # A hash of the action's id, since a label holds only 63 plain characters.
     state: Outcome
 
     @classmethod
-    def of(cls, attempt: Attempt, state: Outcome) -> "Mark":
+    def of(cls, attempt: Attempt, state: Outcome) -> "AttemptMark":
         return cls(attempt.fence, attempt.attempt, hashed(attempt.id), state)
 
     @classmethod
-    def on(cls, target: Object, label: str = MARK_LABEL) -> "Mark | None":
+    def on(cls, target: Object, label: str = MARK_LABEL) -> "AttemptMark | None":
         text = labels(target).get(label)
         if text is None:
             return None
         if not (match := _MARK.fullmatch(text)):
-            raise Declined(f"its label {label}={text} is not one that this version can read")
+            raise ChangeDeclined(f"its label {label}={text} is not one that this version can read")
         return cls(int(match[1]), int(match[2]), match[3], Outcome(match[4]))
 
     def is_of(self, action: str) -> bool:
@@ -64,7 +64,7 @@ def cluster_of(action: str) -> str:
 
 
 def is_younger_than_its_mark(target: Object, api: Api) -> bool:
-    mark = Mark.on(target)
+    mark = AttemptMark.on(target)
     return mark is not None and api.made_between(target)[0] > given_at(mark.fence) + 1
 
 
@@ -79,5 +79,5 @@ def is_from_another_cluster(target: Object, attempt: Attempt, api: Api) -> bool:
 
 
 def is_running_on(target: Object) -> bool:
-    """Whether an action is under way on it. Unlike `Mark.on`, it takes any label."""
+    """Whether an action is under way on it. Unlike `AttemptMark.on`, it takes any label."""
     return labels(target).get(MARK_LABEL, "").endswith(f".{Outcome.RUNNING}")

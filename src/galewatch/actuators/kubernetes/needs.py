@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object
-from galewatch.actuators.kubernetes.change import Declined, checked, some_of
+from galewatch.actuators.kubernetes.change import ChangeDeclined, checked, some_of
 from galewatch.actuators.kubernetes.workloads import WORKLOADS
 
 _COLLECTIONS = {
@@ -53,7 +53,7 @@ async def check_can_start(api: Api, target: Object, template: Object, version: s
     needed, present = references(target, template), target["spec"]["template"]
     gone, unreadable = await _look_up(api, target["metadata"]["namespace"], needed | _pull_secrets(template))
     if missing := _in_words(gone & needed):
-        raise Declined(f"{version} cannot start without {missing}, which must be restored")
+        raise ChangeDeclined(f"{version} cannot start without {missing}, which must be restored")
     in_use = references(target, present) | _pull_secrets(present)
     in_use |= {Reference(reference.kind, reference.name) for reference in in_use}
     if not (doubtful := (gone | unreadable) - in_use) or not _stops_a_pod_first(target):
@@ -62,9 +62,9 @@ async def check_can_start(api: Api, target: Object, template: Object, version: s
         return
     risk = f"it would stop a serving pod first, and {version}"
     if lost := _in_words(doubtful & gone):
-        raise Declined(f"{risk} may be unable to pull its image without {lost}, which must be restored")
+        raise ChangeDeclined(f"{risk} may be unable to pull its image without {lost}, which must be restored")
     files = {"read-secrets.yaml" if reference.kind == "Secret" else "rbac.yaml" for reference in doubtful}
-    raise Declined(
+    raise ChangeDeclined(
         f"{risk} needs {_in_words(doubtful)}, which may have been deleted. Check that, and roll back"
         f" yourself. The agent could check it with the rights in {' and '.join(sorted(files))}, and need"
         " not for a Deployment with maxUnavailable: 0"

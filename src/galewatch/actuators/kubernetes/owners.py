@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
-from galewatch.actuators.kubernetes.api import Api, ApiError, Object, Page
+from galewatch.actuators.kubernetes.api import Api, ApiError, ListPage, Object
 from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, labels
 from galewatch.actuators.kubernetes.mark import is_running_on
 from galewatch.actuators.kubernetes.pools import pool_of
@@ -69,7 +69,7 @@ class Family(NamedTuple):
     """The UID of each pod that a `delete_pod` is to evict, with that action's turn."""
 
 
-class Peers:
+class PeerPods:
     """Finds what protects a pod, and which pods go on serving without it. It lasts for one eviction."""
 
     def __init__(self, api: Api, pod: Object, target: Object) -> None:
@@ -139,7 +139,7 @@ class Peers:
         going.add(self._pod["metadata"]["uid"])
         async for page in self._api.pages(
             f"api/v1/namespaces/{family.namespace}/pods",
-            Page[Object],
+            ListPage[Object],
             PEERS_PAGE_SIZE,
             labelSelector=family.selector,
             fieldSelector="spec.nodeName!=,status.phase=Running",

@@ -1,10 +1,10 @@
 """Replace all of a workload's pods in turn, with others of the same version."""
 
 from galewatch.actuators import wall_time
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import ActuatorReply, Outcome
 from galewatch.actuators.kubernetes.api import Object
 from galewatch.actuators.kubernetes.change import (
-    Declined,
+    ChangeDeclined,
     annotations,
     labels,
 )
@@ -24,37 +24,39 @@ RESTARTING_LABEL = "galewatch.io/restarting"
 class Restart(WorkloadChange):
     """As `kubectl rollout restart`. A version's name leaves that annotation out, so this is no deploy."""
 
-    async def edit(self, target: Object) -> Reply:
+    async def edit(self, target: Object) -> ActuatorReply:
         if standstill := self._workload(target).standstill or _partition(target):
-            raise Declined(standstill)
+            raise ChangeDeclined(standstill)
         await check_can_start(self.api, target, target["spec"]["template"], "a new pod")
         annotations(target["spec"]["template"])[RESTART_ANNOTATION] = wall_time.now().isoformat()
         labels(target)[RESTARTING_LABEL] = _restart_in(target)
         note_template(target)
-        return Reply(Outcome.RUNNING)
+        return ActuatorReply(Outcome.RUNNING)
 
-    async def advance(self, target: Object) -> Reply:
+    async def advance(self, target: Object) -> ActuatorReply:
         workload = self._workload(target)
         if labels(target).get(RESTARTING_LABEL) != _restart_in(target):
-            return Reply(Outcome.OVERRULED, "someone undid the restart, or began another")
+            return ActuatorReply(Outcome.OVERRULED, "someone undid the restart, or began another")
         if partition := _partition(target):  # Kubernetes calls a rollout complete once it has come that far.
-            return Reply(Outcome.OVERRULED, partition)
+            return ActuatorReply(Outcome.OVERRULED, partition)
         leftovers = await workload.leftovers(lambda _: False)
         if not leftovers and await workload.is_rolled_out():
-            return Reply(Outcome.DONE)
+            return ActuatorReply(Outcome.DONE)
         if workload.standstill:
-            return Reply(Outcome.OVERRULED, workload.standstill)
+            return ActuatorReply(Outcome.OVERRULED, workload.standstill)
         if was_deployed_since(target):
-            return Reply(Outcome.DONE, "someone deployed another version, whose rollout replaces the pods")
+            return ActuatorReply(
+                Outcome.DONE, "someone deployed another version, whose rollout replaces the pods"
+            )
         if workload.has_stalled:
             return workload.as_stalled()
         broken = next((one.pod["metadata"]["name"] for one in leftovers if one.is_broken), None)
         return workload.as_running(f"{broken} is not ready, which holds the rollout up" if broken else "")
 
-    async def cut_short(self, target: Object, reason: str) -> Reply:
+    async def cut_short(self, target: Object, reason: str) -> ActuatorReply:
         if (reply := await self.advance(target)).outcome is not Outcome.RUNNING:
             return reply
-        return Reply(Outcome.FAILED, f"aborted, and the rollout is left to Kubernetes: {reason}")
+        return ActuatorReply(Outcome.FAILED, f"aborted, and the rollout is left to Kubernetes: {reason}")
 
     async def finish(self, target: Object) -> None:
         for label in RESTARTING_LABEL, BEGAN_ON_LABEL:

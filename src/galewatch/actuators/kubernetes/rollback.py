@@ -2,20 +2,20 @@
 
 import xxhash
 
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import ActuatorReply, Outcome
 from galewatch.actuators.kubernetes.api import Object
 from galewatch.actuators.kubernetes.change import (
-    Declined,
+    ChangeDeclined,
     annotations,
     is_overdue,
     is_terminating,
     labels,
 )
-from galewatch.actuators.kubernetes.eviction import Guard
+from galewatch.actuators.kubernetes.eviction import EvictionGuard
 from galewatch.actuators.kubernetes.needs import check_can_start
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
 from galewatch.actuators.kubernetes.templates import PUSH_SEPARATOR, Template, before_any_push
-from galewatch.actuators.kubernetes.workloads import Leftover, WorkloadChange
+from galewatch.actuators.kubernetes.workloads import WorkloadChange, WorkloadLeftover
 
 LAST_ROLLBACK_LABEL = "galewatch.io/last-rollback"
 EVICTED_ANNOTATION = "galewatch.io/evicted"  # Such as "db-2=UID db-1=UID", while a rollback runs.
@@ -36,22 +36,24 @@ def _pair(bad: object, good: object) -> str:
     return xxhash.xxh64_hexdigest(f"{bad}\n{good}".encode())
 
 
-class Rollback(WorkloadChange):
+class WorkloadRollback(WorkloadChange):
     def locate(self, target: str) -> tuple[str, str]:
         self._bad, self._good = self.attempt.params.get("from"), self.attempt.params.get("to")
         return super().locate(target)
 
-    async def edit(self, target: Object) -> Reply:
+    async def edit(self, target: Object) -> ActuatorReply:
         workload = self._workload(target)
         if (version := self._version(target["spec"]["template"])) != self._bad:
-            raise Declined(f"the {workload.kind} is at version {version!r}, not {self._bad!r}")
+            raise ChangeDeclined(f"the {workload.kind} is at version {version!r}, not {self._bad!r}")
         if workload.standstill:
-            raise Declined(workload.standstill)
+            raise ChangeDeclined(workload.standstill)
         # The same rollback can be needed twice only if something reverted the first. Give way once: the veto
         # that follows holds the agent back, and a person who lifts it, or who asks, does want another try.
         is_repeat = labels(target).pop(LAST_ROLLBACK_LABEL, "").startswith(_pair(self._bad, self._good))
         if is_repeat and not self.attempt.by_person:
-            return Reply(Outcome.OVERRULED, f"someone put version {self._bad!r} back after its last rollback")
+            return ActuatorReply(
+                Outcome.OVERRULED, f"someone put version {self._bad!r} back after its last rollback"
+            )
         history = await workload.history()
         template = self._template_to_restore(history, workload.kind)
         await check_can_start(self.api, target, template, f"version {self._good!r}")
@@ -59,13 +61,13 @@ class Rollback(WorkloadChange):
         target["spec"]["template"] = template
         annotations(target).pop(EVICTED_ANNOTATION, None)
         labels(target)[LAST_ROLLBACK_LABEL] = rollback_label(self._bad, self._good, max(history))
-        return Reply(Outcome.RUNNING)
+        return ActuatorReply(Outcome.RUNNING)
 
     async def tidy(self) -> None:
         if hand_back_template(target := await self.read()):
             await self.api.write(self.collection, target)
 
-    async def advance(self, target: Object) -> Reply:
+    async def advance(self, target: Object) -> ActuatorReply:
         workload = self._workload(target)
         leftovers = await workload.leftovers(self._is_bad)
         if ending := await self._ending(target, leftovers):
@@ -74,7 +76,7 @@ class Rollback(WorkloadChange):
             return workload.as_stalled()
         if hand_back_template(target):
             await self.api.write(self.collection, target)
-            return Reply(Outcome.RUNNING, workload.progress)  # What was read is out of date now.
+            return ActuatorReply(Outcome.RUNNING, workload.progress)  # What was read is out of date now.
         return workload.as_running(await self._unblock(target, leftovers))
 
     def stands(self, target: Object) -> bool:
@@ -82,28 +84,28 @@ class Rollback(WorkloadChange):
             self._version(target["spec"]["template"]) == self._good and not self._workload(target).standstill
         )
 
-    async def cut_short(self, target: Object, reason: str) -> Reply:
+    async def cut_short(self, target: Object, reason: str) -> ActuatorReply:
         # Pausing or reverting the rollout here would keep the bad version in service.
         workload = self._workload(target)
         note = f"aborted, and the rollout is left to Kubernetes: {reason}; {workload.progress}"
         ending = await self._ending(target, await workload.leftovers(self._is_bad))
-        return ending or Reply(Outcome.FAILED, note)
+        return ending or ActuatorReply(Outcome.FAILED, note)
 
     async def finish(self, target: Object) -> None:
         hand_back_template(target)
         annotations(target).pop(EVICTED_ANNOTATION, None)
 
-    async def _ending(self, target: Object, leftovers: list[Leftover]) -> Reply | None:
+    async def _ending(self, target: Object, leftovers: list[WorkloadLeftover]) -> ActuatorReply | None:
         workload = self._workload(target)
         if (version := self._version(target["spec"]["template"])) != self._good:
             is_undone = version in (self._bad, *self.attempt.known_bad)  # Any other is the fix.
             outcome = Outcome.OVERRULED if is_undone else Outcome.DONE
-            return Reply(outcome, f"someone changed the version to {version!r}")
+            return ActuatorReply(outcome, f"someone changed the version to {version!r}")
         if not leftovers and await workload.is_rolled_out():
-            return Reply(Outcome.DONE)
-        return Reply(Outcome.OVERRULED, workload.standstill) if workload.standstill else None
+            return ActuatorReply(Outcome.DONE)
+        return ActuatorReply(Outcome.OVERRULED, workload.standstill) if workload.standstill else None
 
-    async def _unblock(self, target: Object, leftovers: list[Leftover]) -> str:
+    async def _unblock(self, target: Object, leftovers: list[WorkloadLeftover]) -> str:
         """A StatefulSet replaces no pod while any is broken, so this evicts one. Returns why not, if so.
 
         Each name is evicted once, whatever comes back. Noting that first fails if the rollback has ended.
@@ -130,7 +132,7 @@ class Rollback(WorkloadChange):
             await self.api.write(self.collection, target)
         elif evicted[pod["name"]] != pod["uid"]:
             return f"{pod['name']} was evicted, came back on the same version, and is not ready"
-        obstacle = await Guard(self, target, heeds_marks=False).evict(broken.pod)
+        obstacle = await EvictionGuard(self, target, heeds_marks=False).evict(broken.pod)
         return obstacle and f"{pod['name']} holds the rollout up; {obstacle}"
 
     def _is_bad(self, template: Object) -> bool:
@@ -149,12 +151,12 @@ class Rollback(WorkloadChange):
         if good not in versions.values() and before_any_push(str(good)) in map(
             before_any_push, versions.values()
         ):
-            raise Declined(
+            raise ChangeDeclined(
                 f"the image's tag has been pushed again since version {good!r}, so no pod template can"
                 " bring that back: push the earlier image again, or deploy it by its digest"
             )
         if good == bad or good not in versions.values():
-            raise Declined(f"the {kind} has no earlier revision at version {good!r}")
+            raise ChangeDeclined(f"the {kind} has no earlier revision at version {good!r}")
         passed_over = {bad, *self.attempt.known_bad} - {good}
         number = max(
             number for number in history if number not in versions or versions[number] not in passed_over
@@ -162,4 +164,6 @@ class Rollback(WorkloadChange):
         if (template := history[number]) and versions[number] == good:
             return template
         skipped = f"version {versions[number]!r}" if template else "deleted"
-        raise Declined(f"going back to {good!r} would skip revision {number} ({skipped}), which may be sound")
+        raise ChangeDeclined(
+            f"going back to {good!r} would skip revision {number} ({skipped}), which may be sound"
+        )

@@ -19,7 +19,7 @@ LABELS_MAX = 64
 """Items come and go, so past this number the labels of undone steps are dropped."""
 
 
-class Step(NamedTuple):
+class ScaleStep(NamedTuple):
     before: int
     after: int
 
@@ -27,13 +27,13 @@ class Step(NamedTuple):
     def size(self) -> int:
         return self.after - self.before
 
-    def left_at(self, count: int) -> "Step":
+    def left_at(self, count: int) -> "ScaleStep":
         """The part that this count still reaches."""
         nearer = min if self.size > 0 else max
-        return Step(nearer(self.before, count), nearer(self.after, count))
+        return ScaleStep(nearer(self.before, count), nearer(self.after, count))
 
-    def moved(self, by: int) -> "Step":
-        return Step(self.before + by, self.after + by)
+    def moved(self, by: int) -> "ScaleStep":
+        return ScaleStep(self.before + by, self.after + by)
 
     def __str__(self) -> str:
         return f"{self.before}.{self.after}".replace("-", "m")
@@ -43,9 +43,9 @@ def label_for(kind: str, item: str = "") -> str:
     return STEP_LABEL + hashed(kind + item)
 
 
-def in_force(target: Object) -> dict[str, Step]:
+def in_force(target: Object) -> dict[str, ScaleStep]:
     return {
-        name: Step(*(int(one.replace("m", "-")) for one in found.groups()))
+        name: ScaleStep(*(int(one.replace("m", "-")) for one in found.groups()))
         for name, step in labels(target).items()
         if name.startswith(STEP_LABEL) and (found := re.fullmatch(r"(m?\d+)\.(m?\d+)", step))
     }
@@ -62,11 +62,11 @@ def trim(target: Object, count: int) -> None:
     left = {name: one.left_at(reached[one.size > 0]) for name, one in whole.items()}
     was, now = (sum(one.size for one in its.values()) for its in (whole, left))
     if was != now and was * now <= 0:  # All that they did together has been put back.
-        left = dict.fromkeys(whole, Step(count, count))
+        left = dict.fromkeys(whole, ScaleStep(count, count))
     labels(target).update({name: str(one) for name, one in left.items()})
 
 
-def add(target: Object, label: str, new: Step) -> None:
+def add(target: Object, label: str, new: ScaleStep) -> None:
     trim(target, new.before)
     labels(target).pop(label, None)
     if len(names := [name for name in labels(target) if name.startswith(STEP_LABEL)]) >= LABELS_MAX:
@@ -75,7 +75,7 @@ def add(target: Object, label: str, new: Step) -> None:
     labels(target)[label] = str(new.moved(-opposed(target, new.size)))
 
 
-def remove(target: Object, label: str, action: str, step: Step, by: int) -> None:
+def remove(target: Object, label: str, action: str, step: ScaleStep, by: int) -> None:
     """Steps that were made on top of the undone one now begin `by` further back. To those in the other
     direction, any part of it that stays is now part of the count."""
     for name, one in in_force(target).items():

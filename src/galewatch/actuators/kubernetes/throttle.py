@@ -20,11 +20,11 @@ from typing import NamedTuple
 import xxhash
 
 from galewatch.actuators import wall_time
-from galewatch.actuators.base import Outcome, Reply, Standing
+from galewatch.actuators.base import ActionInForce, ActuatorReply, Outcome
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object
 from galewatch.actuators.kubernetes.change import (
     LIVE_PODS,
-    Change,
+    ObjectChange,
     annotations,
     checked,
     is_terminating,
@@ -52,7 +52,7 @@ ENFORCED_WITHIN_S = 2.0
 ENFORCED_POLL_S = 0.02
 
 
-class _QuotaChange(Change):
+class _QuotaChange(ObjectChange):
     def locate(self, target: str) -> tuple[str, str]:
         return _quotas(checked(target)), QUOTA_NAME
 
@@ -64,7 +64,7 @@ class _QuotaChange(Change):
 
 
 class Throttle(_QuotaChange):
-    async def edit(self, target: Object) -> Reply:
+    async def edit(self, target: Object) -> ActuatorReply:
         pods = await self._pods()
         _set_limit(target, str(_staying(pods)))
         annotations(target)[COUNTED_ANNOTATION] = str(_staying(pods))
@@ -75,9 +75,9 @@ class Throttle(_QuotaChange):
         annotations(target).pop(SIZES_ANNOTATION, None)
         if len(sizes) <= SIZES_CHARACTERS_MAX:
             annotations(target)[SIZES_ANNOTATION] = sizes
-        return Reply(Outcome.DONE)
+        return ActuatorReply(Outcome.DONE)
 
-    async def tend(self, target: Object, standing: Standing) -> str | None:
+    async def tend(self, target: Object, standing: ActionInForce) -> str | None:
         if not _has_limit(target):
             # The quota also goes when its namespace does, and that is nobody's objection to it.
             living = f"metadata.name={self.attempt.target},status.phase=Active"
@@ -133,10 +133,10 @@ class Throttle(_QuotaChange):
 class Unthrottle(_QuotaChange):
     is_undo = True
 
-    async def edit(self, target: Object) -> Reply:
+    async def edit(self, target: Object) -> ActuatorReply:
         _set_limit(target, None)  # The empty quota stays, because it holds the mark.
         annotations(target).pop(SIZES_ANNOTATION, None)
-        return Reply(Outcome.DONE)
+        return ActuatorReply(Outcome.DONE)
 
 
 class _Loans(NamedTuple):

@@ -6,12 +6,12 @@ from datetime import datetime
 from typing import ClassVar, NamedTuple
 
 from galewatch.actuators import wall_time
-from galewatch.actuators.base import BLOCKED, Outcome, Reply
+from galewatch.actuators.base import BLOCKED, ActuatorReply, Outcome
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, ApiError, Object
 from galewatch.actuators.kubernetes.change import (
     PLACE_LABEL,
-    Change,
-    Declined,
+    ChangeDeclined,
+    ObjectChange,
     annotations,
     checked,
     controller,
@@ -20,7 +20,7 @@ from galewatch.actuators.kubernetes.change import (
     labels,
     place_of,
 )
-from galewatch.actuators.kubernetes.mark import Mark, is_from_another_cluster, is_younger_than_its_mark
+from galewatch.actuators.kubernetes.mark import AttemptMark, is_from_another_cluster, is_younger_than_its_mark
 from galewatch.actuators.kubernetes.owners import selector_of
 from galewatch.actuators.kubernetes.templates import HASH_LABEL, Template
 
@@ -31,7 +31,7 @@ BEGAN_ON_LABEL = "galewatch.io/began-on"
 """The digest of the pod template that a running action found."""
 
 
-class Leftover(NamedTuple):
+class WorkloadLeftover(NamedTuple):
     """A pod that a rollback has yet to replace."""
 
     pod: Object
@@ -83,7 +83,7 @@ class Workload(abc.ABC):
     def has_stalled(self) -> bool:
         return False
 
-    async def leftovers(self, is_bad: Callable[[Object], bool]) -> list[Leftover]:
+    async def leftovers(self, is_bad: Callable[[Object], bool]) -> list[WorkloadLeftover]:
         """Those that its status does not tell of, in the order of replacing. `is_bad` judges a template."""
         return []
 
@@ -99,13 +99,15 @@ class Workload(abc.ABC):
         is_down = self._spec["replicas"] and not self._count("availableReplicas")
         return "; ".join(failures) or ("no pod is available" if is_down else "")
 
-    def as_running(self, obstacle: str = "") -> Reply:
+    def as_running(self, obstacle: str = "") -> ActuatorReply:
         obstacle = obstacle or self.obstacle
-        return Reply(Outcome.RUNNING, f"{BLOCKED}{obstacle}; {self.progress}" if obstacle else self.progress)
+        return ActuatorReply(
+            Outcome.RUNNING, f"{BLOCKED}{obstacle}; {self.progress}" if obstacle else self.progress
+        )
 
-    def as_stalled(self) -> Reply:
+    def as_stalled(self) -> ActuatorReply:
         how = "; ".join(filter(None, [self.obstacle, self.progress]))
-        return Reply(Outcome.FAILED, f"it passed its progress deadline: {how}")
+        return ActuatorReply(Outcome.FAILED, f"it passed its progress deadline: {how}")
 
     @property
     def _is_observed(self) -> bool:
@@ -206,7 +208,7 @@ class StatefulSet(Workload):
             return False
         return sum(map(is_serving, await self._owned("api/v1", "pods"))) in counts
 
-    async def leftovers(self, is_bad: Callable[[Object], bool]) -> list[Leftover]:
+    async def leftovers(self, is_bad: Callable[[Object], bool]) -> list[WorkloadLeftover]:
         """Counts cannot tell: after a canary's rollback, the pods below the partition count as updated."""
         if not self._is_observed:
             return []
@@ -221,11 +223,13 @@ class StatefulSet(Workload):
             if is_below and labels(pod).get(REVISION_LABEL) not in bad:
                 continue
             if is_below and (is_serving(pod) or not self._comes_back_updated(pod, pods)):
-                found.append(Leftover(pod, f"the partition keeps {name} on the bad version"))
+                found.append(WorkloadLeftover(pod, f"the partition keeps {name} on the bad version"))
             elif not is_serving(pod) and not self._comes_back_updated(pod, pods):
-                found.append(Leftover(pod, f"{name} is not ready, and would come back on the same version"))
+                found.append(
+                    WorkloadLeftover(pod, f"{name} is not ready, and would come back on the same version")
+                )
             else:
-                found.append(Leftover(pod))
+                found.append(WorkloadLeftover(pod))
         return found
 
     async def _revisions(self, is_wanted: Callable[[Object], bool]) -> set[str]:
@@ -265,7 +269,7 @@ def was_deployed_since(workload: Object) -> bool:
     return labels(workload).get(BEGAN_ON_LABEL, digest) != digest
 
 
-class WorkloadChange(Change):
+class WorkloadChange(ObjectChange):
     """One whose target is a service."""
 
     def locate(self, target: str) -> tuple[str, str]:
@@ -288,14 +292,14 @@ class WorkloadChange(Change):
     def is_copy(self, collection: str, found: Object) -> bool:
         if is_from_another_cluster(found, self.attempt, self.api):
             return True
-        if PLACE_LABEL in labels(found) or not (mark := Mark.on(found)) or mark.is_of(self.attempt.id):
+        if PLACE_LABEL in labels(found) or not (mark := AttemptMark.on(found)) or mark.is_of(self.attempt.id):
             return super().is_copy(collection, found)
         # Releases up to 0.8.0 did not say where they wrote a mark, but a copy is younger than its mark.
         return is_younger_than_its_mark(found, self.api)
 
     def check_identity(self, target: Object) -> None:
         if target.get("kind") in WORKLOADS and self.api.made_between(target)[0] > self.attempt.decided_at:
-            raise Declined(f"the {target['kind']} {self.name} was made after this action was decided")
+            raise ChangeDeclined(f"the {target['kind']} {self.name} was made after this action was decided")
 
     def _workload(self, target: Object) -> Workload:
         return WORKLOADS[target["kind"]](self.api, target)

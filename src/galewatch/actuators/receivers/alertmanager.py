@@ -12,7 +12,7 @@ from yarl import URL
 
 from galewatch.actuators import lookups, wall_time
 from galewatch.actuators.http import CONNECT_TIMEOUT_S, Caller
-from galewatch.actuators.receivers.messages import TEXT_MAX, Identity, Page, shorten
+from galewatch.actuators.receivers.messages import TEXT_MAX, Identity, PageMessage, shorten
 from galewatch.actuators.receivers.sender import NotTaken, Sender, new_caller, post
 
 ALERT_NAME = "GalewatchPage"
@@ -42,15 +42,15 @@ class Alertmanager(Sender):
         self._lookups: dict[str, tuple[float, asyncio.Task[None]]] = {}
         """Each name's latest, and when it began."""
         self._calls: set[asyncio.Task[str | None]] = set()
-        self._owed: dict[URL, dict[Identity, tuple[Page, float]]] = {}
+        self._owed: dict[URL, dict[Identity, tuple[PageMessage, float]]] = {}
         """For each URL, the resolves that not all its peers are known to have, and when each was sent."""
 
-    async def page(self, page: Page) -> None:
+    async def page(self, page: PageMessage) -> None:
         await self._send(page, resolved=False)
 
     repeat = page
 
-    async def resolve(self, page: Page) -> None:
+    async def resolve(self, page: PageMessage) -> None:
         await self._send(page, resolved=True)
 
     async def failing_peers(self) -> list[str]:
@@ -68,7 +68,7 @@ class Alertmanager(Sender):
             for name in [name for name in owed if name in standing]:
                 del owed[name]
 
-    def owes_resolve(self, page: Page) -> bool:
+    def owes_resolve(self, page: PageMessage) -> bool:
         return any(page.identity in owed for owed in self._owed.values())
 
     async def resend_resolves(self) -> None:
@@ -100,7 +100,7 @@ class Alertmanager(Sender):
     async def close(self) -> None:
         await asyncio.gather(*self._calls)
 
-    async def _send(self, page: Page, *, resolved: bool) -> None:
+    async def _send(self, page: PageMessage, *, resolved: bool) -> None:
         urls = self._urls()
         may_be_missed = resolved and (len(urls) > 1 or len(await self._addresses_of(urls[0])) > 1)
         for url in urls:
@@ -167,7 +167,7 @@ def _with_plain_names(texts: dict[str, str]) -> dict[str, str]:
     return {re.sub(r"^\d|\W", "_", name, flags=re.ASCII): text for name, text in texts.items()}
 
 
-def _as_alert(page: Page, resolved: bool, has_own_name: bool) -> dict[str, object]:
+def _as_alert(page: PageMessage, resolved: bool, has_own_name: bool) -> dict[str, object]:
     # Alertmanager identifies an alert by its labels, so they hold only what is the same on every machine.
     own = {"alertname": ALERT_NAME, "severity": "page", "key": page.short_key(), "number": str(page.number)}
     if page.episode:

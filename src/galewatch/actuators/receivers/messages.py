@@ -16,7 +16,7 @@ def episode_name(cluster: str, generation: int, number: int) -> str:
 
 
 @dataclass(frozen=True, slots=True)
-class Page:
+class PageMessage:
     key: str
     summary: str
     time: float
@@ -54,7 +54,7 @@ class Page:
 
 
 @dataclass(frozen=True, slots=True)
-class Notice:
+class NoticeMessage:
     """An action is done, or has failed."""
 
     action: str

@@ -9,12 +9,12 @@ from galewatch.actuators.receivers.pagerduty import PagerDuty
 from galewatch.actuators.receivers.sender import Sender
 from galewatch.actuators.receivers.setting import parse
 from galewatch.actuators.receivers.slack import Slack
-from galewatch.actuators.receivers.webhook import Webhook
+from galewatch.actuators.receivers.webhook import WebhookSender
 
 _SENDERS: dict[str, type[Sender]] = {
     "pagerduty": PagerDuty,
     "slack": Slack,
-    "webhook": Webhook,
+    "webhook": WebhookSender,
 }
 
 

@@ -3,7 +3,7 @@
 A page is not repeated: that would open an incident again which a person has resolved.
 """
 
-from galewatch.actuators.receivers.messages import TEXT_MAX, Page, shorten
+from galewatch.actuators.receivers.messages import TEXT_MAX, PageMessage, shorten
 from galewatch.actuators.receivers.sender import NotTaken, Sender
 
 SOURCE_MAX = 255
@@ -14,7 +14,7 @@ THROTTLED_S = 30.0
 class PagerDuty(Sender):
     keeps_pages = True
 
-    async def page(self, page: Page) -> None:
+    async def page(self, page: PageMessage) -> None:
         payload = {
             "summary": shorten(page.summary, TEXT_MAX),
             "source": shorten(page.labels.get("target", "Galewatch"), SOURCE_MAX),
@@ -24,10 +24,10 @@ class PagerDuty(Sender):
         links = [{"href": page.link, "text": "Open in Galewatch"}]
         await self._send("trigger", page, {"payload": payload, "links": links})
 
-    async def resolve(self, page: Page) -> None:
+    async def resolve(self, page: PageMessage) -> None:
         await self._send("resolve", page, {})
 
-    async def _send(self, action: str, page: Page, more: dict[str, object]) -> None:
+    async def _send(self, action: str, page: PageMessage, more: dict[str, object]) -> None:
         url = self._urls()[0]  # The credentials' file keeps the routing key as the URL's fragment.
         if not (routing_key := url.fragment):
             raise NotTaken("its credentials hold no routing key: set the receiver again, with `routing_key`")

@@ -7,7 +7,7 @@ from yarl import URL
 
 from galewatch.actuators.base import Outcome
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.receivers.messages import Identity, Notice, Page
+from galewatch.actuators.receivers.messages import Identity, NoticeMessage, PageMessage
 from galewatch.errors import InvalidInput
 
 PAUSE_MAX_S = 60.0
@@ -51,16 +51,16 @@ class Sender:
         except NotTaken:
             return ()
 
-    async def page(self, page: Page) -> None:
+    async def page(self, page: PageMessage) -> None:
         raise NotImplementedError
 
-    async def repeat(self, page: Page) -> None:
+    async def repeat(self, page: PageMessage) -> None:
         """Says that a page still stands. Most receivers would take that for another page."""
 
-    async def resolve(self, page: Page) -> None:
+    async def resolve(self, page: PageMessage) -> None:
         """Says that a page's cause has gone, to a receiver that has a word for it."""
 
-    async def tell(self, notices: Sequence[Notice]) -> None:
+    async def tell(self, notices: Sequence[NoticeMessage]) -> None:
         raise NotImplementedError
 
     async def resend_resolves(self) -> None:
@@ -69,7 +69,7 @@ class Sender:
     def cancel_resolves(self, standing: Container[Identity]) -> None:
         """Sends no more resolves for the pages with these identities."""
 
-    def owes_resolve(self, page: Page) -> bool:
+    def owes_resolve(self, page: PageMessage) -> bool:
         return False
 
     async def failing_peers(self) -> list[str]:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from galewatch.actuators import credentials
-from galewatch.actuators.api import Credentials
+from galewatch.actuators.api import CredentialsRequest
 from galewatch.actuators.urls import parse_http_url
 from galewatch.errors import InvalidInput
 from galewatch.json_text import decode_written
@@ -57,7 +57,7 @@ def _decode(text: str) -> Receiver:
         raise InvalidInput(f'a receiver is JSON such as {{"type": "slack", "url": "URL"}}: {error}') from None
 
 
-def check(text: str, file: str) -> tuple[str, Credentials | None]:
+def check(text: str, file: str) -> tuple[str, CredentialsRequest | None]:
     """The text to log and, if it has secrets, what to keep in the file of that name."""
     given = _decode(text)
     as_typed(given.where, "the receiver's where")
@@ -76,7 +76,7 @@ def check(text: str, file: str) -> tuple[str, Credentials | None]:
             raise InvalidInput("a new routing_key needs the receiver's whole url beside it")
     if routing_key := (given.routing_key or "").strip():
         whole = URL(given.url).with_fragment(routing_key)
-        url, taken = credentials.naming(str(whole.origin()), file), Credentials(file, str(whole))
+        url, taken = credentials.naming(str(whole.origin()), file), CredentialsRequest(file, str(whole))
     elif given.type == "pagerduty" and not is_kept_already:
         raise InvalidInput("a receiver of type pagerduty needs a routing_key")
     return msgspec.json.encode(replace(given, url=url, routing_key=None)).decode(), taken

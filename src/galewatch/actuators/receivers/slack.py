@@ -3,7 +3,7 @@
 import html
 from collections.abc import Iterable, Sequence
 
-from galewatch.actuators.receivers.messages import TEXT_MAX, Notice, Page, shorten
+from galewatch.actuators.receivers.messages import TEXT_MAX, NoticeMessage, PageMessage, shorten
 from galewatch.actuators.receivers.sender import Sender
 
 NOTICE_MAX = 400
@@ -13,7 +13,7 @@ class Slack(Sender):
     notices_at_once = 40
     """Slack takes about one message a second, and cuts each at 40,000 characters."""
 
-    async def page(self, page: Page) -> None:
+    async def page(self, page: PageMessage) -> None:
         facts: dict[str, str] = {
             name: page.labels[name] for name in ("kind", "target") if name in page.labels
         }
@@ -23,7 +23,7 @@ class Slack(Sender):
         lines = (f"{name}: {shorten(text, TEXT_MAX)}" for name, text in facts.items() if text)
         await self._say([shorten(page.summary, TEXT_MAX), *lines, page.link])
 
-    async def tell(self, notices: Sequence[Notice]) -> None:
+    async def tell(self, notices: Sequence[NoticeMessage]) -> None:
         await self._say(f"{shorten(one.summary, NOTICE_MAX)} ({one.action}) {one.link}" for one in notices)
 
     async def _say(self, lines: Iterable[str]) -> None:

@@ -2,15 +2,15 @@
 
 from collections.abc import Mapping, Sequence
 
-from galewatch.actuators.receivers.messages import TEXT_MAX, Notice, Page, shorten
+from galewatch.actuators.receivers.messages import TEXT_MAX, NoticeMessage, PageMessage, shorten
 from galewatch.actuators.receivers.sender import NotTaken, Sender
 
 BRIEF_MAX = 100
 """For a receiver that turns down the whole message. Some take no more than a text message would."""
 
 
-class Webhook(Sender):
-    async def page(self, page: Page) -> None:
+class WebhookSender(Sender):
+    async def page(self, page: PageMessage) -> None:
         whole = {
             "key": page.short_key(),
             "number": page.number,
@@ -21,7 +21,7 @@ class Webhook(Sender):
         brief = {"key": page.short_key(BRIEF_MAX), "summary": shorten(page.summary, BRIEF_MAX), "details": {}}
         await self._offer(whole, brief)
 
-    async def tell(self, notices: Sequence[Notice]) -> None:
+    async def tell(self, notices: Sequence[NoticeMessage]) -> None:
         for one in notices:
             brief = {"notice": one.action, "summary": shorten(one.summary, BRIEF_MAX)}
             more = {"summary": shorten(one.summary, TEXT_MAX), "labels": one.labels, "link": one.link}

@@ -18,7 +18,7 @@ class Rewound(Exception):
     """The server has lost changes that it told of, so its watches cannot be resumed."""
 
 
-class Cursor:
+class WatchCursor:
     def __init__(self, server: str) -> None:
         self.server = server
         self.version = ""

@@ -20,9 +20,9 @@ from galewatch.discovery.kubernetes.objects import WorkloadKey
 from galewatch.discovery.kubernetes.pods import Instances, Pod
 from galewatch.discovery.kubernetes.progress import Progress
 from galewatch.discovery.kubernetes.pushes import Pushes
-from galewatch.discovery.kubernetes.release import Census, Release, Revision, Spec
+from galewatch.discovery.kubernetes.release import Census, Spec, WorkloadRelease, WorkloadRevision
 from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found, agreed_labels, standing_label
-from galewatch.discovery.table import Changed, Table
+from galewatch.discovery.table import Changed, InventoryTable
 from galewatch.ingest.subjects import first
 from galewatch.policy.inventory import Rollout, Service, Tenant
 from galewatch.policy.source_labels import CLUSTER
@@ -57,7 +57,7 @@ class _Workload(NamedTuple):
     pool: str | None
 
 
-class Fleet:
+class KubernetesFleet:
     def __init__(self, keys: LabelKeys) -> None:
         self._keys = keys
         # The objects.
@@ -67,7 +67,7 @@ class Fleet:
         self._later_edits: dict[WorkloadKey, list[_Workload]] = {}
         """For each workload whose template no `find` has seen yet. Each is a deploy, and so gets its own."""
         self._revision_owners: dict[tuple[str, str], WorkloadKey] = {}
-        self._revisions_of = defaultdict[WorkloadKey, dict[str, Revision]](dict)
+        self._revisions_of = defaultdict[WorkloadKey, dict[str, WorkloadRevision]](dict)
         self._pods: dict[str, Pod] = {}
         self._pods_of = defaultdict[WorkloadKey, dict[str, Pod]](dict)
         self._pods_on = defaultdict[str, dict[str, Pod]](dict)
@@ -82,7 +82,7 @@ class Fleet:
         """A tenant, and a label that one of its namespaces has lost."""
         self._relisted = True
         # What was made of them.
-        self._table = Table()
+        self._table = InventoryTable()
         self._instances = defaultdict[str, Instances](Instances)
         self._pushes = defaultdict[str, Pushes](Pushes)
         self._rollouts: dict[str, Progress] = {}
@@ -91,7 +91,7 @@ class Fleet:
         """The services that time alone may change."""
         self._deleted_at: dict[str, float] = {}
         """Of the services that left lately, oldest first."""
-        self._logged: Table | None = None
+        self._logged: InventoryTable | None = None
         self._revisited_at = 0.0
 
     def keys(self, kind: str) -> set[str]:
@@ -109,11 +109,11 @@ class Fleet:
     def put(self, kind: str, found: objects.Object, now: float, is_news: bool = False) -> None:
         """`now` is Unix time. `is_news`: it comes from a watch, and not from a list."""
         key, labels = found.key, found.metadata.labels
-        if isinstance(found, objects.Pod):
+        if isinstance(found, objects.PodObject):
             self._set_pod(key, Pod.of(found))
-        elif isinstance(found, objects.Revision):
+        elif isinstance(found, objects.RevisionObject):
             self._set_revision(kind, key, found)
-        elif isinstance(found, objects.Workload):
+        elif isinstance(found, objects.WorkloadObject):
             later = self._later_edits.get((kind, key))
             old = later[-1] if later else self._workloads.get((kind, key))
             spec = Spec.of(found, old.spec if old else None, now, is_news)
@@ -214,7 +214,7 @@ class Fleet:
             if not counts:
                 del self._images_of[pod.workload]
 
-    def _set_revision(self, kind: str, key: str, found: objects.Revision | None) -> None:
+    def _set_revision(self, kind: str, key: str, found: objects.RevisionObject | None) -> None:
         name = key.partition("/")[2]
         if owner := self._revision_owners.pop((kind, key), None):
             _unfile(self._revisions_of, owner, name)
@@ -222,11 +222,13 @@ class Fleet:
         if found and (owner := found.workload) and (template := found.template):
             created = found.metadata.creation_timestamp
             wants_pods = bool(found.spec and found.spec.replicas)
-            revision = Revision(found.number, created.timestamp() if created else 0, template, wants_pods)
+            revision = WorkloadRevision(
+                found.number, created.timestamp() if created else 0, template, wants_pods
+            )
             self._revision_owners[kind, key], self._revisions_of[owner][name] = owner, revision
             self._touch(owner[1])
 
-    def find(self, logged: Table, now: float) -> Found:
+    def find(self, logged: InventoryTable, now: float) -> Found:
         """`now` is Unix time."""
         if logged is not self._logged:  # It may not have what was found last, and a release rests on it.
             self._logged = logged
@@ -263,7 +265,7 @@ class Fleet:
                 for key, pod in self._pods_on.get(name, {}).items():
                     self._touch(pod.workload[1], key)
 
-    def _work_out_tenants(self, logged: Table) -> None:
+    def _work_out_tenants(self, logged: InventoryTable) -> None:
         if not self._touched_namespaces:
             return
         protected = {one.tenant for one in self._namespaces.values() if one.protected}
@@ -297,7 +299,7 @@ class Fleet:
         }
         return agreed_labels([agreed | standing])
 
-    def _work_out(self, name: str, logged: Table, now: float) -> Deploy | None:
+    def _work_out(self, name: str, logged: InventoryTable, now: float) -> Deploy | None:
         namespace = self._namespaces.get(name.partition("/")[0])
         self._table.vouched_for.discard(name)
         self._timed.discard(name)
@@ -334,10 +336,10 @@ class Fleet:
             self._timed.add(name)
         return None if release.deployed_at is None else Deploy(release.version, release.deployed_at)
 
-    def _release(self, key: WorkloadKey, logged: Service | None, now: float) -> Release:
+    def _release(self, key: WorkloadKey, logged: Service | None, now: float) -> WorkloadRelease:
         """If its pods show that its tag was pushed again, its template gets a new name, which is a deploy."""
         spec, revisions = self._workloads[key].spec, self._revisions_of.get(key, {})
-        release, pushes = Release(spec, revisions, logged), self._pushes[key[1]]
+        release, pushes = WorkloadRelease(spec, revisions, logged), self._pushes[key[1]]
         pods = [
             (revisions[revision], images)
             for revision, images in self._images_of.get(key, ())
@@ -349,9 +351,9 @@ class Fleet:
             return release
         template, running = pods[0][0].template, {images for _, images in pods}
         renamed = replace(logged, templates=template.after_push(release.owners, pushed, pushes.seen, running))
-        return Release(spec._replace(changed_at=now), revisions, renamed)
+        return WorkloadRelease(spec._replace(changed_at=now), revisions, renamed)
 
-    def _work_out_instances(self, key: WorkloadKey, release: Release, now: float) -> Census:
+    def _work_out_instances(self, key: WorkloadKey, release: WorkloadRelease, now: float) -> Census:
         kind, name = key
         instances = self._instances[name]
         self._table.instances[name] = instances.by_id
@@ -361,7 +363,7 @@ class Fleet:
         instances.release_ended(joined, 0 if self._relisted else self._workloads[key].spec.replicas, now)
         return instances.census
 
-    def _rollout(self, name: str, release: Release, census: Census, now: float) -> Rollout | None:
+    def _rollout(self, name: str, release: WorkloadRelease, census: Census, now: float) -> Rollout | None:
         rollout, progress = release.rollout, self._rollouts.pop(name, None)
         if rollout is None or rollout.complete:
             return rollout
@@ -372,7 +374,7 @@ class Fleet:
         return release.advanced(rollout, progress, census, now)
 
 
-def _needs(found: objects.Workload) -> tuple[str, ...]:
+def _needs(found: objects.WorkloadObject) -> tuple[str, ...]:
     names = found.metadata.annotations.depends_on.replace(",", " ").split()[:DEPENDENCIES_MAX]
     return tuple((n if "/" in n else f"{found.metadata.namespace}/{n}")[:NAME_CHARACTERS_MAX] for n in names)
 

@@ -131,7 +131,7 @@ class _PodMetadata(_OwnedMetadata):
     deletion_timestamp: str | None = None
 
 
-class Pod(Object):
+class PodObject(Object):
     metadata: _PodMetadata
     spec: _PodSpec
     status: _PodStatus = field(default_factory=_PodStatus)
@@ -182,7 +182,7 @@ class _RevisionData(Fields):
     spec: _TemplateSpec
 
 
-class Revision(Object):
+class RevisionObject(Object):
     """A Deployment's ReplicaSet, which has a `spec`, or a ControllerRevision, which has `data`."""
 
     metadata: _RevisionMetadata
@@ -267,7 +267,7 @@ class _WorkloadStatus(Fields):
     conditions: list[_WorkloadCondition] = []
 
 
-class Workload(Object):
+class WorkloadObject(Object):
     metadata: _WorkloadMetadata
     spec: _WorkloadSpec
     status: _WorkloadStatus = field(default_factory=_WorkloadStatus)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from galewatch.discovery.kubernetes import objects
-from galewatch.discovery.kubernetes.release import Census, Release
+from galewatch.discovery.kubernetes.release import Census, WorkloadRelease
 from galewatch.discovery.source import ALIASES_MAX
 from galewatch.policy.inventory import Instance
 
@@ -31,7 +31,7 @@ class Pod(NamedTuple):
     images: str
 
     @classmethod
-    def of(cls, found: objects.Pod) -> "Pod | None":
+    def of(cls, found: objects.PodObject) -> "Pod | None":
         """None if it is no instance."""
         if not (origin := found.origin):
             return None
@@ -55,7 +55,7 @@ class Instances:
         kind: str,
         pods: Mapping[str, Pod],
         touched: set[str],
-        release: Release,
+        release: WorkloadRelease,
         hosts: Container[str],
         now: float,
     ) -> int:

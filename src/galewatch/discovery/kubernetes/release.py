@@ -22,7 +22,7 @@ Census = Counter[tuple[str | None, bool]]
 """Instances, by version and readiness."""
 
 
-class Revision(NamedTuple):
+class WorkloadRevision(NamedTuple):
     number: int
     created: float
     template: Template
@@ -43,7 +43,7 @@ class Spec(NamedTuple):
     deadline_s: float
 
     @classmethod
-    def of(cls, found: objects.Workload, old: "Spec | None", now: float, is_news: bool) -> "Spec":
+    def of(cls, found: objects.WorkloadObject, old: "Spec | None", now: float, is_news: bool) -> "Spec":
         """`is_news`: it comes from a watch, so that whatever has changed did so just now."""
         spec, template = found.spec, Template.of(found.spec.template)
         if old and old.paused and not spec.paused:
@@ -64,10 +64,10 @@ class Spec(NamedTuple):
         )
 
 
-class Release:
+class WorkloadRelease:
     """What a workload runs, given its objects and the service as the inventory has it."""
 
-    def __init__(self, spec: Spec, revisions: Mapping[str, Revision], logged: Service | None) -> None:
+    def __init__(self, spec: Spec, revisions: Mapping[str, WorkloadRevision], logged: Service | None) -> None:
         newest_first = sorted(revisions.values(), reverse=True)
         self._spec, self._logged = spec, logged
         current: Template | None = spec.template

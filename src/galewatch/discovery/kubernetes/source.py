@@ -11,15 +11,15 @@ from typing import NamedTuple, NoReturn
 
 import msgspec
 
-from galewatch.actuators.kubernetes.api import WATCH_S, Api, ApiError, Connector, Page, Unreachable
+from galewatch.actuators.kubernetes.api import WATCH_S, Api, ApiError, Connector, ListPage, Unreachable
 from galewatch.actuators.kubernetes.change import LIVE_PODS
 from galewatch.discovery import node_conditions
-from galewatch.discovery.kubernetes.cursor import Cursor, Rewound
-from galewatch.discovery.kubernetes.fleet import Fleet
+from galewatch.discovery.kubernetes.cursor import Rewound, WatchCursor
+from galewatch.discovery.kubernetes.fleet import KubernetesFleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
-from galewatch.discovery.kubernetes.objects import Node, Object, Pod, Revision, Workload
+from galewatch.discovery.kubernetes.objects import Node, Object, PodObject, RevisionObject, WorkloadObject
 from galewatch.discovery.source import BUSY_WAIT_MAX_S, Found, SourceFailed
-from galewatch.discovery.table import Table
+from galewatch.discovery.table import InventoryTable
 from galewatch.policy.schema import Policy
 
 log = logging.getLogger(__name__)
@@ -53,11 +53,11 @@ _KINDS = (
     # Only the end of a quiet watch shows that the Nodes' conditions still hold.
     _Kind("Node", "api/v1/nodes", Node, watch_s=node_conditions.EVERY_S),
     _Kind("Namespace", "api/v1/namespaces", Object),
-    _Kind("Deployment", "apis/apps/v1/deployments", Workload),
-    _Kind("StatefulSet", "apis/apps/v1/statefulsets", Workload),
-    _Kind("ReplicaSet", "apis/apps/v1/replicasets", Revision),
-    _Kind("ControllerRevision", "apis/apps/v1/controllerrevisions", Revision),
-    _Kind("Pod", "api/v1/pods", Pod, f"{LIVE_PODS},spec.nodeName!="),
+    _Kind("Deployment", "apis/apps/v1/deployments", WorkloadObject),
+    _Kind("StatefulSet", "apis/apps/v1/statefulsets", WorkloadObject),
+    _Kind("ReplicaSet", "apis/apps/v1/replicasets", RevisionObject),
+    _Kind("ControllerRevision", "apis/apps/v1/controllerrevisions", RevisionObject),
+    _Kind("Pod", "api/v1/pods", PodObject, f"{LIVE_PODS},spec.nodeName!="),
 )
 
 
@@ -65,7 +65,7 @@ class KubernetesSource:
     def __init__(self, kubeconfig: Path, keys: LabelKeys, now: Callable[[], float] = time.time) -> None:
         self._now = now
         """The Unix time, which dates deploys and their progress."""
-        self._connector, self._fleet = Connector(kubeconfig), Fleet(keys)
+        self._connector, self._fleet = Connector(kubeconfig), KubernetesFleet(keys)
         self._tasks: list[asyncio.Task[NoReturn]] = []
         self._unlisted = {kind.name for kind in _KINDS}
         """While any kind lacks a whole list, nothing is found."""
@@ -74,7 +74,7 @@ class KubernetesSource:
         """When each kind's last list or watch ended well. In between, a frozen server only seems quiet."""
         self._nodes_confirmed_at = -math.inf
 
-    async def read(self, logged: Table, policy: Policy) -> Found:
+    async def read(self, logged: InventoryTable, policy: Policy) -> Found:
         while True:
             self._tasks = self._tasks or [asyncio.create_task(self._follow(kind)) for kind in _KINDS]
             try:
@@ -134,10 +134,10 @@ class KubernetesSource:
         self._failures[kind.name] = SourceFailed(f"{kind.name}s: {error}", is_busy=True)
         await asyncio.sleep(min(error.wait_s or RETRY_MAX_S, BUSY_WAIT_MAX_S))
 
-    async def _list(self, kind: _Kind) -> Cursor:
-        missing, shape = self._fleet.keys(kind.name), Page[kind.shape]  # type: ignore[name-defined]
+    async def _list(self, kind: _Kind) -> WatchCursor:
+        missing, shape = self._fleet.keys(kind.name), ListPage[kind.shape]  # type: ignore[name-defined]
         async with self._connector.session() as api:
-            api.wait_out, cursor = partial(self._wait_out, kind), Cursor(api.server)
+            api.wait_out, cursor = partial(self._wait_out, kind), WatchCursor(api.server)
             async for page in api.pages(kind.path, shape, PAGE_SIZE, fieldSelector=kind.selector):
                 self._failures.pop(kind.name, None)
                 cursor.hear_listed(page.items, page.metadata.resource_version)
@@ -150,7 +150,7 @@ class KubernetesSource:
         self._unlisted.discard(kind.name)
         return cursor
 
-    async def _watch(self, kind: _Kind, cursor: Cursor) -> None:
+    async def _watch(self, kind: _Kind, cursor: WatchCursor) -> None:
         """Returns once a watch has run to its end, and the server still has the history that it told."""
         is_news = True
 
@@ -184,9 +184,9 @@ class KubernetesSource:
                 is_news = False  # What happens during the wait is told late.
                 await self._wait_out(kind, error)
 
-    async def _check(self, api: Api, kind: _Kind, cursor: Cursor) -> None:
+    async def _check(self, api: Api, kind: _Kind, cursor: WatchCursor) -> None:
         """Reads the one object that changed last. It asks by a list, since discovery may not `get`."""
         namespace, _, name = cursor.witness.rpartition("/")
         selector = ",".join(filter(None, (f"metadata.name={name}", kind.selector)))
-        page = await api.page(kind.path_in(namespace), Page[Object], fieldSelector=selector)
+        page = await api.page(kind.path_in(namespace), ListPage[Object], fieldSelector=selector)
         cursor.check(page.items, page.metadata.resource_version)

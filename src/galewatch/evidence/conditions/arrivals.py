@@ -8,7 +8,7 @@ import math
 
 import msgspec
 
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 PAUSE_GAPS, GAPS_KEPT = 2.5, 4
 """A gap that is so many times the longest of the last few is a pause, and counts only as that longest."""
@@ -51,7 +51,7 @@ class Arrivals(msgspec.Struct, frozen=True, array_like=True, order=True):
         return -math.inf
 
 
-def silent_since(arrivals: Arrivals, table: Table, time: float, stands_alone: bool) -> float:
+def silent_since(arrivals: Arrivals, table: ConditionTable, time: float, stands_alone: bool) -> float:
     """A subject that was last heard no later than this fires."""
     silent_for_s = table.rule.silent_for_s
     if not table.gives_hints:

@@ -33,7 +33,7 @@ CLEAR, FIRING, UNKNOWN = STATES = tuple(State)
 """In the order of their numbers in the tables."""
 
 
-class Reading(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class ConditionReading(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One condition on one pod, or on a whole series. It fires when any of its variants does, and is clear
     only when all are."""
 
@@ -78,9 +78,9 @@ class Reading(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How many more samples the run in progress needs, if they go on coming at its interval."""
 
 
-reading_of = msgspec.msgpack.Decoder(Reading).decode
-readings_of = msgspec.msgpack.Decoder(list[Reading]).decode
-readings_of_each = msgspec.msgpack.Decoder(list[list[Reading]]).decode
+reading_of = msgspec.msgpack.Decoder(ConditionReading).decode
+readings_of = msgspec.msgpack.Decoder(list[ConditionReading]).decode
+readings_of_each = msgspec.msgpack.Decoder(list[list[ConditionReading]]).decode
 
 
 def leads_to(condition: Condition, value: float) -> State | None:

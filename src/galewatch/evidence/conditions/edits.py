@@ -2,7 +2,7 @@
 
 A condition whose definition stays keeps its state, under any name. A new or changed one is worked out from
 each series' buffer, and where that does not settle it, is unknown until its next run. It also takes on the
-debts of its *forerunners*, the conditions whose place it takes: no edit is a recovery.
+debts of its *former signals*, the conditions whose place it takes: no edit is a recovery.
 
 New labels that bring a subject under another override count as an edit of that subject's condition.
 """
@@ -13,8 +13,8 @@ from collections.abc import Collection, Iterator, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.conditions.forerunners import forerunners_of, silence_carried_on, with_debts
 from galewatch.evidence.conditions.heirs import condition_of
+from galewatch.evidence.conditions.signal_changes import former_signals_of, silence_carried_on, with_debts
 from galewatch.evidence.conditions.strictness import blur_between
 from galewatch.evidence.conditions.tables import (
     METER,
@@ -30,7 +30,7 @@ from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.native import layouts
 from galewatch.native.layouts import CLEAR, DEPTH, FIRES, FORGOTTEN, MIXED, NEITHER, OWES, UNKNOWN, Records
 from galewatch.native.library import Floats, Integers
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.world import World
 
@@ -61,13 +61,13 @@ def carry_tables(old: Tables, world: World, position: int, time: float) -> Table
                 _copy(with_heirs.get(policy.conditions[first], kept[signal][first]), kept[signal][name])
                 continue
             condition = policy.conditions.get(name)
-            forerunners = forerunners_of(name, before, policy) if condition else []
+            former_signals = former_signals_of(name, before, policy) if condition else []
             if reads_silence := bool(condition and condition.silent_for_s):
-                forerunners = [one for one in forerunners if one in old.of_silence]
-            alike = [one for one in forerunners if (one in old.of_silence) == reads_silence]
+                former_signals = [one for one in former_signals if one in old.of_silence]
+            alike = [one for one in former_signals if (one in old.of_silence) == reads_silence]
             own = next((one for one in alike if one in earlier), None)
             carried = {one for one in earlier if before.conditions.get(one) == condition}
-            """The forerunners whose debts its rows bring with them."""
+            """The former signals whose debts its rows bring with them."""
             if name in earlier and before.conditions.get(name) == condition:
                 table = earlier[name]
                 if table.has_trace != needs_trace(policy, signal, name):
@@ -87,7 +87,7 @@ def carry_tables(old: Tables, world: World, position: int, time: float) -> Table
                     slots, of = np.arange(len(source.first)), policy.signals[signal].of
                     _work_out(source, table, of, slots, own is not None, position)
                     carried |= {own} if own else set()
-            for other in forerunners:
+            for other in former_signals:
                 if other not in carried:
                     table = with_debts(table, name, other, old, world, position)
             kept[signal][name] = table
@@ -147,7 +147,7 @@ def _follow_overrides(
             yield from world.series[signal][changed].tolist()
 
 
-def _date_fresh_count(meter: Table, table: Table, time: float) -> None:
+def _date_fresh_count(meter: ConditionTable, table: ConditionTable, time: float) -> None:
     """For the slots of a table that a low count could clear or fire. See `is_too_low_to_tell` in `fold.c`."""
     slots = np.flatnonzero(table.owing)
     if any(rule.fires_sign < 0 for rule in table.rules):
@@ -158,12 +158,12 @@ def _date_fresh_count(meter: Table, table: Table, time: float) -> None:
     meter.set_records(slots, records)
 
 
-def _copy(old: Table, new: Table) -> None:
+def _copy(old: ConditionTable, new: ConditionTable) -> None:
     remembered = old.remembered()
     new.load(old.copy_rows(np.flatnonzero(old.first)), remembered, old.records(remembered))
 
 
-def _disinherit(table: Table, position: int) -> None:
+def _disinherit(table: ConditionTable, position: int) -> None:
     """Leaves each heir with only its own samples, for a condition that may no longer have heirs."""
     used = table.rows[: table.native.used]
     slots = np.unique(used["slot"][used["base_stands_in"] > 0]).astype(np.int64)
@@ -181,7 +181,7 @@ def _disinherit(table: Table, position: int) -> None:
     table.refresh(np.unique(rows["slot"]).astype(np.int64), position)
 
 
-def _listen_to_the_heard(old: Table, new: Table) -> None:
+def _listen_to_the_heard(old: ConditionTable, new: ConditionTable) -> None:
     """Gives a table that reads silence a clear row for each subject that has reported."""
     heard = old.sampled(np.arange(len(old.first)))
     slots = np.flatnonzero(heard > -math.inf)
@@ -192,7 +192,12 @@ def _listen_to_the_heard(old: Table, new: Table) -> None:
 
 
 def _work_out(
-    old: Table, new: Table, of: Subject, slots: Integers, is_its_successor: bool, position: int
+    old: ConditionTable,
+    new: ConditionTable,
+    of: Subject,
+    slots: Integers,
+    is_its_successor: bool,
+    position: int,
 ) -> None:
     """Gives some slots of a table the samples that an old one has, and machines that have seen only those.
     The two may be the same table."""
@@ -243,12 +248,12 @@ def _work_out(
     new.refresh(np.unique(rows["slot"][unsettled]).astype(np.int64), position)
 
 
-def _choices(table: Table, rows: Records) -> Integers:
+def _choices(table: ConditionTable, rows: Records) -> Integers:
     return rows["choice"].astype(np.int64) if len(table.rules) > 1 else np.zeros(len(rows), np.int64)
 
 
 def _blur_traces(
-    rows: Records, old: Table, old_choices: Integers, new: Table, is_its_successor: bool
+    rows: Records, old: ConditionTable, old_choices: Integers, new: ConditionTable, is_its_successor: bool
 ) -> None:
     """Forgets what each row's past under its old rule does not tell of its new one."""
     stretches = rows["trace"].view(_STRETCH)
@@ -279,7 +284,7 @@ def _oldest_ts(rows: Records) -> Floats:
     return oldest
 
 
-def _limits(table: Table, rows: Records) -> Floats:
+def _limits(table: ConditionTable, rows: Records) -> Floats:
     """Of each row's `Rule`, as columns: its signs and thresholds, and the samples and the span of its healthy
     run. One item may stand for all."""
     each = np.array([(*rule[:4], rule.clears_samples, rule.clears_for_s) for rule in table.rules])

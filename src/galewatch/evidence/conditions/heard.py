@@ -4,7 +4,7 @@ seal, so nothing is kept for it and no event pays for it."""
 from collections.abc import Iterable, Mapping
 
 from galewatch.evidence.conditions.tables import METER, Tables
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 LastHeard = dict[str, float | None]
 """By signal: the newest `ts` of a value or an alert about a subject in the inventory, or None."""
@@ -26,7 +26,7 @@ def merged(by_shard: Iterable[Mapping[str, float | None]]) -> LastHeard:
     return newest
 
 
-def _newest(table: Table) -> float:
+def _newest(table: ConditionTable) -> float:
     """A series' record remembers the rows that have been dropped for their silence."""
     both = table.rows[: table.native.used], table.records(table.remembered())
     return float(max(its["heard"].max(initial=0) for its in both))

@@ -14,10 +14,10 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions.conditions import Reading, readings_of
+from galewatch.evidence.conditions.conditions import ConditionReading, readings_of
 from galewatch.evidence.frames.variants import family_of, identity_of
 from galewatch.native.layouts import NAMED, OWES, Records
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 
 RECOVERED_MAX = 256
 """How many variants of a series are remembered after they recover. That is as many as it can have at once."""
@@ -63,7 +63,7 @@ def inherited(own: Kept, left: Kept) -> Kept:
     return tuple(sorted({*own, *(replace(one, identity=-1, pod=0) for one in left if one.family)}))
 
 
-def still_needed(kept: Kept, tables: Iterable[Table], slot: int, is_itemised: bool) -> Kept:
+def still_needed(kept: Kept, tables: Iterable[ConditionTable], slot: int, is_itemised: bool) -> Kept:
     named, owing = set[tuple[int, int]](), dict[tuple[int, int], tuple[float, int]]()
     for table in tables:
         rows = table.copy_rows(np.array([slot]))
@@ -98,14 +98,14 @@ def _families(rows: Records) -> list[int]:
 
 class Variant(msgspec.Struct, frozen=True, gc=False):
     variant: int
-    reading: Reading
+    reading: ConditionReading
     labels: dict[str, str] | None
     """None if they are not kept. After an edit, one that fires may lack them until its next bad sample."""
     family: int
     """Its family and kinship, which stay the same when its exporter moves. 0 if either is not known."""
 
 
-def variants_of(kept: Kept, table: Table, slot: int, time: float) -> list[Variant]:
+def variants_of(kept: Kept, table: ConditionTable, slot: int, time: float) -> list[Variant]:
     by_row, found = {(one.identity, one.pod): one.packed for one in kept}, []
     rows, readings = table.copy_rows(np.array([slot])), readings_of(table.read_variants(slot, time))
     for variant, reading, family in zip(rows["variant"].tolist(), readings, _families(rows), strict=False):

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.conditions.conditions import FIRING, Reading, reading_of
+from galewatch.evidence.conditions.conditions import FIRING, ConditionReading, reading_of
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.schema import Subject, Target
@@ -149,7 +149,9 @@ class SignsOfLife:
             if left := touched.left[of]:
                 signs[[slot for slot in left if slot < len(signs)]] = -math.inf
 
-    def recovery_is_unproven(self, tables: Tables, series: int, reading: Reading, time: float) -> bool:
+    def recovery_is_unproven(
+        self, tables: Tables, series: int, reading: ConditionReading, time: float
+    ) -> bool:
         if reading.resolved_ts == -math.inf:
             return False
         if time < reading.resolved_ts + tables.world.policy.resolved_for_s:

@@ -22,7 +22,7 @@ from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
 from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
 from galewatch.native.packing import Plan, unpack
-from galewatch.native.table import Rule, Table
+from galewatch.native.table import ConditionTable, Rule
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Action, Policy
 from galewatch.policy.world import Need, World
@@ -32,7 +32,7 @@ NO_CONDITION, METER = "", "\0meter"
 
 Column = tuple[str, str, int]
 """A name, a NumPy type, and how many items it has if it is a list."""
-BySignal = dict[str, dict[str, Table]]
+BySignal = dict[str, dict[str, ConditionTable]]
 """By signal, and then by condition."""
 
 
@@ -108,9 +108,9 @@ def needs_trace(policy: Policy, signal: str, name: str) -> bool:
     return any(name in policy.members(premise.condition) for premise in premises)
 
 
-def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
+def new_table(world: World, signal: str, name: str, gives_hints: bool) -> ConditionTable:
     rule, *overrides = rules_for(world.policy, signal, name)
-    table = Table(
+    table = ConditionTable(
         rule,
         len(world.series[signal]),
         gives_hints,
@@ -161,7 +161,7 @@ class Tables:
         self._own_symptoms = {kind: list(self._own_symptoms_of(kind)) for kind in world.policy.actions}
         self.route()
 
-    def _own_symptoms_of(self, kind: str) -> Iterator[list[Table]]:
+    def _own_symptoms_of(self, kind: str) -> Iterator[list[ConditionTable]]:
         """The tables of each `firing` premise that reads the target's own series, and not its instances'."""
         policy = self.world.policy
         for premise in (action := policy.actions[kind]).when:
@@ -171,7 +171,7 @@ class Tables:
                 firsts = [self.any_of(one.signal) for one in members if one.silent_for_s]
                 yield self.of_members(premise.condition) + firsts
 
-    def __iter__(self) -> Iterator[tuple[str, str, Table]]:
+    def __iter__(self) -> Iterator[tuple[str, str, ConditionTable]]:
         return (
             (signal, name, table) for signal, its in self.by_signal.items() for name, table in its.items()
         )
@@ -180,7 +180,7 @@ class Tables:
         """Call it again whenever the catalog has grown."""
         world = self.world
         self.routes, self._numbers = Routes(world.catalog.size), dict[str, int]()
-        self._series_by_table: dict[Table, Integers] = {}
+        self._series_by_table: dict[ConditionTable, Integers] = {}
         self._targets, self.slots = self.routes.by_series["table"], self.routes.by_series["slot"]
         for signal, series in world.series.items():
             if signal not in self.by_signal:
@@ -209,10 +209,10 @@ class Tables:
     def slots_of(self, series: Integers | list[int]) -> Integers:
         return self.slots[series].astype(np.int64)
 
-    def of_series(self, series: int) -> dict[str, Table]:
+    def of_series(self, series: int) -> dict[str, ConditionTable]:
         return self.by_signal.get(self.world.signal_of(series) or "", {})
 
-    def of_members(self, condition: str) -> list[Table]:
+    def of_members(self, condition: str) -> list[ConditionTable]:
         """One, unless the condition has `any`. A subject has the same slot in all."""
         names = self.world.policy.members(condition) if condition in self.unions else (condition,)
         return [self.by_condition[name] for name in names]
@@ -225,11 +225,11 @@ class Tables:
         """Returns the name under which rollbacks, and the verdicts on versions, read a condition."""
         return self._second_tables.get(condition, condition)
 
-    def with_heirs(self, condition: str) -> Table:
+    def with_heirs(self, condition: str) -> ConditionTable:
         return self.by_condition[self.name_with_heirs(condition)]
 
     def near(self, condition: str, slots: Integers, state: int, run_min: int) -> Integers:
-        """As `Table.near`, of all its members' rows."""
+        """As `ConditionTable.near`, of all its members' rows."""
         return reduce(add, (table.near(slots, state, run_min) for table in self.of_members(condition)))
 
     def plainly_lacks_symptom(self, need: Need) -> bool:
@@ -240,7 +240,7 @@ class Tables:
         slot = world.targets[world.policy.actions[need.kind].target][need.target]
         return any(all(table.is_calm(slot) for table in tables) for tables in premises)
 
-    def any_of(self, signal: str) -> Table:
+    def any_of(self, signal: str) -> ConditionTable:
         """For what all of a signal's tables have in common: when its series were heard."""
         return next(iter(self.by_signal[signal].values()))
 

@@ -9,10 +9,10 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, Reading
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, ConditionReading
 
 
-def together(members: Sequence[Reading]) -> Reading:
+def together(members: Sequence[ConditionReading]) -> ConditionReading:
     """Of one subject, or of one pod."""
     heard = [one for one in members if one.heard > -math.inf or one.state is not CLEAR]
     if len(heard) < 2:
@@ -32,7 +32,7 @@ def together(members: Sequence[Reading]) -> Reading:
         # The last member to recover dates the recovery. Another may rest between its thresholds for ever.
         recovered = max(heard, key=lambda one: (one.proof[1], one.dated))
         chief = replace(max(heard, key=lambda one: one.since), dated=recovered.dated)
-    run = _run_that_changes_it(heard, firing + unknown) or Reading(CLEAR)
+    run = _run_that_changes_it(heard, firing + unknown) or ConditionReading(CLEAR)
     return replace(
         chief,
         toward=run.toward,
@@ -47,7 +47,9 @@ def together(members: Sequence[Reading]) -> Reading:
     )
 
 
-def _run_that_changes_it(heard: list[Reading], unclear: list[Reading]) -> Reading | None:
+def _run_that_changes_it(
+    heard: list[ConditionReading], unclear: list[ConditionReading]
+) -> ConditionReading | None:
     """The first to fire, or the last to clear."""
     rising = [one for one in heard if one.toward is FIRING]
     if rising and not any(one.state is FIRING for one in unclear):
@@ -57,13 +59,15 @@ def _run_that_changes_it(heard: list[Reading], unclear: list[Reading]) -> Readin
     return None
 
 
-def pods_together(members: Sequence[Sequence[Reading]]) -> list[Reading]:
+def pods_together(members: Sequence[Sequence[ConditionReading]]) -> list[ConditionReading]:
     """For each pod that counts for some member. A member whose samples name no pod speaks for all of them."""
     counting = sorted({one.pod for its in members for one in its if one.counts and one.pod}) or [0]
     by_pod = [{one.pod: one for one in its if one.pod or one.counts} for its in members]
     return [
         replace(
-            together([its.get(pod) or its.get(0) or Reading(CLEAR) for its in by_pod]), pod=pod, counts=True
+            together([its.get(pod) or its.get(0) or ConditionReading(CLEAR) for its in by_pod]),
+            pod=pod,
+            counts=True,
         )
         for pod in counting
     ]

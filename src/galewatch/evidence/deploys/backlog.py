@@ -20,73 +20,82 @@ VERDICTS_A_TURN = 4
 """A review takes each of a service's recent verdicts again, so one with many takes more turns."""
 
 
-def put_off(series: int, earlier_review_at: float, seen: Readings) -> None:
+def put_off(series: int, earlier_review_at: float, observations: Readings) -> None:
     """After a notice, which has asked for a review at once."""
-    ledger, history = seen.histories.ledgers.get(series, BLANK), seen.histories.by_series.get(series)
+    ledger, history = (
+        observations.histories.ledgers.get(series, BLANK),
+        observations.histories.by_series.get(series),
+    )
     if history and history[-1].before is None and not is_mere_repeat(history):
         has_turn = len(history) > 2 and history[-2].before is None and earlier_review_at < math.inf
         review_at = (
-            earlier_review_at if has_turn else min(_turn_for(series, history, seen), earlier_review_at)
+            earlier_review_at
+            if has_turn
+            else min(_turn_for(series, history, observations), earlier_review_at)
         )
         if review_at > ledger.review_at:
-            seen.histories.put(series, replace(ledger, review_at=review_at))
+            observations.histories.put(series, replace(ledger, review_at=review_at))
 
 
-def _turn_for(series: int, history: History, seen: Readings) -> float:
-    retaken = sum(one.ts + KEPT_S > seen.time for one in changes(history))
-    partition = seen.histories.partition_of(series)
-    wait_s = seen.histories.rations.book(partition, "verdicts", seen.time, JUDGED_WITHIN_S)
+def _turn_for(series: int, history: History, observations: Readings) -> float:
+    retaken = sum(one.ts + KEPT_S > observations.time for one in changes(history))
+    partition = observations.histories.partition_of(series)
+    wait_s = observations.histories.rations.book(partition, "verdicts", observations.time, JUDGED_WITHIN_S)
     for _ in range(retaken // VERDICTS_A_TURN):
-        seen.histories.rations.book(partition, "verdicts", seen.time, JUDGED_WITHIN_S)
-    if (left_s := history[-1].ts + JUDGED_WITHIN_S - seen.time) > JUDGED_WITHIN_S - KEPT_S:
+        observations.histories.rations.book(partition, "verdicts", observations.time, JUDGED_WITHIN_S)
+    if (left_s := history[-1].ts + JUDGED_WITHIN_S - observations.time) > JUDGED_WITHIN_S - KEPT_S:
         wait_s = wait_s % left_s if left_s > 0 else 0.0
-    return seen.time + wait_s
+    return observations.time + wait_s
 
 
-def is_put_off(series: int, seen: Readings) -> bool:
+def is_put_off(series: int, observations: Readings) -> bool:
     """Of a series of deploys."""
-    history = seen.histories.by_series.get(series)
+    history = observations.histories.by_series.get(series)
     if not history or len(history) < 2 or history[-1].before is not None:
         return False
-    return seen.histories.ledgers.get(series, BLANK).review_at > seen.time
+    return observations.histories.ledgers.get(series, BLANK).review_at > observations.time
 
 
-def judge_again(series: int, seen: Readings) -> None:
+def judge_again(series: int, observations: Readings) -> None:
     """At once, unless its verdict waits for a turn, and so will take in the new samples anyway."""
-    histories = seen.histories
-    if not is_put_off(series, seen) or histories.rations.is_untouched(
-        histories.partition_of(series), "verdicts", seen.time
+    histories = observations.histories
+    if not is_put_off(series, observations) or histories.rations.is_untouched(
+        histories.partition_of(series), "verdicts", observations.time
     ):
         histories.put(series, histories.ledgers.get(series, BLANK).due_by(URGENTLY))
 
 
-def hurry(series: int, seen: Readings) -> None:
-    if is_put_off(series, seen):
-        seen.histories.put(series, seen.histories.ledgers.get(series, BLANK).due_by(URGENTLY))
+def hurry(series: int, observations: Readings) -> None:
+    if is_put_off(series, observations):
+        observations.histories.put(series, observations.histories.ledgers.get(series, BLANK).due_by(URGENTLY))
 
 
-def hurry_if_failing(need: Need, seen: Readings) -> None:
+def hurry_if_failing(need: Need, observations: Readings) -> None:
     """For whoever looks at a need."""
-    if not seen.world.policy.actions[need.kind].reverts_deploy_within_s:
+    if not observations.world.policy.actions[need.kind].reverts_deploy_within_s:
         return
-    if is_put_off(series := seen.histories.series_of(need.target) or 0, seen) and is_failing(need, seen):
-        hurry(series, seen)
+    if is_put_off(series := observations.histories.series_of(need.target) or 0, observations) and is_failing(
+        need, observations
+    ):
+        hurry(series, observations)
 
 
-def is_failing(need: Need, seen: Readings) -> bool:
+def is_failing(need: Need, observations: Readings) -> bool:
     """Whether any series that a rollback rests on is firing."""
-    world, policy = seen.world, seen.world.policy
+    world, policy = observations.world, observations.world.policy
     signals = (policy.conditions[premise.condition].signal for premise in policy.actions[need.kind].when)
-    return any(seen.firing(world.series_about(signal, "service", need.target)) for signal in signals)
+    return any(observations.firing(world.series_about(signal, "service", need.target)) for signal in signals)
 
 
-def follows_a_deploy(need: Need, seen: Readings) -> bool:
+def follows_a_deploy(need: Need, observations: Readings) -> bool:
     """Whether it is a rollback of a service that has lately changed its version."""
-    within_s = seen.world.policy.actions[need.kind].reverts_deploy_within_s
-    history = within_s and seen.histories.by_series.get(seen.histories.series_of(need.target) or -1)
+    within_s = observations.world.policy.actions[need.kind].reverts_deploy_within_s
+    history = within_s and observations.histories.by_series.get(
+        observations.histories.series_of(need.target) or -1
+    )
     if not history:
         return False
     at = len(history) - 1
     while at and history[at].version == history[at - 1].version:
         at -= 1
-    return at > 0 and history[at].ts > seen.time - (within_s or 0)
+    return at > 0 and history[at].ts > observations.time - (within_s or 0)

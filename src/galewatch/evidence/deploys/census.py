@@ -19,10 +19,10 @@ import msgspec
 import numpy as np
 
 from galewatch.evidence.conditions import conditions
-from galewatch.evidence.conditions.conditions import FIRING, Reading, State
+from galewatch.evidence.conditions.conditions import FIRING, ConditionReading, State
 from galewatch.evidence.deploys.releases import (
     UNKNOWN,
-    Notice,
+    DeployNotice,
     bounded,
     changes,
     enough_for_rollback,
@@ -37,7 +37,7 @@ from galewatch.policy.world import Need, World
 NARROW_SERIES_MAX = 16
 
 
-class Instance(msgspec.Struct, frozen=True, order=True, gc=False):
+class InstanceState(msgspec.Struct, frozen=True, order=True, gc=False):
     """What one instance says of a condition. Instances sort by how long they have said it."""
 
     since: int
@@ -64,39 +64,50 @@ class Instance(msgspec.Struct, frozen=True, order=True, gc=False):
 
 class Census:
     def __init__(
-        self, need: Need, premise: Premise, seen: Readings, readings: dict[int, list[Reading]] | None = None
+        self,
+        need: Need,
+        premise: Premise,
+        observations: Readings,
+        readings: dict[int, list[ConditionReading]] | None = None,
     ) -> None:
         """With `readings`, by series, it counts those in place of the target's own, and cannot be kept."""
-        world = seen.world
+        world = observations.world
         action = world.policy.actions[need.kind]
-        self.premise, self._seen, self._of, self._target = premise, seen, action.target, need.target
+        self.premise, self._observations, self._of, self._target = (
+            premise,
+            observations,
+            action.target,
+            need.target,
+        )
         self._signal = world.policy.conditions[premise.condition].signal
-        self.table_name = seen.tables.read_by(action, premise.condition)
+        self.table_name = observations.tables.read_by(action, premise.condition)
         """The name under which its condition is read."""
         self._is_of_rollback = action.reverts_deploy_within_s is not None
-        self.notices: Sequence[Notice] = seen.notices(need.target) if self._is_of_rollback else ()
+        self.notices: Sequence[DeployNotice] = (
+            observations.notices(need.target) if self._is_of_rollback else ()
+        )
         self.version = self.notices[-1].version if self.notices else ""
         """The one that a rollback would be from. Other actions tell no versions apart."""
         self._are_listed = self._is_of_rollback and self._lists_instances()
-        self.instances: dict[int, list[Instance]] = {}
+        self.instances: dict[int, list[InstanceState]] = {}
         """By series."""
         self.total = self.agreeing = self.unknown = self.dark = 0
         """Of all versions. `agreeing` are in the premise's state."""
         self._totals: dict[str | None, int] = {None: 0}
-        self._agreeing: dict[str | None, list[Instance]] = {None: []}
+        self._agreeing: dict[str | None, list[InstanceState]] = {None: []}
         """Like `_totals` by version, and each in order."""
         self._keeping_versions: set[int] = set()
         self._unheard: list[int] | None = None
         self._is_fresh = True
         """Whether it was counted just now, so that its instances' `dated` is up to date."""
-        self._turning: list[tuple[int, Reading]] = []
+        self._turning: list[tuple[int, ConditionReading]] = []
         if readings is None:
             self._read(world.series_about(self._signal, action.target, need.target))
         else:
             self._add(readings.items())
 
     def _lists_instances(self) -> bool:
-        world = self._seen.world
+        world = self._observations.world
         is_of_instances = world.policy.signals[self._signal].of == "instance"
         return is_of_instances and world.topology.lists_instances(world.targets["service"][self._target])
 
@@ -105,7 +116,7 @@ class Census:
         return self._totals[None] + self._totals.get(self.version, 0)
 
     @property
-    def witnesses(self) -> list[Instance]:
+    def witnesses(self) -> list[InstanceState]:
         """Those on the version that are in the premise's state, the longest-standing first."""
         following, own = self._agreeing[None], self._agreeing.get(self.version)
         return sorted(following + own) if following and own else own or following
@@ -118,7 +129,7 @@ class Census:
             return enough_for_rollback(share, self.on_version, self.total)
         return share_of(share, self.total) + 1
 
-    def turning(self, among: Sequence[int] | None = None) -> list[tuple[int, Reading]]:
+    def turning(self, among: Sequence[int] | None = None) -> list[tuple[int, ConditionReading]]:
         """The instances on the version that have a run in progress towards the premise's state, each with
         its series. The fold announces no run, so a census that was kept reads them again."""
         if self._is_fresh and among is None:
@@ -126,7 +137,7 @@ class Census:
         return [
             (series, it)
             for series in (self.instances if among is None else among)
-            for it in self._seen.pods(series, self.table_name)
+            for it in self._observations.pods(series, self.table_name)
             if it.counts and it.toward == self.premise.state
             if not self.notices or self._version_of(series, it)[0] in (None, self.version)
         ]
@@ -141,22 +152,24 @@ class Census:
             and reading.toward != self.premise.state
             and max(reading.heard, reading.resolved_ts) > -math.inf
             and self._version_of(number, reading)[0] in (None, self.version)
-            for number, pods in zip(series, self._seen.pods_of_each(series, self.table_name), strict=True)
+            for number, pods in zip(
+                series, self._observations.pods_of_each(series, self.table_name), strict=True
+            )
             for reading in pods
         )
 
-    def dates(self, instances: Sequence[Instance]) -> list[float]:
+    def dates(self, instances: Sequence[InstanceState]) -> list[float]:
         """When the newest whole run of each began, in order."""
         if self._is_fresh:
             return sorted([one.dated for one in instances])
         series, pods = np.array([one.series for one in instances]), np.array([one.pod for one in instances])
-        dates: list[float] = np.sort(self._seen.run_dates(series, pods, self.table_name)).tolist()
+        dates: list[float] = np.sort(self._observations.run_dates(series, pods, self.table_name)).tolist()
         return dates
 
     def was_heard(self, series: int) -> bool:
         if (its := self.instances.get(series)) and its[0].was_heard:
             return True
-        return not math.isnan(self._seen.newest(series, self.table_name))
+        return not math.isnan(self._observations.newest(series, self.table_name))
 
     def all_were_heard(self) -> bool:
         """A first healthy sample is not announced, so it asks again of a series that was unheard."""
@@ -167,9 +180,9 @@ class Census:
 
     def update(self, changed: set[int]) -> None:
         """The series may have joined or left, or be about something else."""
-        self._is_fresh, world = False, self._seen.world
+        self._is_fresh, world = False, self._observations.world
         if self._is_of_rollback:
-            before, self.notices = self.notices, self._seen.notices(self._target)
+            before, self.notices = self.notices, self._observations.notices(self._target)
             self.version, self._are_listed = self.notices[-1].version, self._lists_instances()
             if (before[-1].version == UNKNOWN) != (self.version == UNKNOWN):
                 changed = changed | self.instances.keys()
@@ -195,18 +208,18 @@ class Census:
             self._read(staying)
 
     def _read(self, series: list[int]) -> None:
-        self._add(zip(series, self._seen.pods_of_each(series, self.table_name), strict=True))
+        self._add(zip(series, self._observations.pods_of_each(series, self.table_name), strict=True))
 
-    def _add(self, readings: Iterable[tuple[int, list[Reading]]]) -> None:
+    def _add(self, readings: Iterable[tuple[int, list[ConditionReading]]]) -> None:
         wanted, totals, version, keeps = self.premise.state, self._totals, None, False
         for series, pods in readings:
             instances = self.instances[series] = []
-            for it in pods or self._seen.pods(series, self.table_name):
+            for it in pods or self._observations.pods(series, self.table_name):
                 if not it.counts:
                     continue
                 if self.notices:
                     version, keeps = self._version_of(series, it)
-                instance = Instance(
+                instance = InstanceState(
                     it.since,
                     it.began,
                     series,
@@ -235,7 +248,7 @@ class Census:
                 if keeps:
                     self._keeping_versions.add(series)
 
-    def _remove(self, instance: Instance) -> None:
+    def _remove(self, instance: InstanceState) -> None:
         version = instance.version
         self.total -= 1
         self.unknown -= instance.state is conditions.UNKNOWN
@@ -248,12 +261,12 @@ class Census:
             del self._totals[version]
             self._agreeing.pop(version, None)
 
-    def _version_of(self, series: int, reading: Reading) -> tuple[str | None, bool]:
+    def _version_of(self, series: int, reading: ConditionReading) -> tuple[str | None, bool]:
         if self.version == UNKNOWN:  # Any instance may run it, and their failure should page.
             return None, False
         is_named = False
         if self._are_listed:
-            world = self._seen.world
+            world = self._observations.world
             listed, is_named = _listing(world.instance_of(series), world)
             if listed is not None:
                 return listed, False
@@ -279,8 +292,8 @@ def _listing(slot: int, world: World) -> tuple[str | None, bool]:
 class Censuses:
     """Keeps those of wide targets. The fold tells it of every change."""
 
-    def __init__(self, seen: Readings) -> None:
-        self._seen = seen
+    def __init__(self, observations: Readings) -> None:
+        self._observations = observations
         self._kept: dict[Need, list[Census]] = {}
         self._changed: dict[Need, set[int]] = {}
         self._targets = Counter[str]()
@@ -295,9 +308,9 @@ class Censuses:
             for census in kept:
                 census.update(changed)
             return kept
-        world, new, is_wide = self._seen.world, [], False
+        world, new, is_wide = self._observations.world, [], False
         for premise in world.policy.actions[need.kind].when:
-            new.append(census := Census(need, premise, self._seen))
+            new.append(census := Census(need, premise, self._observations))
             is_wide = is_wide or len(census.instances) > NARROW_SERIES_MAX
         if is_wide:
             self._kept[need] = new
@@ -307,20 +320,20 @@ class Censuses:
         return new
 
     def _heed(self, series: list[int]) -> None:
-        self._is_heeded += bytes(max(0, self._seen.world.catalog.size - len(self._is_heeded)))
+        self._is_heeded += bytes(max(0, self._observations.world.catalog.size - len(self._is_heeded)))
         for one in series:
             self._is_heeded[one] = True
 
     def moved(self, series: int) -> None:
         if series < len(self._is_heeded) and self._is_heeded[series]:
-            for need in self._seen.world.needs_reading(series):
+            for need in self._observations.world.needs_reading(series):
                 if need in self._kept:
                     self._changed.setdefault(need, set()).add(series)
 
     def follow(self, touched: Touched) -> None:
         if not self._kept:
             return
-        world, catalog, kept = self._seen.world, self._seen.world.catalog, self._targets
+        world, catalog, kept = self._observations.world, self._observations.world.catalog, self._targets
         for of in TARGETS:
             for slot in touched.left[of] + touched.joined[of]:
                 for need in world.needs_on_all([(of, catalog.names(of)[slot])]):
@@ -344,7 +357,7 @@ class Censuses:
                 del self._targets[need.target]
 
 
-def _versions(notices: Sequence[Notice]) -> tuple[list[tuple[str, float]], bool]:
+def _versions(notices: Sequence[DeployNotice]) -> tuple[list[tuple[str, float]], bool]:
     """All that decides which version a named pod keeps."""
     deploys = *notices[:1], *changes(without_echoes(notices))
     return [(notice.version, notice.ts) for notice in deploys], notices[-1].sent_ts is None

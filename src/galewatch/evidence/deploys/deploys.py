@@ -16,10 +16,18 @@ from galewatch.evidence.deploys import repeats, timeline
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing, presumed_census
 from galewatch.evidence.deploys.histories import longest_window_s, rollback_symptoms
 from galewatch.evidence.deploys.holes import Hole, with_hole
-from galewatch.evidence.deploys.ledger import BLANK, EMPTY, KEPT_S, RULE_WINDOW_S, Echo, Ledger
+from galewatch.evidence.deploys.instance_periods import InstanceHistoryReader, opened, with_late_sample
+from galewatch.evidence.deploys.ledger import (
+    BLANK,
+    EMPTY,
+    KEPT_S,
+    RULE_WINDOW_S,
+    ResidualErrors,
+    VersionLedger,
+)
 from galewatch.evidence.deploys.releases import (
+    DeployNotice,
     History,
-    Notice,
     Verdict,
     bounded,
     changes,
@@ -27,7 +35,6 @@ from galewatch.evidence.deploys.releases import (
     is_mere_repeat,
     resets,
 )
-from galewatch.evidence.deploys.stays import Pasts, opened, with_late_sample
 from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_at
 from galewatch.evidence.deploys.unanimous import Review
 from galewatch.evidence.frames.samples import Samples
@@ -46,16 +53,20 @@ PRUNE_EVERY_S = 60.0
 
 
 class Deploys:
-    def __init__(self, seen: Readings, changes: Changes) -> None:
+    def __init__(self, observations: Readings, changes: Changes) -> None:
         self._changes = changes
-        self._seen, self._histories, self._world = seen, seen.histories, seen.world
-        policy = seen.world.policy
+        self._observations, self._histories, self._world = (
+            observations,
+            observations.histories,
+            observations.world,
+        )
+        policy = observations.world.policy
         self.is_unseen: Callable[[int], bool] = lambda series: False
         """Whether this fold gets no samples of a service, by its series of deploys. That is never judged."""
         self.is_noting_a_repeat = False
         """True while the watcher is told of a notice that can matter only if it follows a rollback."""
         self.shares = rollback_symptoms(policy)
-        self.pasts = Pasts(seen, self.shares)
+        self.pasts = InstanceHistoryReader(observations, self.shares)
         self._symptom_signals = {policy.conditions[name].signal for name in self.shares}
         self.signals = [
             name
@@ -65,31 +76,35 @@ class Deploys:
         """Those whose samples speak of a version."""
         self._service_signals = [name for name in self.signals if policy.signals[name].of == "service"]
         self._instance_tables = [
-            table for signal, _, table in seen.tables if policy.signals[signal].of == "instance"
+            table for signal, _, table in observations.tables if policy.signals[signal].of == "instance"
         ]
         self.tables_with_heirs: dict[str, list[str]] = {}
         """The names of the tables in which a failure passes to a successor, by signal."""
-        for signal, name, _ in seen.tables:
+        for signal, name, _ in observations.tables:
             is_of_instances = policy.signals[signal].of == "instance"
-            if is_of_instances and name in seen.tables.by_condition and name not in seen.tables.without_heirs:
+            if (
+                is_of_instances
+                and name in observations.tables.by_condition
+                and name not in observations.tables.without_heirs
+            ):
                 self.tables_with_heirs.setdefault(signal, []).append(name)
         self.window_s = longest_window_s(policy)
 
     # The timeline
 
-    def notice(self, series: int, new: Notice, position: int) -> None:
+    def notice(self, series: int, new: DeployNotice, position: int) -> None:
         """Takes a notice when the log is at `position`."""
         old = self._histories.of(service := self._world.subject_name(series, "service"))
         ledger = self._histories.ledgers.get(series, BLANK)
         if (history := timeline.with_notice(old, new)) is not old:
             if echoes := self._echoes_in_place(service, new) if new.version != old[-1].version else []:
-                ledger = ledger.with_echoes([*ledger.echoes, *echoes], self._seen.time)
+                ledger = ledger.with_echoes([*ledger.echoes, *echoes], self._observations.time)
             self.derive(series, old, history, ledger, position)
 
-    def take_if_idle(self, series: int, new: Notice, position: int) -> bool:
+    def take_if_idle(self, series: int, new: DeployNotice, position: int) -> bool:
         """Takes a notice that only repeats the last, if nothing has happened since. Says if it did."""
         shares = None if self.is_unseen(series) else self.shares
-        if history := repeats.with_idle_repeat(series, new, self._seen, shares):
+        if history := repeats.with_idle_repeat(series, new, self._observations, shares):
             self._histories.by_series[series] = history
             self.is_noting_a_repeat = True
             try:
@@ -113,11 +128,11 @@ class Deploys:
             ledger = replace(ledger, holes=with_hole(ledger.holes, new))
             # A service with no timeline has nothing to roll back. Its first deploy brings the hole in.
             if history := histories.by_series.get(series):
-                ledger = ledger.due_by(self._seen.time)
+                ledger = ledger.due_by(self._observations.time)
                 self._store(series, (*history, entry), new.position)
             histories.put(series, ledger)
 
-    def _echoes_in_place(self, service: str, notice: Notice) -> list[Echo]:
+    def _echoes_in_place(self, service: str, notice: DeployNotice) -> list[ResidualErrors]:
         """Entries of `hosts` keep their series through a deploy, unless telemetry names their pods."""
         topology = self._world.topology
         if not self.shares or topology.lists_instances(slot := topology.targets["service"][service]):
@@ -130,7 +145,7 @@ class Deploys:
                 if trace.pod <= 0 and trace.fired_ts < notice.ts:
                     fired.setdefault(name, []).append((trace.fired_ts, slot))
         return [
-            Echo("", min(its)[0], notice.ts + self.lingers_s(name), True, name, share)
+            ResidualErrors("", min(its)[0], notice.ts + self.lingers_s(name), True, name, share)
             for name, its in fired.items()
             if (share := len({slot for _, slot in its}) / len(slots)) > min(self.shares[name])
         ]
@@ -144,7 +159,7 @@ class Deploys:
     def lingers_s(self, condition: str) -> float:
         """For how long its values may go on showing errors that have stopped. A meter's errors are dated when
         they came (`metered.py`), so they need only be later than the instance that was replaced."""
-        return 0.0 if self._seen.tables.by_condition[condition].rule.window_s else RULE_WINDOW_S
+        return 0.0 if self._observations.tables.by_condition[condition].rule.window_s else RULE_WINDOW_S
 
     def fired_by_a_rule(self, slot: int) -> Iterator[tuple[str, Trace]]:
         """Those in which a recording rule or a meter shows an instance failing, each with its condition."""
@@ -154,7 +169,9 @@ class Deploys:
                 if looks_back and trace.fired_ts < math.inf:
                     yield name, trace
 
-    def derive(self, series: int, old: History, history: History, ledger: Ledger, position: int) -> None:
+    def derive(
+        self, series: int, old: History, history: History, ledger: VersionLedger, position: int
+    ) -> None:
         """Stores the timeline that follows from the notices of `history`, and from a ledger."""
         service, topology = self._world.subject_name(series, "service"), self._world.topology
         census = topology.census(slot := topology.targets["service"][service])
@@ -162,7 +179,7 @@ class Deploys:
         listed = presumed_census(topology, slot) if topology.lists_instances(slot) else None
         history = timeline.with_rollouts(history, ledger, listed, self.window_s)
         history, is_unjudged = _with_standing_verdicts(history)
-        self._histories.put(series, ledger.due_by(self._seen.time) if is_unjudged else ledger)
+        self._histories.put(series, ledger.due_by(self._observations.time) if is_unjudged else ledger)
         if history == old and (series in self._histories.by_series or not ledger.shown):
             return
         self._histories.by_series[series] = history
@@ -200,20 +217,25 @@ class Deploys:
         if self._world.signal_of(series) not in self._symptom_signals:
             return False
         ledger = self._histories.ledgers.get(deploys := self._world.deploy_series_of(series), BLANK)
-        (slot,), stays = self._seen.fleet_instances([self._world.instance_of(series)]), ledger.departed
-        at = len(stays) - 1
-        while at >= 0 and stays[at].slot != slot:
+        (slot,), instance_periods = (
+            self._observations.fleet_instances([self._world.instance_of(series)]),
+            ledger.departed,
+        )
+        at = len(instance_periods) - 1
+        while at >= 0 and instance_periods[at].slot != slot:
             at -= 1
-        if at < 0 or time > (stay := stays[at]).left + LATE_S:
+        if at < 0 or time > (instance_period := instance_periods[at]).left + LATE_S:
             return False
-        if time - self._world.policy.unknown_after_s <= ts <= stay.left and not math.isnan(value):
-            sample = self._seen.numbers.fleet_number(series), variant, ts, value, position
-            stay = with_late_sample(stay, sample, self._seen)
-            ledger = replace(ledger, departed=(*stays[:at], stay, *stays[at + 1 :]))
+        if time - self._world.policy.unknown_after_s <= ts <= instance_period.left and not math.isnan(value):
+            sample = self._observations.numbers.fleet_number(series), variant, ts, value, position
+            instance_period = with_late_sample(instance_period, sample, self._observations)
+            ledger = replace(
+                ledger, departed=(*instance_periods[:at], instance_period, *instance_periods[at + 1 :])
+            )
             history = self._histories.by_series.get(deploys)
             is_news = history and (ts <= history[-1].ts or not is_settled(history, time))
             if history and is_news and not self._can_wait_for_a_poll(deploys, history, time):
-                ledger = ledger.due_by(self._seen.time)
+                ledger = ledger.due_by(self._observations.time)
             self._histories.put(deploys, ledger)
         return True
 
@@ -228,13 +250,15 @@ class Deploys:
             return False
         service = self._world.subject_name(series, "service")
         width = self._world.topology.instances["service"].counts.item(self._world.targets["service"][service])
-        return width <= NARROW_SERIES_MAX and not any(map(self._seen.firing, self._symptoms(service)))
+        return width <= NARROW_SERIES_MAX and not any(map(self._observations.firing, self._symptoms(service)))
 
     def file_late_samples(self) -> None:
         """Before a new policy, whose tables may read them otherwise."""
         for series, ledger in self._histories.ledgers.items():
             if any(one.late for one in ledger.departed):
-                filed = (opened(one, self._seen).packed() if one.late else one for one in ledger.departed)
+                filed = (
+                    opened(one, self._observations).packed() if one.late else one for one in ledger.departed
+                )
                 self._histories.ledgers[series] = replace(ledger, departed=tuple(filed))
 
     def strays(self, samples: Samples, start: int, stop: int) -> None:
@@ -244,8 +268,8 @@ class Deploys:
     def retract(self, retraction: Retraction, position: int) -> None:
         world, histories = self._world, self._histories
         histories.unlisted.retract(retraction)
-        by_service, in_fleet = dict[int, set[int]](), self._seen.numbers.fleet_number
-        for one in self._seen.own_series(retraction.series):
+        by_service, in_fleet = dict[int, set[int]](), self._observations.numbers.fleet_number
+        for one in self._observations.own_series(retraction.series):
             if world.signal_of(one) in self._symptom_signals:
                 by_service.setdefault(world.deploy_series_of(one), set()).add(in_fleet(one))
         for deploys in sorted(by_service, key=in_fleet):
@@ -258,7 +282,7 @@ class Deploys:
             old = histories.by_series.get(deploys, ())
             self._store(deploys, tuple(self._without(one, retraction, taken) for one in old), position)
 
-    def _without(self, notice: Notice, retraction: Retraction, taken: set[int]) -> Notice:
+    def _without(self, notice: DeployNotice, retraction: Retraction, taken: set[int]) -> DeployNotice:
         """The traces behind an old verdict are gone, but it keeps its proofs."""
         if (verdict := notice.before) is None:
             return notice
@@ -271,7 +295,7 @@ class Deploys:
             return notice
         failing = tuple(failures(proofs, verdict.headcounts, self.shares))
         # Those that lose their proofs have not shown that they were well. Traces that are left may yet.
-        may_tell = not verdict.is_final and self._seen.time <= verdict.end + KEPT_S
+        may_tell = not verdict.is_final and self._observations.time <= verdict.end + KEPT_S
         fallen = tuple(one for one in verdict.failing if one not in failing) if proofs or may_tell else ()
         return replace(
             notice, before=replace(verdict, failing=failing, doubted=verdict.doubted + fallen, proofs=proofs)
@@ -297,14 +321,15 @@ class Deploys:
             self._histories.put(series, self._pruned(series, ledger, time))
 
     def _judged(
-        self, series: int, history: History, ledger: Ledger, time: float, is_urgent: bool
-    ) -> tuple[History, Ledger]:
+        self, series: int, history: History, ledger: VersionLedger, time: float, is_urgent: bool
+    ) -> tuple[History, VersionLedger]:
         """`is_urgent` if samples or a retraction may have changed the past."""
         slot = self._world.targets["service"][service := self._world.subject_name(series, "service")]
-        review = Review(self._seen, self.pasts, slot, ledger, time)
+        review = Review(self._observations, self.pasts, slot, ledger, time)
         has_repeats = len(changes(history)) < len(history) - 1
         has_ailed = has_repeats and bool(
-            ledger.departed or any(any(map(self._seen.changed_at, its)) for its in self._symptoms(service))
+            ledger.departed
+            or any(any(map(self._observations.changed_at, its)) for its in self._symptoms(service))
         )
         # A scraped service has a dozen stand-ins, and each instance that comes or goes brings a review.
         is_well = (
@@ -312,7 +337,7 @@ class Deploys:
             and not is_urgent
             and is_mere_repeat(history)
             and not repeats.has_fired_since(
-                (time - KEPT_S - LATE_S, 0), service, ledger, self._seen, self.shares
+                (time - KEPT_S - LATE_S, 0), service, ledger, self._observations, self.shares
             )
         )
         # Only late samples, a retraction or a change of instances can alter what earlier repeats showed.
@@ -340,7 +365,7 @@ class Deploys:
             rests_until = time + width * REST_S_PER_INSTANCE if width > NARROW_SERIES_MAX else -math.inf
             ledger = replace(ledger, reported=review.reported, rests_until=rests_until)
         if awaited := [its for one in judged if one.before and (its := one.before.settles_at) > time]:
-            poll_s = POLL_S if any(map(self._seen.firing, self._symptoms(service))) else IDLE_POLL_S
+            poll_s = POLL_S if any(map(self._observations.firing, self._symptoms(service))) else IDLE_POLL_S
             ledger = replace(ledger, review_at=max(ledger.rests_until, min(time + poll_s, *awaited)))
         return tuple(judged), ledger
 
@@ -348,7 +373,7 @@ class Deploys:
         """Its series of each signal that a rollback rests on."""
         return [self._world.series_about(signal, "service", service) for signal in self._symptom_signals]
 
-    def _pruned(self, series: int, ledger: Ledger, time: float) -> Ledger:
+    def _pruned(self, series: int, ledger: VersionLedger, time: float) -> VersionLedger:
         """The last instances of a version that no dated notice has replaced are kept until one does."""
         if not (ledger.departed or ledger.joined):
             return ledger
@@ -389,7 +414,7 @@ def is_settled(history: History, time: float) -> bool:
     )
 
 
-def _periods(history: History) -> list[tuple[Notice, Notice]]:
+def _periods(history: History) -> list[tuple[DeployNotice, DeployNotice]]:
     """Each notice but the first, after the one that began the stint before it."""
     periods, first = [], history[0]
     for notice in history[1:]:
@@ -410,7 +435,7 @@ def _is_plain(verdict: Verdict | None) -> bool:
     return bool(verdict and verdict.heard and verdict.settles_at == -math.inf and not verdict.doubted)
 
 
-def _is_stale(first: Notice, notice: Notice) -> bool:
+def _is_stale(first: DeployNotice, notice: DeployNotice) -> bool:
     return notice.before is None or notice.before.start != first.ts
 
 

@@ -9,9 +9,24 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.tables import Tables
-from galewatch.evidence.deploys.ledger import BLANK, Echo, Ledger, Lingering, Rollout, Stay
-from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares, Standard, bounded, longest
-from galewatch.evidence.deploys.shelf import Shelf
+from galewatch.evidence.deploys.ledger import (
+    BLANK,
+    InstancePeriod,
+    Lingering,
+    ResidualErrors,
+    VersionLedger,
+    VersionRollout,
+)
+from galewatch.evidence.deploys.releases import (
+    DeployNotice,
+    History,
+    Shares,
+    Standard,
+    VersionFailure,
+    bounded,
+    longest,
+)
+from galewatch.evidence.deploys.timeline_store import TimelineStore
 from galewatch.evidence.deploys.unasked import Unasked
 from galewatch.evidence.deploys.unlisted import Unlisted
 from galewatch.evidence.rations import Rations
@@ -20,7 +35,7 @@ from galewatch.policy.schema import Condition, Policy
 from galewatch.policy.world import World
 
 T = TypeVar("T")
-Waiting = TypeVar("Waiting", Notice, Rollout)
+Waiting = TypeVar("Waiting", DeployNotice, VersionRollout)
 _Review = tuple[float, str]
 """When a service is to be judged again, and its name."""
 
@@ -52,8 +67,8 @@ class Histories:
 
     def __init__(self, world: World, rations: Rations) -> None:
         self.world, self.rations = world, rations
-        self.by_series = Shelf()
-        self.ledgers: dict[int, Ledger] = {}
+        self.by_series = TimelineStore()
+        self.ledgers: dict[int, VersionLedger] = {}
         self.unlisted = Unlisted(rations)
         self._reviews: list[_Review] = []
         """A heap, which may also hold times that no longer stand."""
@@ -70,7 +85,7 @@ class Histories:
 
     def of(self, service: str) -> History:
         history = self.by_series.get(self.series_of(service) or -1)
-        return history or (Notice(bounded(self.world.topology.version_of(service)), -math.inf, 0),)
+        return history or (DeployNotice(bounded(self.world.topology.version_of(service)), -math.inf, 0),)
 
     def undated(self) -> dict[str, float]:
         """Finds the services where a notice with no time bars a rollback of the current version, and says
@@ -83,7 +98,7 @@ class Histories:
                     found[self.world.subject_name(series, "service")] = arrivals[-1]
         return found
 
-    def put(self, series: int, ledger: Ledger) -> None:
+    def put(self, series: int, ledger: VersionLedger) -> None:
         if ledger.review_at not in (math.inf, self.ledgers.get(series, BLANK).review_at):
             heapq.heappush(self._reviews, (ledger.review_at, self.world.subject_name(series, "service")))
         if ledger == BLANK:
@@ -170,15 +185,18 @@ def _heirs(old: Policy, new: Policy, names: dict[str, list[str]]) -> dict[Standa
 
 
 def _notice_renamed(
-    notice: Notice, names: dict[str, list[str]], heirs: dict[Standard, list[Standard]], same_alerts: set[str]
-) -> Notice:
+    notice: DeployNotice,
+    names: dict[str, list[str]],
+    heirs: dict[Standard, list[Standard]],
+    same_alerts: set[str],
+) -> DeployNotice:
     """A version that was failing is no better because rollbacks now rest on another condition or share.
 
     But the traces of `same_alerts` still tell when an alert ended, which may yet be heard."""
     if (verdict := notice.before) is None:
         return notice
 
-    def inherited(among: tuple[Failure, ...]) -> tuple[Failure, ...]:
+    def inherited(among: tuple[VersionFailure, ...]) -> tuple[VersionFailure, ...]:
         found = (
             replace(one, condition=name, share=share)
             for one in among
@@ -213,10 +231,10 @@ def _waits_renamed(waiting: Waiting, names: dict[str, list[str]]) -> Waiting:
     return replace(waiting, counts_from=longest(waits))
 
 
-def _leftovers_renamed(ledger: Ledger, names: dict[str, list[str]]) -> Ledger:
+def _leftovers_renamed(ledger: VersionLedger, names: dict[str, list[str]]) -> VersionLedger:
     """A rule goes on averaging old errors, whatever the condition is now called."""
 
-    def heirs(one: Lingering | Echo) -> list[str]:
+    def heirs(one: Lingering | ResidualErrors) -> list[str]:
         return names.get(one.condition, [one.condition])
 
     return replace(
@@ -227,11 +245,15 @@ def _leftovers_renamed(ledger: Ledger, names: dict[str, list[str]]) -> Ledger:
     )
 
 
-def _stay_renamed(stay: Stay, names: dict[str, list[str]], same_layout: set[str]) -> Stay:
-    stay = stay.unpacked()
-    traces, early = _renamed(stay.traces, names), _renamed(stay.early, names)
-    rows = {name: its for name, its in stay.rows.items() if name in same_layout}
-    return replace(stay, traces=traces, early=early, series=_renamed(stay.series, names), rows=rows).packed()
+def _stay_renamed(
+    instance_period: InstancePeriod, names: dict[str, list[str]], same_layout: set[str]
+) -> InstancePeriod:
+    instance_period = instance_period.unpacked()
+    traces, early = _renamed(instance_period.traces, names), _renamed(instance_period.early, names)
+    rows = {name: its for name, its in instance_period.rows.items() if name in same_layout}
+    return replace(
+        instance_period, traces=traces, early=early, series=_renamed(instance_period.series, names), rows=rows
+    ).packed()
 
 
 def _layout(condition: Condition) -> object:

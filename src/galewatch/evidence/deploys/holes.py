@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.releases import INVENTORY_LAG_S_MAX, UNKNOWN, History, Notice
+from galewatch.evidence.deploys.releases import INVENTORY_LAG_S_MAX, UNKNOWN, DeployNotice, History
 from galewatch.evidence.deploys.traces import LATE_S
 
 HOLES_MAX = 16
@@ -27,8 +27,8 @@ class Hole(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The version that such a notice named. A hole that stands for several notices has the last few."""
 
     @property
-    def entry(self) -> Notice:
-        return Notice(
+    def entry(self) -> DeployNotice:
+        return DeployNotice(
             UNKNOWN, self.ts, self.position, is_unnamed=True, is_undated=self.is_undated, named=self.named
         )
 
@@ -53,7 +53,9 @@ def still_open(holes: tuple[Hole, ...], history: History) -> tuple[Hole, ...]:
     return tuple(one for one in holes if one.sent_ts not in named and one.ts > history[0].ts)
 
 
-def placed(notices: Sequence[Notice], holes: Iterable[Hole], earlier: dict[int, Notice]) -> list[Notice]:
+def placed(
+    notices: Sequence[DeployNotice], holes: Iterable[Hole], earlier: dict[int, DeployNotice]
+) -> list[DeployNotice]:
     """A timeline that has no holes, with these. `earlier` has the entries that it had before, by position.
 
     A new version that only the inventory names, next to a hole, is what that notice left out. It fills the
@@ -73,7 +75,7 @@ def placed(notices: Sequence[Notice], holes: Iterable[Hole], earlier: dict[int, 
     return found
 
 
-def _may_fill(notices: Sequence[Notice], at: int, hole: Hole) -> bool:
+def _may_fill(notices: Sequence[DeployNotice], at: int, hole: Hole) -> bool:
     """A version that has run before does not: the inventory may only be showing a rollback."""
     if hole.sent_ts is None or not 0 < at < len(notices):
         return False

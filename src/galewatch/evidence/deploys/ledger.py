@@ -33,7 +33,7 @@ class Shown(msgspec.Struct, frozen=True, array_like=True, gc=False):
     by_label: bool = False
 
 
-class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class VersionRollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """How the instances of one version have fared."""
 
     progress: float = -math.inf
@@ -55,7 +55,7 @@ class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """How many of `cut_short` had a whole bad run."""
 
 
-class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class InstancePeriod(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """An instance, for as long as it was listed with one version."""
 
     slot: int
@@ -84,18 +84,18 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     past: bytes = b""
     """Once it has left: `traces`, `signs`, `series` and `rows`, packed. Those are then empty."""
     late: bytes = b""
-    """Samples that came after it had left, and are not in its rows yet. See `stays.opened`."""
+    """Samples that came after it had left, and are not in its rows yet. See `instance_periods.opened`."""
     id: str = ""
     """The instance's. Empty if an earlier release stored the stay."""
 
-    def packed(self) -> "Stay":
+    def packed(self) -> "InstancePeriod":
         """In a third of the memory."""
         past = msgspec.msgpack.encode((self.traces, self.signs, self.series, self.rows))
         return msgspec.structs.replace(
             self, past=past, traces=EMPTY, signs=_NO_TRACES, series=EMPTY, rows=EMPTY
         )
 
-    def unpacked(self) -> "Stay":
+    def unpacked(self) -> "InstancePeriod":
         if not self.past:
             return self
         traces, signs, series, rows = _decode_past(self.past)
@@ -121,7 +121,7 @@ class Lingering(NamedTuple):
     condition: str = ANY_CONDITION
 
 
-class Echo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class ResidualErrors(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """An instance with no listed version that was replaced while a recording rule showed it failing."""
 
     name: str
@@ -135,7 +135,7 @@ class Echo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """For the entries of `hosts`: the part of them that was failing."""
 
 
-Leftover = TypeVar("Leftover", Lingering, Echo)
+Leftover = TypeVar("Leftover", Lingering, ResidualErrors)
 
 
 def last_few(found: list[Leftover]) -> tuple[Leftover, ...]:
@@ -146,16 +146,16 @@ def last_few(found: list[Leftover]) -> tuple[Leftover, ...]:
     return tuple(one for its in by_condition.values() for one in its[-LINGERING_MAX:])
 
 
-class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class VersionLedger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     shown: tuple[Shown, ...] = ()
-    rollouts: dict[str, Rollout] = {}
+    rollouts: dict[str, VersionRollout] = {}
     """By version, the least recently changed first."""
     unversioned_ready_until: float = -math.inf
-    """As `Rollout.ready_until`, for instances with no listed version."""
+    """As `VersionRollout.ready_until`, for instances with no listed version."""
     joined: dict[int, float] = {}
     """By slot: when an instance lately came, or was given another version. An entry of `hosts` that came
     with a deploy is kept until that deploy has been judged."""
-    departed: tuple[Stay, ...] = ()
+    departed: tuple[InstancePeriod, ...] = ()
     """Those that ended lately, the oldest first."""
     lingering: tuple[Lingering, ...] = ()
     retractions: tuple[Retraction, ...] = ()
@@ -166,10 +166,10 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     rests_until: float = -math.inf
     """A wide service is not judged again before this."""
     passed: dict[int, float] = {}
-    """By slot: `Stay.passed_at`, for as long as the instance keeps that version."""
+    """By slot: `InstancePeriod.passed_at`, for as long as the instance keeps that version."""
     early: dict[int, dict[str, list[Trace]]] = {}
-    """By slot: `Stay.early`, for those of `joined` that have any."""
-    echoes: tuple[Echo, ...] = ()
+    """By slot: `InstancePeriod.early`, for those of `joined` that have any."""
+    echoes: tuple[ResidualErrors, ...] = ()
     """As `lingering`, for instances with no listed version."""
     holes: tuple[Hole, ...] = ()
     """In order of `ts`."""
@@ -177,14 +177,14 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """If instances have had no listed version: the last few periods in which no more than half of the
     service's were ready. Only the notices can tell which versions those were on."""
 
-    def with_echoes(self, echoes: list[Echo], time: float) -> "Ledger":
+    def with_echoes(self, echoes: list[ResidualErrors], time: float) -> "VersionLedger":
         """One that has returned is kept until no run can still begin before its end."""
         kept = [one for one in echoes if one.until + KEPT_S * one.has_returned > time]
         return msgspec.structs.replace(self, echoes=last_few(kept))
 
-    def due_by(self, time: float) -> "Ledger":
+    def due_by(self, time: float) -> "VersionLedger":
         """With a review by that log time, or as soon after as it has rested."""
         return msgspec.structs.replace(self, review_at=min(self.review_at, max(self.rests_until, time)))
 
 
-BLANK, NO_ROLLOUT = Ledger(), Rollout()
+BLANK, NO_ROLLOUT = VersionLedger(), VersionRollout()

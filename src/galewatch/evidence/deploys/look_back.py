@@ -8,9 +8,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from galewatch.evidence.conditions.tables import METER
-from galewatch.evidence.deploys.census import Census, Instance, listing
+from galewatch.evidence.deploys.census import Census, InstanceState, listing
 from galewatch.evidence.deploys.metered import errors_since
-from galewatch.evidence.deploys.traces import Standing, Trace, Word, traces_at
+from galewatch.evidence.deploys.traces import SeriesHealth, Trace, TraceStanding, traces_at
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import CLEAR
 from galewatch.policy.promql import outline_of
@@ -22,9 +22,11 @@ def look_back_s(policy: Policy, condition: str) -> float:
     return outline_of(signal.query).look_back_s if signal.query else signal.window_s
 
 
-def metered_since(seen: Readings, condition: str, slot: int, trace: Trace, run: tuple[float, float]) -> float:
+def metered_since(
+    observations: Readings, condition: str, slot: int, trace: Trace, run: tuple[float, float]
+) -> float:
     """As `errors_since`, for a signal that may have no meter."""
-    tables = seen.tables.by_signal[seen.world.policy.conditions[condition].signal]
+    tables = observations.tables.by_signal[observations.world.policy.conditions[condition].signal]
     if METER not in tables:
         return -math.inf
     # An alert is no rate of ours, and has its own date.
@@ -33,37 +35,48 @@ def metered_since(seen: Readings, condition: str, slot: int, trace: Trace, run: 
     )
 
 
-def error_dates(census: Census, witnesses: Sequence[Instance], seen: Readings) -> list[float]:
+def error_dates(census: Census, witnesses: Sequence[InstanceState], observations: Readings) -> list[float]:
     """As `Census.dates`, but for a rollback each is the earliest time that its run may speak of."""
     condition = census.premise.condition
     is_blame = census.notices and census.premise.state == "firing"
-    if not (is_blame and (back_s := look_back_s(seen.world.policy, condition))):
+    if not (is_blame and (back_s := look_back_s(observations.world.policy, condition))):
         return census.dates(witnesses)
     series, pods = np.array([one.series for one in witnesses]), np.array([one.pod for one in witnesses])
-    slots = seen.tables.slots_of(series).tolist()
-    traces, dates = traces_at(seen.tables.by_condition[census.table_name], slots), []
+    slots = observations.tables.slots_of(series).tolist()
+    traces, dates = traces_at(observations.tables.by_condition[census.table_name], slots), []
     for one, slot, its, dated in zip(
-        witnesses, slots, traces, seen.run_dates(series, pods, census.table_name).tolist(), strict=True
+        witnesses,
+        slots,
+        traces,
+        observations.run_dates(series, pods, census.table_name).tolist(),
+        strict=True,
     ):
         own = [trace for trace in its if trace.pod == one.pod]
         since = [dated - back_s]
         for it in (trace for trace in own if trace.fired_ts < math.inf):
-            since += _last_healthy(it, dated), metered_since(seen, condition, slot, it, (dated, it.heard))
+            since += (
+                _last_healthy(it, dated),
+                metered_since(observations, condition, slot, it, (dated, it.heard)),
+            )
         # A series that names its pod holds no other pod's errors.
-        if one.pod or (listing(one.series, seen.world)[1] and not any(trace.by_host for trace in own)):
+        if one.pod or (
+            listing(one.series, observations.world)[1] and not any(trace.by_host for trace in own)
+        ):
             since.append(min(map(_first_sample, own if one.pod else its), default=-math.inf))
         dates.append(min(dated, max(since)))
     return sorted(dates)
 
 
-def without_echo(word: Word, trace: Trace, since: float, start: float, is_pod: bool) -> Word:
+def without_residual_errors(
+    health: SeriesHealth, trace: Trace, since: float, start: float, is_pod: bool
+) -> SeriesHealth:
     """A failure that may be what is left of errors from before `start` is no verdict on that period. Its
     errors are known to be no older than `since`."""
     born = _first_sample(trace) if is_pod and not trace.by_host else -math.inf
-    if max(since, _last_healthy(trace, word.dated), born) >= start:
-        return word
+    if max(since, _last_healthy(trace, health.dated), born) >= start:
+        return health
     # A pod that fired before the period counts for the version that it ran then.
-    return word if is_pod and word.fired_ts < start else Word(Standing.UNCLEAR, word.last)
+    return health if is_pod and health.fired_ts < start else SeriesHealth(TraceStanding.UNCLEAR, health.last)
 
 
 def _last_healthy(trace: Trace, before: float) -> float:

@@ -19,29 +19,29 @@ class Loss(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
     """For a named instance: when it began to fire. A rollback since then explains its end."""
 
 
-def subject_of(series: int, seen: Observations) -> tuple[str, str]:
+def subject_of(series: int, observations: Observations) -> tuple[str, str]:
     """The signal of a series, and the target that a page about it names."""
-    signal = seen.world.signal_of(series) or ""
-    of = seen.world.policy.signals[signal].of
-    return signal, seen.world.subject_name(series, "service" if of == "instance" else of)
+    signal = observations.world.signal_of(series) or ""
+    of = observations.world.policy.signals[signal].of
+    return signal, observations.world.subject_name(series, "service" if of == "instance" else of)
 
 
-def losses(seen: Observations, time: float) -> Iterator[Loss]:
-    world, conditions = seen.world, seen.world.policy.conditions
+def losses(observations: Observations, time: float) -> Iterator[Loss]:
+    world, conditions = observations.world, observations.world.policy.conditions
 
     @cache
     def newest_birth(service: str, condition: str) -> float:
         series = world.series_about(conditions[condition].signal, "service", service)
-        return max(pod.born for one in series for pod in seen.pods(one, condition))
+        return max(pod.born for one in series for pod in observations.pods(one, condition))
 
-    for series in seen.lost_firing(time):
-        signal, subject = subject_of(series, seen)
+    for series in observations.lost_firing(time):
+        signal, subject = subject_of(series, observations)
         if world.policy.signals[signal].of != "instance":
             yield Loss(signal, subject)
             continue
-        deployed = max((notice.ts for notice in changes(seen.notices(subject))), default=-math.inf)
+        deployed = max((notice.ts for notice in changes(observations.notices(subject))), default=-math.inf)
         names = [name for name, one in conditions.items() if one.signal == signal and not one.any]
-        lost = [(name, pod) for name in names for pod in seen.pods(series, name) if pod.lost]
+        lost = [(name, pod) for name in names for pod in observations.pods(series, name) if pod.lost]
         for name, pod in lost:
             if not (pod.pod or listing(series, world)[1]):
                 yield Loss(signal, subject)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from galewatch.native.layouts import PATTERN
-from galewatch.native.table import Rule, Table
+from galewatch.native.table import ConditionTable, Rule
 
 ROUNDING_S = 1e-6
 """As in `native/machine.h`."""
@@ -14,7 +14,9 @@ Mark = tuple[float, float]
 """A `ts` and a value."""
 
 
-def errors_since(meter: Table, table: Table, slot: int, variant: int, run: tuple[float, float]) -> float:
+def errors_since(
+    meter: ConditionTable, table: ConditionTable, slot: int, variant: int, run: tuple[float, float]
+) -> float:
     """The latest time such that the events from then until a run's end are bad by themselves. Minus infinity
     if the marks do not show one. `table` is the condition's, and `run` has its first and last `ts`."""
     measured, judged = _row(meter, slot, variant), _row(table, slot, variant)
@@ -42,7 +44,7 @@ def _is_bad(value: float, rule: Rule) -> bool:
     return rule.fires_sign * value > rule.fires
 
 
-def _row(table: Table, slot: int, variant: int) -> np.void | None:
+def _row(table: ConditionTable, slot: int, variant: int) -> np.void | None:
     rows = np.frombuffer(table.parted_rows(slot), table.row_type)
     return next((row for row in rows if row["variant"] == variant), None)
 

@@ -11,7 +11,7 @@ from itertools import pairwise
 import msgspec
 
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.deploys.releases import Notice, Rollback, current_release, without_proofs
+from galewatch.evidence.deploys.releases import DeployNotice, Rollback, current_release, without_proofs
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.policy.world import Need
@@ -21,7 +21,7 @@ class Repeat(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A further notice of a service's version, which bears on some symptoms."""
 
     service: str
-    notices: tuple[Notice, ...]
+    notices: tuple[DeployNotice, ...]
     """It is the last of these."""
 
     def is_a_deploy(self, rollbacks: Sequence[Rollback]) -> bool:
@@ -41,18 +41,20 @@ def repeats_in_episode(premises: Premises) -> tuple[Repeat, ...]:
     return () if premises.notices else tuple(_repeats(premises, _came_later))
 
 
-def _is_dated_later(census: Census) -> Callable[[Notice], bool]:
+def _is_dated_later(census: Census) -> Callable[[DeployNotice], bool]:
     dated = census.dates(census.witnesses)[-census.enough]
     return lambda notice: notice.ts > dated
 
 
-def _came_later(census: Census) -> Callable[[Notice], bool]:
+def _came_later(census: Census) -> Callable[[DeployNotice], bool]:
     began = min(one.began for one in census.witnesses[: census.enough])
     return lambda notice: notice.position > began
 
 
-def _repeats(premises: Premises, test_for: Callable[[Census], Callable[[Notice], bool]]) -> Iterator[Repeat]:
-    world, histories = premises.seen.world, premises.seen.histories.by_series
+def _repeats(
+    premises: Premises, test_for: Callable[[Census], Callable[[DeployNotice], bool]]
+) -> Iterator[Repeat]:
+    world, histories = premises.observations.world, premises.observations.histories.by_series
     if premises.notices and not _repeated(premises.notices):
         return
     for census in premises.censuses:
@@ -68,22 +70,22 @@ def _repeats(premises: Premises, test_for: Callable[[Census], Callable[[Notice],
                 )
 
 
-def needs_doubted(deploys: int, seen: Observations) -> Iterator[Need]:
+def needs_doubted(deploys: int, observations: Observations) -> Iterator[Need]:
     """Those that a repeat in this series of deploys may bear on, though the fold has moved none of theirs.
 
     A rollback is not among them, since it reads its service's deploys anyway.
     """
-    if not _repeated(seen.histories.by_series.get(deploys, ())):
+    if not _repeated(observations.histories.by_series.get(deploys, ())):
         return
-    world, service = seen.world, seen.world.subject_name(deploys, "service")
+    world, service = observations.world, observations.world.subject_name(deploys, "service")
     for kind, action in world.policy.actions.items():
         conditions = [world.policy.conditions[premise.condition] for premise in action.when]
         signals = {one.signal for one in conditions if one.reset_by_deploy}
         for signal in () if action.reverts_deploy_within_s else signals:
-            for series in seen.firing(world.series_about(signal, "service", service)):
+            for series in observations.firing(world.series_about(signal, "service", service)):
                 yield Need(kind, world.subject_name(series, action.target))
 
 
-def _repeated(notices: Sequence[Notice]) -> list[int]:
+def _repeated(notices: Sequence[DeployNotice]) -> list[int]:
     """The places of those that name the same version as the one before."""
     return [at for at, (old, new) in enumerate(pairwise(notices), 1) if new.version == old.version]

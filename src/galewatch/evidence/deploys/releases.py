@@ -26,7 +26,7 @@ _TOO_LONG = "(too long) "
 Shares = Mapping[str, tuple[float, ...]]
 """For each condition that rollbacks rest on: the `on_more_than` of each, the least first."""
 Standard = tuple[str, float | None]
-"""What a version is held to: a condition and a share, as in a `Failure`."""
+"""What a version is held to: a condition and a share, as in a `VersionFailure`."""
 
 
 class Proof(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -45,7 +45,7 @@ class Proof(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     by_alert: bool = False
 
 
-class Failure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class VersionFailure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """That a condition was firing on enough instances to call for a rollback."""
 
     condition: str
@@ -71,10 +71,10 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     version: str
     start: float
     end: float
-    failing: tuple[Failure, ...] = ()
-    seeming: tuple[Failure, ...] = ()
+    failing: tuple[VersionFailure, ...] = ()
+    seeming: tuple[VersionFailure, ...] = ()
     """What else is failing by the samples so far, though more are awaited."""
-    doubted: tuple[Failure, ...] = ()
+    doubted: tuple[VersionFailure, ...] = ()
     """What else would be failing, if every instance were whose samples do not tell."""
     heard: bool | None = True
     """False if the service had reported before, and no sample speaks of the version. None if one may."""
@@ -116,7 +116,7 @@ def longest(waits: Iterable[Wait]) -> Waits:
     return tuple({(one.condition, one.share): one for one in sorted(waits) if one.until > -math.inf}.values())
 
 
-class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class DeployNotice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     version: str
     ts: float
     """No later than the log time at which it came."""
@@ -169,11 +169,11 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return min(self.position, self.known_at)
 
     @property
-    def failing(self) -> tuple[Failure, ...]:
+    def failing(self) -> tuple[VersionFailure, ...]:
         return self.before.failing if self.before else ()
 
 
-History = tuple[Notice, ...]
+History = tuple[DeployNotice, ...]
 """A service's notices in order of `ts`. The first has the version that it joined with, or the oldest kept."""
 
 
@@ -219,7 +219,7 @@ class Release(msgspec.Struct, frozen=True, gc=False):
 
 
 def current_release(
-    notices: Sequence[Notice],
+    notices: Sequence[DeployNotice],
     rollbacks: Sequence[Rollback],
     within_s: float,
     unheeded: Sequence[Standard] = (),
@@ -243,7 +243,7 @@ def current_release(
     return release
 
 
-def _without_empty_holes(notices: Sequence[Notice]) -> Sequence[Notice]:
+def _without_empty_holes(notices: Sequence[DeployNotice]) -> Sequence[DeployNotice]:
     """No unknown version ran in a hole of which no sample speaks, so the next notice replaced a known one.
 
     That does not hold for an undated notice, whose version may have run before it arrived.
@@ -260,7 +260,9 @@ def _without_empty_holes(notices: Sequence[Notice]) -> Sequence[Notice]:
     return kept
 
 
-def _with_rollbacks(notices: Sequence[Notice], rollbacks: Sequence[Rollback]) -> list[Notice | Rollback]:
+def _with_rollbacks(
+    notices: Sequence[DeployNotice], rollbacks: Sequence[Rollback]
+) -> list[DeployNotice | Rollback]:
     """In order of time, with a notice just after each rollback that one may have followed."""
     kept, again = list(notices), []
     for rollback in rollbacks:
@@ -270,25 +272,27 @@ def _with_rollbacks(notices: Sequence[Notice], rollbacks: Sequence[Rollback]) ->
         elif at > 1 and last.last_ts > rollback.earliest and kept[at - 2].version == last.version:
             again.append(replace(last, ts=rollback.time, until=-math.inf))
         # An inventory that lags may show the rollback, and then the redeploy, after the redeploy's notice.
-        echo = next((place for place in range(at, len(kept) - 1) if kept[place].sent_ts is None), at)
-        if echo > at and kept[echo].ts <= rollback.time + INVENTORY_LAG_S_MAX:
-            redeployed, restored, shown = kept[echo - 1 : echo + 2]
-            is_echo = (restored.version, shown.version, shown.sent_ts) == (
+        residual_errors = next(
+            (place for place in range(at, len(kept) - 1) if kept[place].sent_ts is None), at
+        )
+        if residual_errors > at and kept[residual_errors].ts <= rollback.time + INVENTORY_LAG_S_MAX:
+            redeployed, restored, shown = kept[residual_errors - 1 : residual_errors + 2]
+            is_residual_errors = (restored.version, shown.version, shown.sent_ts) == (
                 rollback.to,
                 redeployed.version,
                 None,
             )
             # One that had already shown a version that came after the rollback was not lagging behind it.
-            if is_echo and (not at or any(one.version == shown.version for one in kept[:at])):
-                kept[echo : echo + 2] = [replace(shown, before=redeployed.before)]
-    events: list[Notice | Rollback] = [*kept, *rollbacks, *again]
-    return sorted(events, key=lambda event: event.ts if isinstance(event, Notice) else event.time)
+            if is_residual_errors and (not at or any(one.version == shown.version for one in kept[:at])):
+                kept[residual_errors : residual_errors + 2] = [replace(shown, before=redeployed.before)]
+    events: list[DeployNotice | Rollback] = [*kept, *rollbacks, *again]
+    return sorted(events, key=lambda event: event.ts if isinstance(event, DeployNotice) else event.time)
 
 
 class _Walk:
     """Through a service's deploys and rollbacks, the oldest first."""
 
-    def __init__(self, first: Notice, within_s: float, unheeded: Sequence[Standard]) -> None:
+    def __init__(self, first: DeployNotice, within_s: float, unheeded: Sequence[Standard]) -> None:
         self._unheeded = unheeded
         self.release, self._within_s = Release(first.version, position=first.position), within_s
         self._came, self._previous = first.ts, first
@@ -332,7 +336,7 @@ class _Walk:
                 old, last_good=last_good, failing_before=(), skipped=skipped, in_doubt=None
             )
 
-    def deploy(self, notice: Notice) -> None:
+    def deploy(self, notice: DeployNotice) -> None:
         old, (undone, rollback) = self.release, self._undone or (None, None)
         is_hidden = UNKNOWN in (old.version, old.last_good)
         if notice.version == UNKNOWN:
@@ -369,7 +373,7 @@ class _Walk:
             self._ready.add(notice.version)
 
     def _conditions(
-        self, verdict: Verdict, among: Sequence[Failure], since: float = math.inf
+        self, verdict: Verdict, among: Sequence[VersionFailure], since: float = math.inf
     ) -> tuple[str, ...]:
         """Of those failures that are the present release's, or began at `since` or later."""
         if not among:
@@ -386,7 +390,7 @@ class _Walk:
             )
         )
 
-    def _replaced(self, notice: Notice) -> Release:
+    def _replaced(self, notice: DeployNotice) -> Release:
         old, verdict = self.release, notice.before or Verdict("", 0, 0, heard=None)
         ts, skipped = -math.inf if notice.sent_ts is None else notice.ts, (*old.skipped, old.version)
         new = Release(notice.version, ts, notice.first_known, progress=notice.progress)
@@ -447,7 +451,9 @@ def enough_for_rollback(share: float, on_version: int, in_all: int) -> int:
     return max(share_of(share, on_version) + 1, min(2, share_of(share, in_all) + 1))
 
 
-def failures(proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: Shares) -> Iterator[Failure]:
+def failures(
+    proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: Shares
+) -> Iterator[VersionFailure]:
     for condition, share in ((name, one) for name, its in shares.items() for one in its):
         counts = {one.version: one.count for one in headcounts if one.condition == condition}
         its = [proof for proof in proofs if proof.condition == condition]
@@ -455,7 +461,7 @@ def failures(proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: S
         for version, on_version in on_versions.items() if its else ():
             fired = sorted(proof.fired_ts for proof in its if proof.version in (version, None))
             if (came_by := latest_coming(fired, share, on_version, max(on_versions.values()))) is not None:
-                yield Failure(condition, version, came_by, share)
+                yield VersionFailure(condition, version, came_by, share)
 
 
 def latest_coming(fired: Sequence[float], share: float, on_version: int, in_all: int) -> float | None:
@@ -470,7 +476,7 @@ def latest_coming(fired: Sequence[float], share: float, on_version: int, in_all:
     return None
 
 
-def has_proofs(notices: Sequence[Notice]) -> bool:
+def has_proofs(notices: Sequence[DeployNotice]) -> bool:
     """Whether some verdict found a series unwell."""
     for one in notices:  # noqa: SIM110 A generator takes twice as long.
         if one.before and (one.before.proofs or one.before.unwell):
@@ -478,7 +484,7 @@ def has_proofs(notices: Sequence[Notice]) -> bool:
     return False
 
 
-def without_proofs(notices: Sequence[Notice]) -> tuple[Notice, ...]:
+def without_proofs(notices: Sequence[DeployNotice]) -> tuple[DeployNotice, ...]:
     """For the arbiter, which needs only what they prove. A wide service has thousands."""
     if not has_proofs(notices):
         return tuple(notices)
@@ -490,17 +496,17 @@ def without_proofs(notices: Sequence[Notice]) -> tuple[Notice, ...]:
     )
 
 
-def version_at(notices: Sequence[Notice], ts: float) -> str:
+def version_at(notices: Sequence[DeployNotice], ts: float) -> str:
     earlier = (notice.version for notice in reversed(without_echoes(notices)) if notice.ts <= ts)
     return next(earlier, notices[0].version)
 
 
-def without_echoes(notices: Sequence[Notice]) -> Sequence[Notice]:
+def without_echoes(notices: Sequence[DeployNotice]) -> Sequence[DeployNotice]:
     """An inventory that lags may show a rollback, and then the redeploy, after the redeploy's notice. Those
     two changes say nothing of what ran at their dates."""
     if len(notices) < 4:
         return notices
-    kept: list[Notice] = []
+    kept: list[DeployNotice] = []
     for notice in notices:
         kept.append(notice)
         if len(kept) > 3 and kept[-2].sent_ts is None and kept[-2].version != notice.version:
@@ -511,7 +517,7 @@ def without_echoes(notices: Sequence[Notice]) -> Sequence[Notice]:
     return kept
 
 
-def is_mere_repeat(notices: Sequence[Notice]) -> bool:
+def is_mere_repeat(notices: Sequence[DeployNotice]) -> bool:
     """Whether the newest only names the version before it again, and nothing is amiss with its rollout."""
     return (
         len(notices) > 1
@@ -520,17 +526,17 @@ def is_mere_repeat(notices: Sequence[Notice]) -> bool:
     )
 
 
-def changes(notices: Sequence[Notice]) -> list[Notice]:
+def changes(notices: Sequence[DeployNotice]) -> list[DeployNotice]:
     """Those that name another version than the one before."""
     return [new for old, new in pairwise(notices) if new.version != old.version]
 
 
-def resets(notices: Sequence[Notice]) -> list[tuple[float, int]]:
+def resets(notices: Sequence[DeployNotice]) -> list[tuple[float, int]]:
     """The `ts` and position of each deploy that has a date."""
     return [(notice.ts, notice.position) for notice in changes(notices) if notice.sent_ts is not None]
 
 
-def positions_after_reset(notices: Sequence[Notice]) -> dict[tuple[float, int], range]:
+def positions_after_reset(notices: Sequence[DeployNotice]) -> dict[tuple[float, int], range]:
     """For each of `resets`: the positions at which it was known to be a deploy, and no later one was."""
     moments = resets(notices)
     known_by = dict(zip(places := [one.position for one in notices], accumulate(places, max), strict=True))

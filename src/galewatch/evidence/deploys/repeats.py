@@ -13,21 +13,30 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys import timeline
-from galewatch.evidence.deploys.ledger import BLANK, NO_ROLLOUT, Ledger
-from galewatch.evidence.deploys.releases import History, Notice, Shares, Verdict, is_mere_repeat
-from galewatch.evidence.deploys.stays import opened
+from galewatch.evidence.deploys.instance_periods import opened
+from galewatch.evidence.deploys.ledger import BLANK, NO_ROLLOUT, VersionLedger
+from galewatch.evidence.deploys.releases import DeployNotice, History, Shares, Verdict, is_mere_repeat
 from galewatch.evidence.deploys.traces import Trace, traces_of
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import FIRING, FORGOTTEN
 
 
-def with_idle_repeat(series: int, new: Notice, seen: Readings, shares: Shares | None) -> History | None:
+def with_idle_repeat(
+    series: int, new: DeployNotice, observations: Readings, shares: Shares | None
+) -> History | None:
     """The timeline with this notice, if it is such a repeat. With no `shares` it gets no verdict."""
-    history, ledger = seen.histories.by_series.get(series, ()), seen.histories.ledgers.get(series, BLANK)
-    if not (_follows_a_repeat(history, new) and _is_in_order(series, last := history[-1], ledger, seen)):
+    history, ledger = (
+        observations.histories.by_series.get(series, ()),
+        observations.histories.ledgers.get(series, BLANK),
+    )
+    if not (
+        _follows_a_repeat(history, new) and _is_in_order(series, last := history[-1], ledger, observations)
+    ):
         return None
-    verdict, service = None, seen.world.subject_name(series, "service")
-    if shares is not None and not (verdict := _same_verdict(service, last, new, ledger, seen, shares)):
+    verdict, service = None, observations.world.subject_name(series, "service")
+    if shares is not None and not (
+        verdict := _same_verdict(service, last, new, ledger, observations, shares)
+    ):
         return None
     repeat = replace(
         new,
@@ -39,15 +48,15 @@ def with_idle_repeat(series: int, new: Notice, seen: Readings, shares: Shares | 
     return timeline.with_fewer_repeats([*history, repeat])
 
 
-def _follows_a_repeat(history: History, new: Notice) -> bool:
+def _follows_a_repeat(history: History, new: DeployNotice) -> bool:
     if not is_mere_repeat(history) or (last := history[-1]).version != new.version:
         return False
     return not (last.sent_ts in (None, new.sent_ts) or last.last_ts >= new.ts or last.never_ready)
 
 
-def _is_in_order(series: int, last: Notice, ledger: Ledger, seen: Readings) -> bool:
+def _is_in_order(series: int, last: DeployNotice, ledger: VersionLedger, observations: Readings) -> bool:
     """Whether its rollout is, and the inventory has kept to its version since that notice."""
-    service, topology = seen.world.subject_name(series, "service"), seen.world.topology
+    service, topology = observations.world.subject_name(series, "service"), observations.world.topology
     slot, rollout = topology.targets["service"][service], ledger.rollouts.get(last.version, NO_ROLLOUT)
     if min(rollout.unready_since, rollout.cut_short_since) < math.inf:
         return False
@@ -59,21 +68,28 @@ def _is_in_order(series: int, last: Notice, ledger: Ledger, seen: Readings) -> b
 
 
 def _same_verdict(
-    service: str, last: Notice, new: Notice, ledger: Ledger, seen: Readings, shares: Shares
+    service: str,
+    last: DeployNotice,
+    new: DeployNotice,
+    ledger: VersionLedger,
+    observations: Readings,
+    shares: Shares,
 ) -> Verdict | None:
     """For the new notice, if the service has stayed well since the last, or has gone on failing as it was."""
     if (verdict := last.before) is None or verdict.seeming or verdict.doubted:
         return None
     if not verdict.failing:
-        has_fired = has_fired_since((last.ts, last.position), service, ledger, seen, shares)
+        has_fired = has_fired_since((last.ts, last.position), service, ledger, observations, shares)
         return None if has_fired else Verdict(new.version, verdict.start, new.ts)
     if ledger.departed or ledger.joined or verdict.is_final or verdict.settles_at > -math.inf:
         return None
     fired_at = {one.series: one.positions[1] for one in verdict.proofs}
     for name in shares:
-        for one in seen.world.series_about(seen.world.policy.conditions[name].signal, "service", service):
-            its = seen.numbers.fleet_number(one)
-            if seen.fires(one) != (its in fired_at) or seen.changed_at(one) > fired_at.get(
+        for one in observations.world.series_about(
+            observations.world.policy.conditions[name].signal, "service", service
+        ):
+            its = observations.numbers.fleet_number(one)
+            if observations.fires(one) != (its in fired_at) or observations.changed_at(one) > fired_at.get(
                 its, last.position
             ):
                 return None
@@ -84,21 +100,23 @@ def _same_verdict(
     return replace(verdict, end=new.ts, proofs=proofs, unwell=unwell)
 
 
-def has_fired_since(since: Moment, service: str, ledger: Ledger, seen: Readings, shares: Shares) -> bool:
+def has_fired_since(
+    since: Moment, service: str, ledger: VersionLedger, observations: Readings, shares: Shares
+) -> bool:
     """Whether a rollback's symptom may have, on any instance that the service has or lately had."""
-    (ts, position), world = since, seen.world
+    (ts, position), world = since, observations.world
     if ledger.departed or ledger.early:
-        departed = (opened(one, seen) for one in ledger.departed if one.left >= ts)
+        departed = (opened(one, observations) for one in ledger.departed if one.left >= ts)
         kept = [*ledger.early.values(), *(its for one in departed for its in (one.traces, one.early))]
         if _show_firing(ts, (traces for its in kept for traces in its.values())):
             return True
     for name in shares:
         series = world.series_about(world.policy.conditions[name].signal, "service", service)
-        if not (changed_at := max(map(seen.changed_at, series), default=0)):
+        if not (changed_at := max(map(observations.changed_at, series), default=0)):
             continue
-        if any(map(seen.fires, series)):
+        if any(map(observations.fires, series)):
             return True
-        tables = seen.tables
+        tables = observations.tables
         if changed_at > position and _show_firing(
             ts, traces_of(tables.with_heirs(name), tables.slots_of(series)).values()
         ):

@@ -13,24 +13,25 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
-from galewatch.evidence.conditions.conditions import CLEAR, FIRING, Reading
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, ConditionReading
 from galewatch.evidence.deploys.census import listing, presumed_census
 from galewatch.evidence.deploys.deploys import Deploys, is_settled
+from galewatch.evidence.deploys.instance_periods import first_sample
 from galewatch.evidence.deploys.ledger import (
     BLANK,
     EMPTY,
     KEPT_S,
     NO_ROLLOUT,
-    Echo,
-    Ledger,
+    InstancePeriod,
     Lingering,
+    ResidualErrors,
     Shown,
-    Stay,
+    VersionLedger,
     last_few,
 )
 from galewatch.evidence.deploys.releases import (
+    DeployNotice,
     History,
-    Notice,
     Wait,
     Waits,
     bounded,
@@ -39,13 +40,12 @@ from galewatch.evidence.deploys.releases import (
     resets,
     version_at,
 )
-from galewatch.evidence.deploys.stays import first_sample
 from galewatch.evidence.deploys.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.deploys.traces import LATE_S, Trace
 from galewatch.evidence.deploys.unasked import after_relabelling
 from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.readings import Readings
-from galewatch.native.table import Table
+from galewatch.native.table import ConditionTable
 from galewatch.policy.topology import Census, Count, Move, Touched
 
 DEPARTED_MIN = 64
@@ -65,7 +65,7 @@ def count_on(census: Census, current: str) -> Count:
     return Count(total, ready)
 
 
-def _with_rollout(ledger: Ledger, version: str, **fields: float | Waits) -> Ledger:
+def _with_rollout(ledger: VersionLedger, version: str, **fields: float | Waits) -> VersionLedger:
     old = ledger.rollouts.get(version, NO_ROLLOUT)
     if (new := replace(old, **fields)) == old:
         return ledger
@@ -78,7 +78,7 @@ def _has_labels(traces: dict[str, list[Trace]]) -> bool:
     return any(trace.variant != PLAIN for its in traces.values() for trace in its)
 
 
-def _has_spoken(pod: Reading) -> bool:
+def _has_spoken(pod: ConditionReading) -> bool:
     """By a sample or an alert of its own."""
     return pod.heard > -math.inf or math.isfinite(pod.alerted_ts)
 
@@ -87,10 +87,16 @@ class Rollouts:
     """Follows one patch."""
 
     def __init__(
-        self, seen: Readings, changes: Changes, deploys: Deploys, touched: Touched, position: int, time: float
+        self,
+        observations: Readings,
+        changes: Changes,
+        deploys: Deploys,
+        touched: Touched,
+        position: int,
+        time: float,
     ) -> None:
-        self._seen, self._touched, self._position, self._time = seen, touched, position, time
-        self._world, self._topology, self._deploys = seen.world, seen.world.topology, deploys
+        self._observations, self._touched, self._position, self._time = observations, touched, position, time
+        self._world, self._topology, self._deploys = observations.world, observations.world.topology, deploys
         self._changes = changes
         self._rollouts = set(touched.rollouts)
 
@@ -137,7 +143,7 @@ class Rollouts:
 
     def _follow_displaced(self) -> None:
         """Their late samples may now be dropped, or be filed under another instance."""
-        histories, ids = self._seen.histories, defaultdict[str, set[str]](set)
+        histories, ids = self._observations.histories, defaultdict[str, set[str]](set)
         for service, id_ in self._touched.displaced:
             ids[service].add(id_)
         for service, its in ids.items():
@@ -152,10 +158,12 @@ class Rollouts:
                 histories.put(series, replace(ledger, departed=departed))
 
     def _follow_labels(self, service: str, old: dict[str, str]) -> None:
-        histories = self._seen.histories
+        histories = self._observations.histories
         series = histories.series_of(service) or 0
         was = histories.by_series.get(series, ()), histories.ledgers.get(series, BLANK)
-        history, ledger = after_relabelling(*was, self._seen.tables, self._deploys.shares, service, old)
+        history, ledger = after_relabelling(
+            *was, self._observations.tables, self._deploys.shares, service, old
+        )
         if ledger != was[1]:
             histories.put(series, ledger)
         if history != was[0]:
@@ -189,7 +197,7 @@ class Rollouts:
 
     def _follow_unready_hosts(self) -> None:
         """The patch that says a host is down may come after the one that says so of its instances."""
-        topology, catalog, histories = self._topology, self._world.catalog, self._seen.histories
+        topology, catalog, histories = self._topology, self._world.catalog, self._observations.histories
         down = (
             self._world.targets["host"][one]
             for one in self._touched.host_readiness
@@ -220,11 +228,11 @@ class Rollouts:
 
     def _follow_history(self, slot: int, move: Move, reversioned: list[int], is_well: bool) -> History | None:
         """`is_well` if none fires that leaves or changes its version. Returns the timeline, if it has one."""
-        service, histories, topology = move.service, self._seen.histories, self._topology
+        service, histories, topology = move.service, self._observations.histories, self._topology
         series, version = histories.series_of(service) or 0, bounded(topology.versions[slot])
         was = bounded(self._touched.old_versions.get(service, version))
         stored, ledger = histories.by_series.get(series), histories.ledgers.get(series, BLANK)
-        history = stored or (Notice(was, -math.inf, 0),)
+        history = stored or (DeployNotice(was, -math.inf, 0),)
         if version != was:
             change = Shown(version, self._time, self._position, slot in topology.version_by_label)
             ledger = replace(ledger, shown=(*ledger.shown, change))
@@ -250,23 +258,29 @@ class Rollouts:
         return None
 
     def _with_moves(
-        self, ledger: Ledger, service: int, move: Move, reversioned: list[int], history: History | None
-    ) -> Ledger:
+        self, ledger: VersionLedger, service: int, move: Move, reversioned: list[int], history: History | None
+    ) -> VersionLedger:
         """Keeps the traces of instances that leave, or leave their version, for the notices to come."""
-        time, in_fleet, heard = self._time, self._seen.fleet_instances, self._early_traces(service, move)
+        time, in_fleet, heard = (
+            self._time,
+            self._observations.fleet_instances,
+            self._early_traces(service, move),
+        )
         ended, came = move.left + reversioned, move.joined + reversioned
         numbers = in_fleet(ended + came)
         joined, passed, early = ledger.joined.copy(), ledger.passed.copy(), ledger.early.copy()
         totals = {}
         for its, count in self._touched.old_census.get(service, self._topology.census(service)).items():
             totals[its and bounded(its)] = count.total
-        stays, reported = list(ledger.departed), ledger.reported
-        most = 2 * max(sum(totals.values()), len(ended), stays[-1].among if stays else 0)
+        instance_periods, reported = list(ledger.departed), ledger.reported
+        most = 2 * max(
+            sum(totals.values()), len(ended), instance_periods[-1].among if instance_periods else 0
+        )
         pasts = self._deploys.pasts.of("instance", ended) if ended else []
         for slot, number, (traces, signs, series) in zip(ended, numbers, pasts, strict=False):
             has_left = slot not in self._touched.reversioned
             listed = self._topology.instance_version(slot) if has_left else self._touched.reversioned[slot]
-            stay = Stay(
+            instance_period = InstancePeriod(
                 number,
                 version := listed and bounded(listed),
                 is_named=self._topology.is_listed(slot),
@@ -283,7 +297,7 @@ class Rollouts:
                 early=early.pop(number, EMPTY),
                 id=self._world.catalog.instance_ids[slot],
             )
-            stays.append(stay.packed())
+            instance_periods.append(instance_period.packed())
             reported = first_sample((*traces.values(), signs), reported)
         joined.update(dict.fromkeys(numbers[len(ended) :], time))
         if reversioned or heard:
@@ -295,7 +309,7 @@ class Rollouts:
             early=early or EMPTY,
             joined=joined or EMPTY,
             passed=passed or EMPTY,
-            departed=tuple(stays[-max(DEPARTED_MIN, most) :]),
+            departed=tuple(instance_periods[-max(DEPARTED_MIN, most) :]),
             reported=reported,
         ).due_by(time if is_news else time + KEPT_S)
 
@@ -311,10 +325,10 @@ class Rollouts:
         """Of those that join, by slot and condition."""
         if not (
             self._topology.lists_instances(service)
-            and (unlisted := self._seen.histories.unlisted).may_have(move.service)
+            and (unlisted := self._observations.histories.unlisted).may_have(move.service)
         ):
             return {}
-        symptoms: dict[str, dict[str, Table]] = {}
+        symptoms: dict[str, dict[str, ConditionTable]] = {}
         for name, table, signal in self._deploys.pasts.judged["instance"]:
             symptoms.setdefault(signal, {})[name] = table
         found: dict[int, dict[str, list[Trace]]] = {}
@@ -335,7 +349,7 @@ class Rollouts:
     def _rows_of(self, slot: int) -> dict[str, bytes]:
         return {name: table.parted_rows(slot) for name, table, _ in self._deploys.pasts.judged["instance"]}
 
-    def _with_readiness(self, ledger: Ledger, service: int, before: Census) -> Ledger:
+    def _with_readiness(self, ledger: VersionLedger, service: int, before: Census) -> VersionLedger:
         """Records until when each version served, so that a late notice finds what a timely one would."""
         now = self._topology.census(service)
         for listed in before:
@@ -349,7 +363,7 @@ class Rollouts:
                     ledger = replace(ledger, unversioned_ready_until=self._time)
         return ledger
 
-    def _with_unready_periods(self, ledger: Ledger, service: int) -> Ledger:
+    def _with_unready_periods(self, ledger: VersionLedger, service: int) -> VersionLedger:
         counts, periods = presumed_census(self._topology, service).values(), ledger.unready
         is_ready = 2 * sum(one.ready for one in counts) > sum(one.total for one in counts)
         was_ready = not periods or periods[-1][1] < math.inf
@@ -361,7 +375,9 @@ class Rollouts:
         recent = [one for one in periods[-UNREADY_PERIODS_MAX:] if one[1] + KEPT_S > self._time]
         return replace(ledger, unready=(*recent, (since, math.inf)))
 
-    def _with_unreadiness(self, ledger: Ledger, service: int, current: Notice, before: Census) -> Ledger:
+    def _with_unreadiness(
+        self, ledger: VersionLedger, service: int, current: DeployNotice, before: Census
+    ) -> VersionLedger:
         """New instances are not ready at first either, so some that were must have ceased to be."""
         census = self._topology.census(service)
         unready = [
@@ -398,7 +414,9 @@ class Rollouts:
                 total, ready = total - 1, ready - topology.is_ready(slot)
         return 2 * ready >= total
 
-    def _with_cut_short(self, ledger: Ledger, service: int, history: History, left: list[int]) -> Ledger:
+    def _with_cut_short(
+        self, ledger: VersionLedger, service: int, history: History, left: list[int]
+    ) -> VersionLedger:
         """However bad a version is, it calls for no rollback if each instance is replaced as it fails."""
         current = history[-1]
         rollout = ledger.rollouts.get(current.version, NO_ROLLOUT)
@@ -407,8 +425,8 @@ class Rollouts:
         count, firing_count = rollout.cut_short, rollout.cut_short_firing
         were_bad, were_firing = dict[int, bool](), set[int]()
         for name, table, signal in self._deploys.pasts.judged["instance"] if left else ():
-            readings = self._seen.pods_of_each(
-                self._series(signal, left), self._seen.tables.name_with_heirs(name)
+            readings = self._observations.pods_of_each(
+                self._series(signal, left), self._observations.tables.name_with_heirs(name)
             )
             fired = []
             for slot, pods in zip(left, readings, strict=True):
@@ -433,11 +451,13 @@ class Rollouts:
             ledger, current.version, cut_short=count, cut_short_firing=firing_count, cut_short_since=since
         )
 
-    def _fired_on(self, slot: int, pod: Reading, history: History) -> str:
+    def _fired_on(self, slot: int, pod: ConditionReading, history: History) -> str:
         listed = self._topology.instance_version(slot)
         return bounded(listed) if listed else version_at(history, max(pod.fired_ts, pod.born))
 
-    def _are_too_few(self, left: int, service: int, version: str, condition: str, table: Table) -> bool:
+    def _are_too_few(
+        self, left: int, service: int, version: str, condition: str, table: ConditionTable
+    ) -> bool:
         """For a rollback, so many that left while firing and those that still fire. A failure of more is
         dealt with as a whole, and to replace them all may be its cure."""
         before = self._touched.old_census.get(service, self._topology.census(service))
@@ -446,8 +466,8 @@ class Rollouts:
         return bool(firing < enough_for_rollback(share, count_on(before, version).total, in_all))
 
     def _with_lingering_errors(
-        self, ledger: Ledger, service: int, move: Move, reversioned: list[int]
-    ) -> Ledger:
+        self, ledger: VersionLedger, service: int, move: Move, reversioned: list[int]
+    ) -> VersionLedger:
         """A recording rule goes on averaging a failing pod's errors, and they pass to a successor that it
         calls the same, in one patch or in two. That has the pod's name, as in a StatefulSet, or its host."""
         topology = self._topology
@@ -459,7 +479,7 @@ class Rollouts:
                 name = self._names_in_rules(slot)[trace.by_host]
                 until = self._time + self._deploys.lingers_s(condition)
                 lingering.append(Lingering(name, bounded(was or ""), until, condition))
-                echoes += [Echo(name, trace.fired_ts, until, condition=condition)] * (
+                echoes += [ResidualErrors(name, trace.fired_ts, until, condition=condition)] * (
                     was is None and slot not in self._touched.reversioned
                 )
                 successors += self._on_its_host(service, slot) if trace.by_host else []
@@ -495,7 +515,7 @@ class Rollouts:
 
     def _reset(self, move: Move, reversioned: list[int]) -> None:
         """Samples from before a deploy say nothing of it, also on an instance that joins afterwards."""
-        history, position = self._seen.notices(move.service), self._position
+        history, position = self._observations.notices(move.service), self._position
 
         def version(listed: str | None) -> str:
             return history[-1].version if listed is None else bounded(listed)
@@ -514,8 +534,11 @@ class Rollouts:
         version, until that has had enough samples for a run. Otherwise a service that keeps replacing its
         instances would never fail."""
         for signal, names in self._deploys.tables_with_heirs.items() if move.joined else ():
-            if failing := self._seen.firing(self._series(signal, move.left)):
-                history, successors = self._seen.notices(move.service), defaultdict[str, list[int]](list)
+            if failing := self._observations.firing(self._series(signal, move.left)):
+                history, successors = (
+                    self._observations.notices(move.service),
+                    defaultdict[str, list[int]](list),
+                )
                 for joined in reversed(self._series(signal, move.joined)):
                     successors[listing(joined, self._world)[0] or history[-1].version].append(joined)
                 for left in failing:
@@ -525,6 +548,6 @@ class Rollouts:
     def _failing_version(self, series: int, table_names: list[str], history: History) -> str:
         """If its pods fail on several, the oldest of them."""
         listed, is_named = listing(series, self._world)
-        pods = [pod for name in table_names for pod in self._seen.pods(series, name)]
+        pods = [pod for name in table_names for pod in self._observations.pods(series, name)]
         fired = [pod.fired_ts for pod in pods if pod.state is FIRING and (is_named or pod.pod)]
         return listed or version_at(history, min(fired, default=math.inf))

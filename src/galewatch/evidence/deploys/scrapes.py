@@ -20,7 +20,7 @@ def has_unheard_instances(topology: Topology, service: int) -> bool:
 def is_mostly_down(found: Premises) -> bool:
     """For a rollback: whether none answers, or most are unready or firing. One that is unready with its host
     says nothing of the version."""
-    world, topology = found.seen.world, found.seen.world.topology
+    world, topology = found.observations.world, found.observations.world.topology
     service = topology.targets["service"][found.need.target]
     if service in topology.unconfirmed or not has_unheard_instances(topology, service):
         return service in topology.unconfirmed
@@ -31,6 +31,6 @@ def is_mostly_down(found: Premises) -> bool:
     for premise in found.action.when:
         signal = world.policy.conditions[premise.condition].signal
         if premise.state == "firing" and world.policy.signals[signal].of == "instance":
-            firing = found.seen.firing(world.series[signal][slots].tolist())
+            firing = found.observations.firing(world.series[signal][slots].tolist())
             well.difference_update(map(world.instance_of, firing))
     return 2 * len(well) < len(slots)

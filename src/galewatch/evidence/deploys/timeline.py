@@ -12,11 +12,11 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys import holes
-from galewatch.evidence.deploys.ledger import NO_ROLLOUT, Ledger, Rollout, Shown
+from galewatch.evidence.deploys.ledger import NO_ROLLOUT, Shown, VersionLedger, VersionRollout
 from galewatch.evidence.deploys.releases import (
     INVENTORY_LAG_S_MAX,
+    DeployNotice,
     History,
-    Notice,
     Verdict,
     Wait,
     Waits,
@@ -34,7 +34,7 @@ UNREADY_S = 30.0
 _SENT_TS, _NEVER_READY = attrgetter("sent_ts"), attrgetter("never_ready")
 
 
-def with_notice(history: History, new: Notice) -> History:
+def with_notice(history: History, new: DeployNotice) -> History:
     """The same history, if the notice says nothing new or is older than all."""
     place = sum(one.ts <= new.ts for one in history)
     if not place or any((one.sent_ts, one.version) == (new.sent_ts, new.version) for one in history):
@@ -45,11 +45,11 @@ def with_notice(history: History, new: Notice) -> History:
     if before.version == new.version:
         return history
     # It falls among merged repeats of another version, so that one came back at some time after it.
-    again = Notice(before.version, before.until, before.last_position, before.until)
+    again = DeployNotice(before.version, before.until, before.last_position, before.until)
     return (*history[: place - 1], replace(before, until=-math.inf), new, again, *history[place:])
 
 
-def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
+def arranged(history: History, ledger: VersionLedger) -> tuple[History, VersionLedger]:
     """The history with its holes and the deploys that only the inventory tells of. And the ledger with only
     the changes and holes that still matter."""
     is_plain = not (ledger.shown or ledger.holes) and len(history) <= min(STINTS_MAX, REPEATS_MAX)
@@ -67,14 +67,14 @@ def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
             found[place] = _with_final_verdict(found[place], early.before)
     # The inventory keeps its order however it lags, so a change came before whatever explains a later one.
     latest = len(dated)
-    added: list[tuple[int, Notice]] = []
+    added: list[tuple[int, DeployNotice]] = []
     for at, change in reversed(list(enumerate(shown))):
         if at in explained:
             latest = explained[at]
         elif not (change.by_label and any(one.sent_ts and one.ts <= change.time for one in dated)):
             place = min(latest, sum(one.ts <= change.time for one in dated))
             ts = min(change.time, dated[place].ts) if place < len(dated) else change.time
-            known = undated.get(change.position) or Notice(change.version, ts, change.position)
+            known = undated.get(change.position) or DeployNotice(change.version, ts, change.position)
             added.append((place, replace(known, ts=ts, is_unnamed=False)))
     for place, notice in added:
         found.insert(max(place, 1), notice)
@@ -88,7 +88,7 @@ def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
     return with_fewer_repeats(found), replace(ledger, shown=tuple(shown[-2 * STINTS_MAX :]), holes=open_holes)
 
 
-def _with_final_verdict(notice: Notice, verdict: Verdict | None) -> Notice:
+def _with_final_verdict(notice: DeployNotice, verdict: Verdict | None) -> DeployNotice:
     """Of the undated deploy that it dates. No trace can give that again, so what it found of pods that ran
     the old version stands. An entry of `hosts` may have been failing on the new one already."""
     if not (verdict and verdict.is_final):
@@ -98,7 +98,7 @@ def _with_final_verdict(notice: Notice, verdict: Verdict | None) -> Notice:
     return replace(notice, before=replace(verdict, end=notice.ts, failing=failing))
 
 
-def _explanations(dated: Sequence[Notice], shown: Sequence[Shown]) -> dict[int, int]:
+def _explanations(dated: Sequence[DeployNotice], shown: Sequence[Shown]) -> dict[int, int]:
     """For each change of the inventory that a notice explains: the place of that notice."""
     explained, reached, had = {}, 0, dated[0].version
     for at, change in enumerate(shown):
@@ -122,7 +122,7 @@ def _explanations(dated: Sequence[Notice], shown: Sequence[Shown]) -> dict[int, 
     return explained
 
 
-def with_fewer_repeats(notices: list[Notice]) -> History:
+def with_fewer_repeats(notices: list[DeployNotice]) -> History:
     """A redeploy follows a pause, so short pauses go first, and those of long ago."""
     repeats, at, least, newest = 0, 0, math.inf, notices[-1].ts
     for place in range(1, len(notices)) if len(notices) > REPEATS_MAX else ():
@@ -157,7 +157,7 @@ def is_mostly_ready(census: Census, version: str | None) -> bool:
     return 2 * ready > total
 
 
-def with_rollouts(history: History, ledger: Ledger, census: Census | None, window_s: float) -> History:
+def with_rollouts(history: History, ledger: VersionLedger, census: Census | None, window_s: float) -> History:
     """Gives each notice what became of its version's instances. `census` is None if they are not listed."""
     if census is None and not (ledger.rollouts or ledger.echoes):
         was_listed = any(map(_NEVER_READY, history))
@@ -206,7 +206,7 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
     return tuple(found)
 
 
-def _was_unready(notice: Notice, end: float, ledger: Ledger) -> bool:
+def _was_unready(notice: DeployNotice, end: float, ledger: VersionLedger) -> bool:
     """From its date until `end`. An inventory that came to its version only after that was lagging, and may
     have shown its instances ready until it went on to the next."""
     if not (untils := [until for since, until in ledger.unready if since <= notice.ts and end <= until]):
@@ -217,7 +217,7 @@ def _was_unready(notice: Notice, end: float, ledger: Ledger) -> bool:
     return True
 
 
-def _counts_from(rollout: Rollout, ledger: Ledger, start: float) -> Waits:
+def _counts_from(rollout: VersionRollout, ledger: VersionLedger, start: float) -> Waits:
     echoes = [
         Wait(one.condition, one.until, one.share)
         for one in ledger.echoes

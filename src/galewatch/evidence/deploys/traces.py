@@ -17,7 +17,7 @@ from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.retraction import Retraction
 from galewatch.native.layouts import CLEAR, FIRING, FORGOTTEN, MIXED, UNKNOWN
 from galewatch.native.library import Integers
-from galewatch.native.table import Rule, Table
+from galewatch.native.table import ConditionTable, Rule
 
 LATE_S = 120.0
 """How long samples, notices and patches are waited for."""
@@ -84,17 +84,17 @@ _decode_traces = msgspec.msgpack.Decoder(list[Trace]).decode
 _decode_lists = msgspec.msgpack.Decoder(list[list[Trace]]).decode
 
 
-def traces_in(table: Table, rows: bytes) -> list[Trace]:
+def traces_in(table: ConditionTable, rows: bytes) -> list[Trace]:
     """Of copies of a table's rows."""
     return _decode_traces(table.pasts(rows))
 
 
-def traces_at(table: Table, slots: Sequence[int]) -> list[list[Trace]]:
+def traces_at(table: ConditionTable, slots: Sequence[int]) -> list[list[Trace]]:
     """Of each slot. The rows that silence has ended make one, whose pod is `DROPPED`."""
     return _decode_lists(table.pasts_at(slots))
 
 
-def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
+def traces_of(table: ConditionTable, slots: Integers) -> defaultdict[int, list[Trace]]:
     """By slot, of those that have any."""
     each = zip(listed := slots.tolist(), traces_at(table, listed), strict=True)
     return defaultdict(list, {slot: its for slot, its in each if its})
@@ -183,7 +183,7 @@ def _away_from(state: int) -> int:
     return CLEAR if state == FIRING else FIRING
 
 
-class Standing(enum.IntEnum):
+class TraceStanding(enum.IntEnum):
     UNHEARD = 0
     UNCLEAR = 1
     """Its samples are all bad and too few to fire, or are no longer known."""
@@ -191,10 +191,10 @@ class Standing(enum.IntEnum):
     FAILING = 3
 
 
-class Word(msgspec.Struct, frozen=True, gc=False):
+class SeriesHealth(msgspec.Struct, frozen=True, gc=False):
     """How a trace stood at the end of some period."""
 
-    standing: Standing
+    standing: TraceStanding
     last: float = -math.inf
     """The `ts` of its last sample in the period."""
     calm_to: float = -math.inf
@@ -218,9 +218,9 @@ class Word(msgspec.Struct, frozen=True, gc=False):
     def rank(self) -> tuple[bool, bool, bool, float]:
         """Of several variants of one instance, the greatest counts. So it is well only if all are."""
         return (
-            self.standing is Standing.FAILING,
+            self.standing is TraceStanding.FAILING,
             self.is_forgotten,
-            self.standing is Standing.UNCLEAR,
+            self.standing is TraceStanding.UNCLEAR,
             self.last,
         )
 
@@ -233,34 +233,38 @@ def word_of(
     keeps_state: bool,
     retractions: Sequence[Retraction],
     after_reset: range = range(0),
-) -> Word:
+) -> SeriesHealth:
     """With `keeps_state`, a failure from before `start` goes on, as a named pod's does. Samples at the
     positions in `after_reset` met a machine that had been reset at `start`."""
     before = [one for one in trace.stretches if (one.first, one.position) < end]
     if trace.is_alert:
-        word = _word_of_alert(before, end[0])
+        health = _word_of_alert(before, end[0])
     elif before and trace.pod != DROPPED and _is_quiet_around(before[-1], start[0], end[0]):
-        return Word(Standing.UNHEARD)
+        return SeriesHealth(TraceStanding.UNHEARD)
     elif before and (before[-1].last, before[-1].position) >= start:
-        word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions, after_reset)
+        health = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions, after_reset)
     elif before and _fires_on(trace, before[-1], rule, end[0]):
-        word = _word_of_samples(trace, before, rule, start, end[0], True, retractions, after_reset)
-        word = replace(word, last=-math.inf)  # It is no sign that the version ran.
+        health = _word_of_samples(trace, before, rule, start, end[0], True, retractions, after_reset)
+        health = replace(health, last=-math.inf)  # It is no sign that the version ran.
     else:
         is_retracted = start[0] < trace.heard < end[0]  # Or its newest sample would be in a stretch.
-        return _retracted(trace.heard) if is_retracted else Word(Standing.UNHEARD)
+        return _retracted(trace.heard) if is_retracted else SeriesHealth(TraceStanding.UNHEARD)
     if not retractions:
-        return word
-    is_failing = word.standing is Standing.FAILING
-    if is_failing and not any(one.undermines(word.proof, word.dated) for one in retractions):
-        return word
-    if word.last == -math.inf:
-        return Word(Standing.WELL if trace.is_alert else Standing.UNHEARD) if is_failing else word
+        return health
+    is_failing = health.standing is TraceStanding.FAILING
+    if is_failing and not any(one.undermines(health.proof, health.dated) for one in retractions):
+        return health
+    if health.last == -math.inf:
+        return (
+            SeriesHealth(TraceStanding.WELL if trace.is_alert else TraceStanding.UNHEARD)
+            if is_failing
+            else health
+        )
     if all(_is_retracted(one, end[0], retractions) for one in before if (one.last, one.position) >= start):
-        return _retracted(word.last)
-    if is_failing and word.calm_to == -math.inf:  # Only bad samples are left, and they make no run.
-        return Word(Standing.UNCLEAR, word.last)
-    return Word(Standing.WELL, word.last, word.last) if is_failing else word
+        return _retracted(health.last)
+    if is_failing and health.calm_to == -math.inf:  # Only bad samples are left, and they make no run.
+        return SeriesHealth(TraceStanding.UNCLEAR, health.last)
+    return SeriesHealth(TraceStanding.WELL, health.last, health.last) if is_failing else health
 
 
 def _is_quiet_around(stretch: Stretch, start: float, end: float) -> bool:
@@ -268,8 +272,8 @@ def _is_quiet_around(stretch: Stretch, start: float, end: float) -> bool:
     return stretch.state not in (FIRING, FORGOTTEN) and stretch.skips(start, end)
 
 
-def _retracted(last: float) -> Word:
-    return Word(Standing.WELL, last, last, is_retracted=True)
+def _retracted(last: float) -> SeriesHealth:
+    return SeriesHealth(TraceStanding.WELL, last, last, is_retracted=True)
 
 
 def _is_retracted(stretch: Stretch, end: float, retractions: Sequence[Retraction]) -> bool:
@@ -292,7 +296,7 @@ def _word_of_samples(
     keeps_state: bool,
     retractions: Sequence[Retraction],
     after_reset: range,
-) -> Word:
+) -> SeriesHealth:
     fired, bad, calm_to, run, is_blurred = None, 0, -math.inf, 0, False
     for at, one in enumerate(before):
         if one.state == FIRING:
@@ -334,11 +338,11 @@ def _word_of_samples(
             fired_ts = min(first.first, trace.fired_ts) if fired == 0 else first.first
             if fired == 0 and bad >= rule.samples and trace.heard > -math.inf:  # By a run of its own.
                 fired_ts = max(fired_ts, min(first.first, trace.born))
-            return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
+            return SeriesHealth(TraceStanding.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
         if calm_to > -math.inf and most_bad_samples(before, start) >= rule.samples:
-            return Word(Standing.UNCLEAR, last, run=run, is_forgotten=True)
-    standing = Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR
-    return Word(
+            return SeriesHealth(TraceStanding.UNCLEAR, last, run=run, is_forgotten=True)
+    standing = TraceStanding.WELL if calm_to > -math.inf else TraceStanding.UNCLEAR
+    return SeriesHealth(
         standing, last, calm_to, run, is_forgotten=before[-1].state == FORGOTTEN, is_blurred=is_blurred
     )
 
@@ -365,23 +369,23 @@ def _shows_recovery(stretch: Stretch, rule: Rule) -> bool:
     return stretch.leads != FIRING and (stretch.state == CLEAR or _would_clear(stretch.count, stretch, rule))
 
 
-def _word_of_alert(before: list[Stretch], end: float) -> Word:
+def _word_of_alert(before: list[Stretch], end: float) -> SeriesHealth:
     """An alert that is not firing says nothing, so it is no sign that a version ran."""
     if not before or (last := before[-1]).state == CLEAR:
-        return Word(Standing.UNHEARD)
+        return SeriesHealth(TraceStanding.UNHEARD)
     if last.state == FORGOTTEN:
-        return Word(Standing.UNCLEAR, is_forgotten=True)
+        return SeriesHealth(TraceStanding.UNCLEAR, is_forgotten=True)
     proof, dated = (last.position,) * 2, min(last.last, end)
-    return Word(Standing.FAILING, fired_ts=last.first, proof=proof, dated=dated, by_alert=True)
+    return SeriesHealth(TraceStanding.FAILING, fired_ts=last.first, proof=proof, dated=dated, by_alert=True)
 
 
-def awaited_until(word: Word, trace: Trace, rule: Rule, end: float) -> float:
+def awaited_until(health: SeriesHealth, trace: Trace, rule: Rule, end: float) -> float:
     """The log time until which samples from before `end` may come that would change the word."""
     interval_s, unheard_s = max(trace.interval_s, rule.scrape_s) or USUAL_SCRAPE_S, end - trace.heard
     if trace.has_ended or unheard_s <= 0 or trace.heard == -math.inf:
         return -math.inf
-    if word.standing > Standing.UNHEARD and unheard_s < (rule.samples - word.run) * interval_s:
+    if health.standing > TraceStanding.UNHEARD and unheard_s < (rule.samples - health.run) * interval_s:
         return -math.inf
-    if unheard_s <= MOMENT_S and not word.run:
+    if unheard_s <= MOMENT_S and not health.run:
         return end + MOMENT_WAITED_S
     return trace.heard + interval_s + min(LATE_S, rule.unknown_after_s)

@@ -2,18 +2,18 @@
 
 Then there is no cohort to work out, and no doubt to weigh.
 
-Invariant: where this gives a verdict, `verdicts.Judge` would give the same, but for `is_unanimous`.
+Invariant: where this gives a verdict, `verdicts.VersionJudge` would give the same, but for `is_unanimous`.
 """
 
 import math
 from collections.abc import Sequence
 
 from galewatch.evidence.conditions.conditions import Moment
-from galewatch.evidence.deploys.ledger import Ledger
-from galewatch.evidence.deploys.releases import UNKNOWN, Headcount, Notice, Verdict, bounded, has_proofs
-from galewatch.evidence.deploys.stays import Pasts, first_sample
-from galewatch.evidence.deploys.traces import Standing, Trace, awaited_until, traces_at, word_of
-from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.evidence.deploys.instance_periods import InstanceHistoryReader, first_sample
+from galewatch.evidence.deploys.ledger import VersionLedger
+from galewatch.evidence.deploys.releases import UNKNOWN, DeployNotice, Headcount, Verdict, bounded, has_proofs
+from galewatch.evidence.deploys.traces import Trace, TraceStanding, awaited_until, traces_at, word_of
+from galewatch.evidence.deploys.verdicts import VersionJudge
 from galewatch.evidence.readings import Readings
 from galewatch.native.table import Rule
 
@@ -21,35 +21,48 @@ from galewatch.native.table import Rule
 class Review:
     """Gives one service's verdicts at one log time. It calls a judge only for one that is not unanimous."""
 
-    def __init__(self, seen: Readings, pasts: Pasts, service: int, ledger: Ledger, time: float) -> None:
-        self._given, self._shares, self._time = (seen, pasts, service, ledger), pasts.shares, time
-        self._judge: Judge | None = None
+    def __init__(
+        self,
+        observations: Readings,
+        pasts: InstanceHistoryReader,
+        service: int,
+        ledger: VersionLedger,
+        time: float,
+    ) -> None:
+        self._given, self._shares, self._time = (observations, pasts, service, ledger), pasts.shares, time
+        self._judge: VersionJudge | None = None
         self.reported: float | None = None
-        """As `Ledger.reported`, once it has given a verdict."""
+        """As `VersionLedger.reported`, once it has given a verdict."""
 
-    def verdict(self, first: Notice, notice: Notice, earlier: Sequence[Notice]) -> Verdict:
-        """As `Judge.verdict`."""
+    def verdict(self, first: DeployNotice, notice: DeployNotice, earlier: Sequence[DeployNotice]) -> Verdict:
+        """As `VersionJudge.verdict`."""
         may_be_usual = not (self._judge or has_proofs([*earlier, notice]))
         if may_be_usual and (usual := unanimous_verdict(*self._given, first, notice, self._time)):
             verdict, self.reported = usual
             return verdict
-        self._judge = self._judge or Judge(*self._given, self._shares, self._time)
+        self._judge = self._judge or VersionJudge(*self._given, self._shares, self._time)
         self.reported = self._judge.reported
         return self._judge.verdict(first, notice, earlier)
 
 
 def unanimous_verdict(
-    seen: Readings, pasts: Pasts, service: int, ledger: Ledger, first: Notice, notice: Notice, time: float
+    observations: Readings,
+    pasts: InstanceHistoryReader,
+    service: int,
+    ledger: VersionLedger,
+    first: DeployNotice,
+    notice: DeployNotice,
+    time: float,
 ) -> tuple[Verdict, float] | None:
-    """With `Ledger.reported`. No earlier verdict of the service may have found a series unwell."""
-    topology = seen.world.topology
+    """With `VersionLedger.reported`. No earlier verdict of the service may have found a series unwell."""
+    topology = observations.world.topology
     if len(census := topology.census(service)) != 1 or first.version == UNKNOWN:
         return None
     (version,) = census
     version, slots = version and bounded(version), topology.instances["service"].list_of(service)
     if version not in (None, first.version) or version == notice.version:
         return None
-    if not _has_only_moved(ledger, seen, slots, version, notice.ts):
+    if not _has_only_moved(ledger, observations, slots, version, notice.ts):
         return None
     calm_to, headcounts, reported = {}, [], ledger.reported
     for of, judged in pasts.judged.items():
@@ -76,14 +89,14 @@ def unanimous_verdict(
 
 
 def _has_only_moved(
-    ledger: Ledger, seen: Readings, slots: list[int], version: str | None, end: float
+    ledger: VersionLedger, observations: Readings, slots: list[int], version: str | None, end: float
 ) -> bool:
     """Whether instances have at most come and gone on this version, before its end and never to return."""
     if ledger.passed or ledger.early or ledger.retractions:
         return False
     if not (ledger.departed or ledger.joined):
         return True
-    present = set(seen.fleet_instances(slots))
+    present = set(observations.fleet_instances(slots))
     return all(since < end for since in ledger.joined.values()) and all(
         one.version == version and one.left < end and one.slot not in present for one in ledger.departed
     )
@@ -95,13 +108,17 @@ def _calm_to(
     """Of one series. None unless it is one pod that was well, and no awaited sample could change that."""
     newest = None
     for trace in traces:
-        word = word_of(trace, rule, start, end, True, ())
-        if word.standing is not Standing.WELL or word.last == -math.inf or trace.pod != traces[0].pod:
+        health = word_of(trace, rule, start, end, True, ())
+        if (
+            health.standing is not TraceStanding.WELL
+            or health.last == -math.inf
+            or trace.pod != traces[0].pod
+        ):
             return None
-        if awaited_until(word, trace, rule, end[0]) > time:
+        if awaited_until(health, trace, rule, end[0]) > time:
             return None
         if may_be_new and trace.calm_samples < rule.samples:
             return None
-        if newest is None or word.rank > newest.rank:
-            newest = word
+        if newest is None or health.rank > newest.rank:
+            newest = health
     return newest.calm_to if newest else None

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions.strictness import ALL_LEADS, Blur, blur_between
 from galewatch.evidence.conditions.tables import Tables, rules_for
-from galewatch.evidence.deploys.ledger import Ledger, Stay
-from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares
+from galewatch.evidence.deploys.ledger import InstancePeriod, VersionLedger
+from galewatch.evidence.deploys.releases import DeployNotice, History, Shares, VersionFailure
 from galewatch.evidence.deploys.traces import Trace, traces_at
 from galewatch.policy.schema import Policy
 
@@ -28,14 +28,16 @@ class Unasked:
         """`names` has the conditions that take over each old one's failures and traces."""
         new = tables.world.policy
         self._old, self._new, self._now, self._tables = old, new, now, tables
-        self._forerunners = {heir: name for name, heirs in names.items() for heir in heirs}
+        self._former_signals = {heir: name for name, heirs in names.items() for heir in heirs}
         self._old_rules = {name: rules_for(old, old.conditions[name].signal, name) for name in was}
         self._new_rules = {name: rules_for(new, new.conditions[name].signal, name) for name in now}
         same_signals = {name for name, one in new.signals.items() if old.signals.get(name) == one}
         self._traced = {name for name in now if was and new.conditions[name].signal in same_signals}
         """Those whose tables have traces from before the edit."""
 
-    def put_in_doubt(self, history: History, ledger: Ledger, service: str) -> tuple[History, Ledger]:
+    def put_in_doubt(
+        self, history: History, ledger: VersionLedger, service: str
+    ) -> tuple[History, VersionLedger]:
         """Both already have the new policy's names."""
         labels = self._tables.world.topology.labels_of("service", service)
         blurs = {name: its for name in self._now if (its := self._blur(name, labels)) != Blur()}
@@ -54,19 +56,25 @@ class Unasked:
         return min((one.stretches[0].first for one in traces if one.stretches), default=math.inf)
 
     def _blur(self, name: str, labels: Mapping[str, str]) -> Blur:
-        if name not in self._traced or (forerunner := self._forerunners.get(name)) is None:
+        if name not in self._traced or (former_signal := self._former_signals.get(name)) is None:
             return _UNREAD
-        old, new = self._old.conditions[forerunner], self._new.conditions[name]
+        old, new = self._old.conditions[former_signal], self._new.conditions[name]
         if old.signal != new.signal:
             return _UNREAD
         return blur_between(
-            self._old_rules[forerunner][old.choice_for(labels)], self._new_rules[name][new.choice_for(labels)]
+            self._old_rules[former_signal][old.choice_for(labels)],
+            self._new_rules[name][new.choice_for(labels)],
         )
 
 
 def after_relabelling(
-    history: History, ledger: Ledger, tables: Tables, shares: Shares, service: str, old: Mapping[str, str]
-) -> tuple[History, Ledger]:
+    history: History,
+    ledger: VersionLedger,
+    tables: Tables,
+    shares: Shares,
+    service: str,
+    old: Mapping[str, str],
+) -> tuple[History, VersionLedger]:
     """For a service that had the labels `old`, and may now come under other overrides."""
     world, blurs = tables.world, {}
     new = world.topology.labels_of("service", service)
@@ -79,8 +87,12 @@ def after_relabelling(
 
 
 def _put_in_doubt(
-    history: History, ledger: Ledger, shares: Shares, blurs: dict[str, Blur], read_from: Mapping[str, float]
-) -> tuple[History, Ledger]:
+    history: History,
+    ledger: VersionLedger,
+    shares: Shares,
+    blurs: dict[str, Blur],
+    read_from: Mapping[str, float],
+) -> tuple[History, VersionLedger]:
     standards = [
         (name, share) for name, its in shares.items() for share in its if name in blurs and blurs[name].unsure
     ]
@@ -92,12 +104,14 @@ def _put_in_doubt(
     return doubted, ledger if doubted == history else ledger.due_by(0.0)
 
 
-def _doubted(notice: Notice, standards: list[tuple[str, float]], read_from: Mapping[str, float]) -> Notice:
+def _doubted(
+    notice: DeployNotice, standards: list[tuple[str, float]], read_from: Mapping[str, float]
+) -> DeployNotice:
     if (verdict := notice.before) is None:
         return notice
     failed = {(one.condition, one.share) for one in verdict.failing if one.version in (None, verdict.version)}
     doubts = [
-        Failure(name, version, share=share)
+        VersionFailure(name, version, share=share)
         for name, share in standards
         if (name, share) not in failed
         for version in dict.fromkeys([None, *(one.version for one in verdict.headcounts)])
@@ -111,14 +125,14 @@ def _doubted(notice: Notice, standards: list[tuple[str, float]], read_from: Mapp
     return replace(notice, before=verdict)
 
 
-def _stay_blurred(stay: Stay, blurs: dict[str, Blur]) -> Stay:
-    stay = stay.unpacked()
+def _stay_blurred(instance_period: InstancePeriod, blurs: dict[str, Blur]) -> InstancePeriod:
+    instance_period = instance_period.unpacked()
     return replace(
-        stay,
-        traces=_blurred(stay.traces, blurs, stay.signs),
-        early=stay.early and _blurred(stay.early, blurs),
-        series=dict.fromkeys(blurs, _NO_SERIES) | stay.series,
-        rows={name: its for name, its in stay.rows.items() if not blurs.get(name, Blur()).unsure},
+        instance_period,
+        traces=_blurred(instance_period.traces, blurs, instance_period.signs),
+        early=instance_period.early and _blurred(instance_period.early, blurs),
+        series=dict.fromkeys(blurs, _NO_SERIES) | instance_period.series,
+        rows={name: its for name, its in instance_period.rows.items() if not blurs.get(name, Blur()).unsure},
     ).packed()
 
 

@@ -22,7 +22,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import MARKS, Origin, origin_of
 from galewatch.evidence.rations import COMMON, Rations
 from galewatch.evidence.retraction import Retraction
-from galewatch.native.table import VARIANTS_MAX, Table
+from galewatch.native.table import VARIANTS_MAX, ConditionTable
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.world import World
@@ -58,7 +58,7 @@ class Newcomer(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """The `ts` of the sample that came first."""
         return float(_SAMPLE.unpack_from(self.samples)[1])
 
-    def traces(self, table: Table, choice: int, is_query: bool) -> list[Trace]:
+    def traces(self, table: ConditionTable, choice: int, is_query: bool) -> list[Trace]:
         """A sample that has been retracted still shows that its instance ran."""
         rows, heard = defaultdict[int, bytes](bytes), defaultdict[int, float](lambda: -math.inf)
         for variant, ts, value, position in _SAMPLE.iter_unpack(self.samples):
@@ -198,7 +198,7 @@ class Unlisted:
         return found if found and found.time + KEPT_S >= time else None
 
     def traces(
-        self, name: Name, slot: int, tables: Mapping[str, Table], time: float, is_query: bool = False
+        self, name: Name, slot: int, tables: Mapping[str, ConditionTable], time: float, is_query: bool = False
     ) -> dict[str, list[Trace]]:
         """By condition, of an instance that is now listed. Its samples are given up."""
         one = self._take(partition := partition_of("service", name[1]), name, time)

@@ -12,7 +12,16 @@ from itertools import groupby
 import msgspec
 
 from galewatch.evidence.deploys.holes import Hole
-from galewatch.evidence.facts.facts import VARIANTS_MAX, Fact, Facts, Rules, Statement, heard, unheard, unkept
+from galewatch.evidence.facts.facts import (
+    VARIANTS_MAX,
+    Fact,
+    FactRules,
+    Facts,
+    Statement,
+    heard,
+    unheard,
+    unkept,
+)
 from galewatch.evidence.frames.provenance import UNDATED
 from galewatch.evidence.frames.variants import MARKS, UNLABELLED, Origin, family_of, labels_of, origin_of
 from galewatch.evidence.rations import COMMON, Rations
@@ -60,7 +69,7 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """Of a fact. A notification says how its alert stands now, whenever that began."""
         return self.time if origin_of(self.variant) == Origin.ALERT else self.ts
 
-    def added_to(self, facts: Facts, rules: Rules) -> tuple[Facts, bool]:
+    def added_to(self, facts: Facts, rules: FactRules) -> tuple[Facts, bool]:
         """As `facts.heard`."""
         statement = Statement(self.stated_ts, self.position, self.sent_ts, self.value)
         return heard(facts, statement, self.variant, self.kinship & ~UNDATED, rules, self.target)
@@ -199,7 +208,7 @@ class WaitingRoom:
         rooms = (room for which, room in sorted(self._rooms.items()) if which[1:] == (signal, True))
         return {key: max(event.time for event in one.events) for room in rooms for key, one in room.items()}
 
-    def facts_of(self, key: Key, facts: Facts, rules: Rules, time: float, takes: bool = False) -> Facts:
+    def facts_of(self, key: Key, facts: Facts, rules: FactRules, time: float, takes: bool = False) -> Facts:
         """These facts, with all that waits under exactly this key."""
         if awaited := self._find(key, takes):
             facts = *awaited.doubts, *facts

@@ -43,7 +43,7 @@ Positions = tuple[int, int]
 """The first and the last of some statements that are no longer kept."""
 
 
-class Rules(NamedTuple):
+class FactRules(NamedTuple):
     """What the policy says of one signal's facts."""
 
     holding: set[float]
@@ -56,11 +56,11 @@ class Rules(NamedTuple):
     """When a hold may pass to the same exporter at another address."""
 
 
-def rules_of(policy: Policy) -> dict[str, Rules]:
+def rules_of(policy: Policy) -> dict[str, FactRules]:
     """For each signal that is a fact."""
     cautions = [caution for action in policy.actions.values() for caution in action.unless]
     return {
-        name: Rules(
+        name: FactRules(
             {caution.equals for caution in cautions if caution.fact == name},
             policy.unknown_after_s,
             declared.of == "host",
@@ -147,7 +147,7 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_of(self, family: int, kinship: int) -> bool:
         return self.family == family and (self.kinship == kinship or not (self.kinship and kinship))
 
-    def replaces(self, old: "Fact", time: float, rules: Rules) -> bool:
+    def replaces(self, old: "Fact", time: float, rules: FactRules) -> bool:
         """Whether it is surely the same exporter at a new address. The old one has stopped."""
         began = self.statements[0].ts
         handover = Handover(
@@ -244,7 +244,7 @@ def gist(facts: Facts) -> tuple[tuple[float, ...], bool]:
 
 
 def heard(
-    facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules, target: int = 0
+    facts: Facts, new: Statement, variant: int, kinship: int, rules: FactRules, target: int = 0
 ) -> tuple[Facts, bool]:
     """The facts with one more statement, and whether what they hold back may have changed."""
     holding, silence_s = rules.holding, rules.silence_s
@@ -326,7 +326,7 @@ def _unsure_until(old: Fact, new: Statement, resolved_for_s: float) -> float:
     return new.ts + resolved_for_s if resolved_for_s else 0.0
 
 
-def with_up(facts: Facts, up: Up, rules: Rules) -> Facts:
+def with_up(facts: Facts, up: Up, rules: FactRules) -> Facts:
     """After a sample of a target's `up`. Only those that hold an action back take it."""
     return tuple(
         replace(one, scrapes=one.scrapes.with_up(up, one.heard, rules.resolved_for_s, rules.silence_s))
@@ -430,7 +430,7 @@ def _out_of_pool(facts: Facts, labels: int) -> Facts:
     return *others, *([replace(pool, senders=rest)] if rest else []), max(own, key=attrgetter("heard"))
 
 
-def _passed_on(facts: Facts, left: list[Fact], kin: list[Fact], time: float, rules: Rules) -> Facts:
+def _passed_on(facts: Facts, left: list[Fact], kin: list[Fact], time: float, rules: FactRules) -> Facts:
     """The facts once the first of `left` that one of `kin` carried on has given way to it, or none if none
     was carried on. That successor may have restarted too, and so never speak again."""
     for old, heir in product(left, kin):

@@ -12,7 +12,7 @@ import numpy as np
 from galewatch.evidence.frames.resolver import Resolver
 from galewatch.evidence.frames.samples import PackedSamples, Samples, compacted
 from galewatch.evidence.frames.variants import EARLY, MARKS
-from galewatch.native.deal import Routing
+from galewatch.native.deal import ReaderRouting
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.slices.cutter import SHARED, Cutter
 from galewatch.policy.slices.slice import Slice
@@ -28,7 +28,10 @@ class Dealing:
         self._cutter, self._resolver = cutter, Resolver(samples)
         self.run = run = self._resolver.samples
         """Resolved as far as it has been routed."""
-        self._routing, self._positions = Routing(run.series, run.variants, (MARKS, EARLY)), run.positions.data
+        self._routing, self._positions = (
+            ReaderRouting(run.series, run.variants, (MARKS, EARLY)),
+            run.positions.data,
+        )
         self._taken = self._routed = 0
 
     def route_before(self, end: int) -> None:

@@ -18,12 +18,12 @@ from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.event import EXACT_BELOW, FINER_THAN_SECONDS, Event, parse_pieces, pod_numbers
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Rows
-from galewatch.evidence.frames.routing import Routing
+from galewatch.evidence.frames.routing import SignalRouting
 from galewatch.evidence.frames.subject_tables import HASHER, TABLE_OF, SubjectTables
 from galewatch.evidence.frames.targets import unscraped
 from galewatch.evidence.frames.variants import BARE, Origin, kinship, mark_early, variant
 from galewatch.native import events as native
-from galewatch.native.events import KEYED, ROUTED, STATED, UNLISTED_POD, Finder, Lines, SignalEntry
+from galewatch.native.events import KEYED, ROUTED, STATED, UNLISTED_POD, Finder, ParsedLines, SignalEntry
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, lengthened, needed_names
 from galewatch.policy.label_names import Scrapers
@@ -60,7 +60,7 @@ class SeriesIndex:
         self._set_absent(self._is_superseded.repeat(np.diff(catalog.starts, prepend=0)))
 
     def _read_blocks(self) -> None:
-        blocks, self.routing = self.catalog.blocks, Routing(self.catalog, self._signals, self._labels)
+        blocks, self.routing = self.catalog.blocks, SignalRouting(self.catalog, self._signals, self._labels)
         keyed = self._stated | self.routing.routed
         # These two are for `STRAY`, and then for each block.
         self._is_superseded = np.array([True, *(one.of != self._subjects[one.signal] for one in blocks)])
@@ -267,7 +267,7 @@ class SeriesIndex:
         details: list[Detail],
         source: str | None = None,
         variants: Integers | None = None,
-        lines: Lines | None = None,
+        lines: ParsedLines | None = None,
     ) -> Rows:
         doubles = columns.view(np.float64)
         return self._finish(columns[0], doubles[1], doubles[2], details, source, variants, columns[3], lines)
@@ -372,7 +372,7 @@ class SeriesIndex:
         source: str | None,
         variants: Integers | None,
         pods: Integers | None,
-        lines: Lines | None = None,
+        lines: ParsedLines | None = None,
     ) -> Rows:
         is_plain, sent = source is None and variants is None, lines.line_count if lines else len(series)
         if is_plain and self.routing.routed and (copies := self.routing.copies(details, series)):

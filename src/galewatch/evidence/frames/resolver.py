@@ -19,7 +19,7 @@ from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import mark_early
-from galewatch.native.forward import BEYOND, CURRENT, WANTS_DETAILS, Answers
+from galewatch.native.forward import BEYOND, CURRENT, WANTS_DETAILS, ForwardAnswers
 from galewatch.native.library import Integers, address
 from galewatch.policy.catalog import STRAY, Key, Names
 from galewatch.policy.topology import Touched
@@ -29,7 +29,7 @@ _NO_SERVICE = -1
 _AGE_MAX = 2**32 - 1
 
 
-class _Memo(Answers):
+class _Memo(ForwardAnswers):
     """One world's answers. Each rests on one host, one tenant, or one service and its instances."""
 
     def __init__(self, world: World) -> None:

@@ -32,7 +32,7 @@ class Numbered(NamedTuple):
     """Those that the signal's `where` gives a value."""
 
 
-class Routing:
+class SignalRouting:
     def __init__(self, catalog: Catalog, signals: Mapping[str, Signal], labels: Labels) -> None:
         self._catalog, self._signals, self._readers = catalog, signals, Readers(signals)
         metrics = {signal.metric for signal in signals.values() if signal.metric}

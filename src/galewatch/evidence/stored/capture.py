@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
-from galewatch.evidence.deploys.shelf import Shelf
+from galewatch.evidence.deploys.timeline_store import TimelineStore
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.evidence.stored.observed import Observed
 from galewatch.native.frozen import FrozenTable, Scratch
@@ -32,7 +32,7 @@ class Capture:
         tables: Tables,
         changed: Numbers,
         rest: Observed,
-        timelines: Shelf,
+        timelines: TimelineStore,
         numbers: FleetNumbers,
         only: NDArray[np.bool_] | None,
     ) -> None:

@@ -7,8 +7,8 @@ import msgspec
 from galewatch.evidence.answers import Answers
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import StoredTable
-from galewatch.evidence.deploys.ledger import Ledger
-from galewatch.evidence.deploys.releases import Notice
+from galewatch.evidence.deploys.ledger import VersionLedger
+from galewatch.evidence.deploys.releases import DeployNotice
 from galewatch.evidence.deploys.unlisted import Gap, Newcomer
 from galewatch.evidence.facts.absent import Absent
 from galewatch.evidence.facts.early import Awaited, Dropped, partition_of_key
@@ -26,8 +26,8 @@ class Observed(msgspec.Struct, frozen=True):
     records: memoryview = memoryview(b"")
     """The tables' own bytes."""
     facts: dict[int, Facts] = {}
-    notices: dict[int, tuple[Notice, ...]] = {}
-    ledgers: dict[int, Ledger] = {}
+    notices: dict[int, tuple[DeployNotice, ...]] = {}
+    ledgers: dict[int, VersionLedger] = {}
     changes: memoryview = memoryview(b"")
     """Pairs of a series that has changed, and the position where it last did."""
     time: float = 0.0

@@ -1,1 +1,1 @@
-"""Rules, actions and the one sequence of decisions. It knows the evidence only by partitions' levels."""
+"""Rules, actions and the one sequence of decisions. It knows the evidence only by partitions' statuses."""

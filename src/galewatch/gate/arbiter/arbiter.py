@@ -1,4 +1,4 @@
-"""Puts the arbiter's parts together, and runs one step: levels in, then a record, then whatever is due."""
+"""Puts the arbiter's parts together, and runs one step: statuses in, then a record, then whatever is due."""
 
 import msgspec
 
@@ -8,30 +8,30 @@ from galewatch.gate.arbiter import series_pages
 from galewatch.gate.arbiter.aftermath.aftercare import Aftercare
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
 from galewatch.gate.arbiter.aftermath.ladders import Ladders
-from galewatch.gate.arbiter.aftermath.trials import Trials
+from galewatch.gate.arbiter.aftermath.outcome_checks import OutcomeChecks
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.commons.brakes import Brakes, Braking
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.holds import Holds
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.orders import Orders
 from galewatch.gate.arbiter.outages import Outage, Outages
-from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.paging.notices import Notices
-from galewatch.gate.arbiter.paging.routing import Routing
+from galewatch.gate.arbiter.paging.routing import PageRouting
 from galewatch.gate.arbiter.paging.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.plans import Plans
-from galewatch.gate.arbiter.requests import Requests
+from galewatch.gate.arbiter.requests import OperatorRequests
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
 from galewatch.gate.arbiter.vetoes import Vetoes
-from galewatch.gate.levels import Level
-from galewatch.gate.messages import OutlineChange, open_piece
-from galewatch.gate.news import News, Silence
-from galewatch.gate.state.actions import Act
+from galewatch.gate.messages import InventorySummaryChange, open_piece
+from galewatch.gate.need_status import NeedStatus
+from galewatch.gate.news import News, SilenceNews
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.memory import Memory
-from galewatch.gate.state.pages import Cause, Pages
+from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER, soonest
 from galewatch.policy.schema import Policy
@@ -56,32 +56,41 @@ class ArbiterState(msgspec.Struct):
 
 
 class Arbiter:
-    def __init__(self, outline: Outline, memory: Memory, state: ArbiterState) -> None:
+    def __init__(self, inventory_summary: InventorySummary, memory: Memory, state: ArbiterState) -> None:
         clock, controls = memory.clock, memory.controls
-        self.outline, self._clock, self._controls, self.state = outline, clock, controls, state
-        self.targets = targets = Targets(state.targets, outline, controls)
-        self.commons = commons = Commons(outline, clock, controls, targets, state.silent_hosts)
+        self.inventory_summary, self._clock, self._controls, self.state = (
+            inventory_summary,
+            clock,
+            controls,
+            state,
+        )
+        self.targets = targets = Targets(state.targets, inventory_summary, controls)
+        self.commons = commons = Commons(inventory_summary, clock, controls, targets, state.silent_hosts)
         self.cases = cases = Cases(state.cases, commons)
         self.sequence = sequence = DecisionSequence(memory.totals, clock)
-        self.routing = Routing(outline, controls, targets)
+        self.routing = PageRouting(inventory_summary, controls, targets)
         self.pages = pages = Pages(memory.pages, clock, self.routing)
         self.notices = notices = Notices(memory.pages.notices, controls, self.routing, pages)
-        self.holds = holds = Holds(outline, clock, controls, targets, cases)
-        self.vetoes = vetoes = Vetoes(outline, clock, controls, targets, cases, holds)
-        self._brakes = Brakes(outline, clock, commons.queues, state.brakes)
+        self.holds = holds = Holds(inventory_summary, clock, controls, targets, cases)
+        self.vetoes = vetoes = Vetoes(inventory_summary, clock, controls, targets, cases, holds)
+        self._brakes = Brakes(inventory_summary, clock, commons.queues, state.brakes)
         self._rules = rules = Rules(
-            outline, targets, cases, commons, controls, clock, self._brakes, holds.coverage
+            inventory_summary, targets, cases, commons, controls, clock, self._brakes, holds.coverage
         )
-        plans = Plans(outline, clock)
-        lifecycle = Lifecycle(outline, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices)
+        plans = Plans(inventory_summary, clock)
+        lifecycle = Lifecycle(
+            inventory_summary, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices
+        )
         self._lifecycle = lifecycle
-        self.expiry = Expiry(outline, clock, targets)
-        self._aftercare = Aftercare(outline, clock, targets, cases, plans)
-        self._trials = Trials(outline, clock, targets, cases, Ladders(outline, targets, cases, plans, rules))
-        self.outages = outages = Outages(outline, clock, targets, cases, pages, state.outages)
-        unremedied = Unremedied(outline, clock, targets, plans, rules, outages, state.bad_deploys)
+        self.expiry = Expiry(inventory_summary, clock, targets)
+        self._aftercare = Aftercare(inventory_summary, clock, targets, cases, plans)
+        self._outcome_checks = OutcomeChecks(
+            inventory_summary, clock, targets, cases, Ladders(inventory_summary, targets, cases, plans, rules)
+        )
+        self.outages = outages = Outages(inventory_summary, clock, targets, cases, pages, state.outages)
+        unremedied = Unremedied(inventory_summary, clock, targets, plans, rules, outages, state.bad_deploys)
         self.slots = Slots(
-            outline,
+            inventory_summary,
             clock,
             memory.roster,
             cases,
@@ -95,15 +104,17 @@ class Arbiter:
             unremedied,
             outages,
         )
-        self.orders = Orders(outline, memory, targets, cases, lifecycle, pages, notices, holds)
-        self.requests = Requests(outline, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence)
+        self.orders = Orders(inventory_summary, memory, targets, cases, lifecycle, pages, notices, holds)
+        self.requests = OperatorRequests(
+            inventory_summary, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence
+        )
         self._due: set[str] = set()
         self.retitled: set[str] = set()
         """Targets whose standing the replicas have yet to hear of."""
 
     def successor(self, policy: Policy, memory: Memory) -> "Arbiter":
         """For a new policy. It takes over the round's output so far, which the gate has yet to collect."""
-        new = Arbiter(Outline(policy, self.outline.fleet), memory, self.state)
+        new = Arbiter(InventorySummary(policy, self.inventory_summary.fleet), memory, self.state)
         new.sequence.decided, new.targets.acts = self.sequence.decided, self.targets.acts
         new.targets.judged = self.targets.judged
         new.retitled, new.cases.asked = self.retitled, self.cases.asked
@@ -114,8 +125,8 @@ class Arbiter:
         """Brings everything up to the present, so that a record is judged by the evidence before it."""
         if news.position != self._clock.position:
             raise AssertionError(f"news of position {news.position} came at {self._clock.position}")
-        if news.levels:
-            self._hear_levels(news.levels)
+        if news.statuses:
+            self._hear_statuses(news.statuses)
         if news.tallies:
             self.cases.hear_votes(news.tallies)
         if news.health:
@@ -136,33 +147,33 @@ class Arbiter:
                 del self.state.silent_hosts[host]
             self.commons.recount(target_key("host", host))
 
-    def _hear_levels(self, levels: dict[Need, Level]) -> None:
-        actions, targets = self.outline.policy.actions, self.state.targets
-        for need, told in levels.items():
-            level = self._after_redeploys(told, self.cases[need].level) if told.symptoms else told
-            self.cases.hear(need, level)
+    def _hear_statuses(self, statuses: dict[Need, NeedStatus]) -> None:
+        actions, targets = self.inventory_summary.policy.actions, self.state.targets
+        for need, told in statuses.items():
+            status = self._after_redeploys(told, self.cases[need].status) if told.symptoms else told
+            self.cases.hear(need, status)
             if self._controls.holds:
-                self.vetoes.hear(need, level)
+                self.vetoes.hear(need, status)
             if (action := actions.get(need.kind)) and (
                 key := target_key(action.target, need.target)
             ) in targets:
                 self._due.add(key)
 
-    def _after_redeploys(self, level: Level, was: Level) -> Level:
+    def _after_redeploys(self, status: NeedStatus, was: NeedStatus) -> NeedStatus:
         """A redeploy voids the symptoms until they show again, and every vote from before they do."""
-        if level.items:
-            items = {item: self._after_redeploys(own, was.of(item)) for item, own in level.items.items()}
-            return msgspec.structs.replace(level, items=items)
-        if not (level.symptoms and (level.repeats or level.repeats_in_episode or was.redeployed_at)):
-            return level
-        voided_at = self._last_redeploy(level.repeats)
-        at = max(was.redeployed_at, voided_at, self._last_redeploy(level.repeats_in_episode))
+        if status.items:
+            items = {item: self._after_redeploys(own, was.of(item)) for item, own in status.items.items()}
+            return msgspec.structs.replace(status, items=items)
+        if not (status.symptoms and (status.repeats or status.repeats_in_episode or was.redeployed_at)):
+            return status
+        voided_at = self._last_redeploy(status.repeats)
+        at = max(was.redeployed_at, voided_at, self._last_redeploy(status.repeats_in_episode))
         if voided_at:
-            return msgspec.structs.replace(level, symptoms=None, tally=None, redeployed_at=at)
-        if level.notices or not at:  # A rollback's plan names its deploy.
-            return level
+            return msgspec.structs.replace(status, symptoms=None, tally=None, redeployed_at=at)
+        if status.notices or not at:  # A rollback's plan names its deploy.
+            return status
         votes_from = was.votes_from if was.symptoms and at == was.redeployed_at else self._clock.position
-        return msgspec.structs.replace(level, redeployed_at=at, votes_from=votes_from)
+        return msgspec.structs.replace(status, redeployed_at=at, votes_from=votes_from)
 
     def _last_redeploy(self, repeats: tuple[Repeat, ...]) -> int:
         """Its position, or 0. A rollback in shadow mode never ran, so no notice redeploys what it would have
@@ -174,7 +185,7 @@ class Arbiter:
                 position = max(position, repeat.notices[-1].position)
         return position
 
-    def _notice(self, silence: Silence) -> None:
+    def _notice(self, silence: SilenceNews) -> None:
         self.state.silent_series = sum(silent for silent, _ in silence.by_signal.values())
         causes = {}
         for signal, (silent, heard) in silence.by_signal.items():
@@ -182,13 +193,15 @@ class Arbiter:
                 summary = (
                     f"{silent} of {heard} series of {signal} have stopped reporting, and support no action"
                 )
-                causes[f"silence {signal}"] = Cause(f"blind {signal}", summary, {"signal": signal})
+                causes[f"silence {signal}"] = PageRequest(f"blind {signal}", summary, {"signal": signal})
         for loss in silence.while_firing:
             signal, subject = loss.signal, loss.subject
             rollbacks = self.targets[target_key("service", subject)].rollbacks
             if not any(rollback.time >= loss.fired_ts for rollback, pretended in rollbacks if not pretended):
                 summary = series_pages.LOST.format(signal=signal, subject=subject)
-                causes[f"silence {signal}\n{subject}"] = Cause(f"lost {signal}", summary, {"target": subject})
+                causes[f"silence {signal}\n{subject}"] = PageRequest(
+                    f"lost {signal}", summary, {"target": subject}
+                )
         for key, text, found in (
             ("crowded", series_pages.CROWDED, silence.crowded),
             ("outlived", series_pages.OUTLIVED, silence.outlived),
@@ -196,14 +209,14 @@ class Arbiter:
             ("unheard", series_pages.UNHEARD, silence.unheard),
         ):
             for signal, subject in found:
-                causes[f"silence {key} {signal}\n{subject}"] = Cause(
+                causes[f"silence {key} {signal}\n{subject}"] = PageRequest(
                     f"{key} {signal}", text.format(signal=signal, subject=subject), {"target": subject}
                 )
         has_match = self._controls.setting("match") is not None
         for is_quiet, subject in silence.two_clusters:
             if not (is_quiet and has_match):  # The site's own cluster may say nothing until there is a fault.
                 summary = TWO_CLUSTERS.format(subject)
-                causes[f"silence two clusters\n{subject}"] = Cause(
+                causes[f"silence two clusters\n{subject}"] = PageRequest(
                     "two_clusters", summary, {"target": subject}
                 )
         for source in dict.fromkeys([*self.pages.sources("silence "), *causes]):
@@ -224,15 +237,15 @@ class Arbiter:
         self._lifecycle.reverted(news)
         self.review_targets()
 
-    def follow(self, change: OutlineChange) -> None:
-        self.outline.fleet.follow(change)
+    def follow(self, change: InventorySummaryChange) -> None:
+        self.inventory_summary.fleet.follow(change)
         for piece in change.packed:
             self._follow_targets(open_piece(piece))
         self._follow_targets(change)
 
-    def _follow_targets(self, change: OutlineChange) -> None:
+    def _follow_targets(self, change: InventorySummaryChange) -> None:
         """A target that leaves takes its past with it, so one that returns is a new target."""
-        targets, kinds_on = self.targets, self.outline.kinds_on
+        targets, kinds_on = self.targets, self.inventory_summary.kinds_on
         for one in change.targets:
             self.cases.stir(kinds_on[one.of], one.name)
             if one.slot is None:
@@ -243,13 +256,17 @@ class Arbiter:
             self._due.add(key)
             if one.slot is None:
                 rack = self.commons.holdings.rack_of(key)
-                targets.leave(key, change.now, self.expiry.spent(key, rack, self.outline.policy.actions))
+                targets.leave(
+                    key, change.now, self.expiry.spent(key, rack, self.inventory_summary.policy.actions)
+                )
             else:
                 self.retitled.add(key)  # It may be back, or have other replicas.
         self.commons.follow(change)
         self._brakes.follow()
         if change.details and self.routing.receivers("pages"):
-            self.pages.follow_labels({self.outline.fleet.name_at(of, slot) for of, slot, _ in change.details})
+            self.pages.follow_labels(
+                {self.inventory_summary.fleet.name_at(of, slot) for of, slot, _ in change.details}
+            )
         if self._controls.holds:
             self.vetoes.follow(change)
             self.holds.follow(change)
@@ -257,7 +274,8 @@ class Arbiter:
             self.vetoes.follow_for_ended(change)
 
     def needs_in_play(self, policy: Policy) -> list[Need]:
-        """Those whose levels it must have under a policy: its cases, and all on targets that have a past."""
+        """Those whose statuses it must have under a policy: its cases, and all on targets that have a
+        past."""
         targets = map(split_key, self.state.targets)
         actions = policy.actions.items()
         return [
@@ -270,11 +288,11 @@ class Arbiter:
         """After a new policy, or a time in which nothing was decided."""
         self.targets.changed.update(self.state.targets)
         self.cases.due.update(self.state.cases)
-        for need in [need for need in self.state.bad_deploys if not self.outline.knows(need)]:
+        for need in [need for need in self.state.bad_deploys if not self.inventory_summary.knows(need)]:
             del self.state.bad_deploys[need]
 
     def drop_leftovers(self) -> None:
-        """After a change of rules, once it has heard every level. What ended meanwhile went unsaid."""
+        """After a change of rules, once it has heard every status. What ended meanwhile went unsaid."""
         for source in self.pages.sources("need "):
             if Need(*source.removeprefix("need ").split("\n", 1)) not in self.state.cases:
                 self.pages.give(source, [])
@@ -329,20 +347,20 @@ class Arbiter:
             self.retitled |= changed
             for key in changed:
                 of, target = split_key(key)
-                self.cases.stir(self.outline.kinds_on[of], target)
+                self.cases.stir(self.inventory_summary.kinds_on[of], target)
             for key in sorted(changed | due):
                 self._review(key, key in changed)
 
     def _review(self, key: str, has_changed: bool) -> None:
-        """Unless the target `has_changed`, only its levels, its action's progress or the time have."""
+        """Unless the target `has_changed`, only its statuses, its action's progress or the time have."""
         targets, time = self.targets, self._clock.time
         states, wake_at = targets.states, NEVER
-        causes: list[Cause] = []
+        causes: list[PageRequest] = []
         if act := (state := states.get(key, UNTOUCHED)).unfinished:
             causes, wake_at = self._lifecycle.review(act)
             state = states[key]
         if state.undone or state.has_aftermath:
-            unhelped, judges_at = self._trials.review(key)
+            unhelped, judges_at = self._outcome_checks.review(key)
             later_causes, cares_at = self._aftercare.review(key)
             causes, wake_at = causes + unhelped + later_causes, min(wake_at, judges_at, cares_at)
         if state.excuse:
@@ -359,5 +377,5 @@ class Arbiter:
         targets.wake(key, wake_at)
 
 
-def _progress(act: Act) -> tuple[object, ...]:
+def _progress(act: ActionRecord) -> tuple[object, ...]:
     return act.state, act.started, act.note

@@ -28,10 +28,10 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.lasting import drop_unwatched, put_unwatched
-from galewatch.gate.levels import QUIET, Level
+from galewatch.gate.need_status import QUIET, NeedStatus
 from galewatch.gate.state.sequence import Slot
-from galewatch.gate.support import Tally
+from galewatch.gate.state_diff import drop_unwatched, put_unwatched
+from galewatch.gate.support import VoteTally
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.world import Need
 
@@ -103,7 +103,7 @@ class Interrupted(_State, frozen=True):
 
 
 class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    level: Level = QUIET
+    status: NeedStatus = msgspec.field(name="level", default=QUIET)
     state: Idle | Open | Interrupted | Rest = Idle()
     wake_at: float = NEVER
 
@@ -154,10 +154,10 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return type(state) is not Idle
 
     def with_votes_read(self) -> "Case":
-        tally: object = self.level.tally
+        tally: object = self.status.tally
         if type(tally) is not msgspec.Raw:
             return self
-        return Case(replace(self.level, tally=_decode_tally(tally)), self.state, self.wake_at)
+        return Case(replace(self.status, tally=_decode_tally(tally)), self.state, self.wake_at)
 
     def with_rest(self, rest: Rest) -> "Case":
         """In place of `rest`."""
@@ -172,7 +172,7 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 NO_CASE = Case()
 _NO_TALLY = msgspec.Raw(msgspec.msgpack.encode(None))
-_decode_tally = msgspec.msgpack.Decoder(Tally | None).decode
+_decode_tally = msgspec.msgpack.Decoder(VoteTally | None).decode
 _OF_ONE_DEPLOY = LookAlike, Dismissed, Escalated
 
 
@@ -199,18 +199,18 @@ class Cases:
     def __getitem__(self, need: Need) -> Case:
         return self.by_need.get(need, NO_CASE)
 
-    def level(self, kind: str, target: str) -> Level:
-        return self.by_need.get((kind, target), NO_CASE).level  # type: ignore[call-overload, no-any-return]
+    def status(self, kind: str, target: str) -> NeedStatus:
+        return self.by_need.get((kind, target), NO_CASE).status  # type: ignore[call-overload, no-any-return]
 
-    def hear(self, need: Need, level: Level) -> None:
+    def hear(self, need: Need, status: NeedStatus) -> None:
         case = self.by_need.get(need, NO_CASE)
-        if type(case.state) in _OF_ONE_DEPLOY and level.is_of_another_version(case.level):
-            self.by_need[need] = Case(level)
+        if type(case.state) in _OF_ONE_DEPLOY and status.is_of_another_version(case.status):
+            self.by_need[need] = Case(status)
         else:
-            put_unwatched(self.by_need, need, Case(level, case.state, case.wake_at))
+            put_unwatched(self.by_need, need, Case(status, case.state, case.wake_at))
         self.due.add(need)
 
-    def hear_votes(self, tallies: Mapping[Need, Tally | msgspec.Raw | None]) -> None:
+    def hear_votes(self, tallies: Mapping[Need, VoteTally | msgspec.Raw | None]) -> None:
         """One that is still encoded stays so, until `Case.with_votes_read`. A checkpoint has the same bytes
         either way."""
         by_need = self.by_need
@@ -218,7 +218,9 @@ class Cases:
             if case := by_need.get(need):
                 if type(tally) is msgspec.Raw:  # The copy lets go of the rest of the message.
                     tally = None if tally == _NO_TALLY else tally.copy()
-                put_unwatched(by_need, need, Case(replace(case.level, tally=tally), case.state, case.wake_at))
+                put_unwatched(
+                    by_need, need, Case(replace(case.status, tally=tally), case.state, case.wake_at)
+                )
                 if case.heeds_votes:
                     self.due.add(need)
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.commons.brakes import Brakes
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.state.controls import Controls
 from galewatch.matchers import compiled
 from galewatch.policy.items import HOST, Item, labels_in
@@ -22,29 +22,31 @@ LOOK_AGAIN_S = 15.0
 Selector = tuple[str, ...]
 
 
-def doubt_about(need: Need, item: Item, outline: Outline, controls: Controls, brakes: Brakes) -> Block | None:
-    policy = outline.policy
+def doubt_about(
+    need: Need, item: Item, inventory_summary: InventorySummary, controls: Controls, brakes: Brakes
+) -> Block | None:
+    policy = inventory_summary.policy
     subjects = [(policy.actions[need.kind].target, need.target)]
     if item and (host := labels_in(item).get(HOST)):
         subjects.append(("host", host))
     for of, name in subjects:
-        if name not in outline.fleet.labels_in_doubt[of]:
+        if name not in inventory_summary.fleet.labels_in_doubt[of]:
             continue
-        labels = outline.fleet.labels_of(of, name)
+        labels = inventory_summary.fleet.labels_of(of, name)
         selectors = _selectors(policy, controls, need.kind, of)
         deciding = {label for selector in selectors for label in _deciding(selector, labels)}
-        is_by_rack = any(getattr(rule, "per", None) == "rack" for rule in outline.rules.values())
+        is_by_rack = any(getattr(rule, "per", None) == "rack" for rule in inventory_summary.rules.values())
         if is_by_rack and "rack" in other_values(labels):
             deciding.add("rack")
         if deciding:
             return _block(need, labels, min(deciding))
-    return _doubt_about_brakes(need, outline, brakes)
+    return _doubt_about_brakes(need, inventory_summary, brakes)
 
 
-def _doubt_about_brakes(need: Need, outline: Outline, brakes: Brakes) -> Block | None:
+def _doubt_about_brakes(need: Need, inventory_summary: InventorySummary, brakes: Brakes) -> Block | None:
     """Blocks if the subjects that a brake may or may not count are enough to put it on."""
-    policy, fleet = outline.policy, outline.fleet
-    for name, rule in outline.rules.items():
+    policy, fleet = inventory_summary.policy, inventory_summary.fleet
+    for name, rule in inventory_summary.rules.items():
         if not (isinstance(rule, Brake) and rule.select and need.kind in rule.actions):
             continue
         subject = policy.signals[policy.conditions[rule.condition].signal].of
@@ -55,7 +57,7 @@ def _doubt_about_brakes(need: Need, outline: Outline, brakes: Brakes) -> Block |
             labels for labels in every if rule.pool_of(labels) == pool and _deciding(rule.select, labels)
         ]
         counted = sum(map(compiled(rule.select).match, doubted))
-        # The outline does not say how many instances a service has.
+        # The inventory summary does not say how many instances a service has.
         if doubted and (
             subject == "instance" or brakes.could_come_on(name, pool, counted, len(doubted) - counted)
         ):

@@ -14,7 +14,14 @@ from galewatch.actuators.credentials import place_of
 from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
-from galewatch.gate.arbiter.targets import Past, Spent, Step, TargetState, Trial, step_after
+from galewatch.gate.arbiter.targets import (
+    LadderStep,
+    OutcomeCheck,
+    PastAction,
+    Spent,
+    TargetState,
+    step_after,
+)
 from galewatch.gate.records import SetMode
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.items import (
@@ -41,12 +48,12 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
         of, target = split_key(key)
         if (act := state.unfinished) and act.kind in dropped | stranded:
             yield f"{act.kind} on the {of} {target} ({act.id}) is unfinished. Let it end, or cancel it, first"
-        for kind, force in state.forces():
-            if kind in stranded and not force.shadow:
+        for kind, active_effect in state.active_effects():
+            if kind in stranded and not active_effect.shadow:
                 yield f"{kind} is in force on the {of} {target}, and nothing could undo it. Undo it first"
-            elif kind in dropped and not force.shadow:
-                until = "Resolve it" if force.half_done else "Let its symptom go, or resolve it,"
-                yield f"{kind} is in force on the {of} {target} ({force.action}). {until} first"
+            elif kind in dropped and not active_effect.shadow:
+                until = "Resolve it" if active_effect.half_done else "Let its symptom go, or resolve it,"
+                yield f"{kind} is in force on the {of} {target} ({active_effect.action}). {until} first"
         for kind in sorted(renamed & _still_ailing(state)):
             yield (
                 f"the {of} {target} still has the symptom that it had {kind} for, and no other name would"
@@ -68,7 +75,7 @@ def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: C
         if new.undo_of(kind) and new.actions[kind].actuator != action.actuator
     }
     for key, state in states.items() if moved else ():
-        sent = [(kind, force.actuator) for kind, force in state.forces()]
+        sent = [(kind, active_effect.actuator) for kind, active_effect in state.active_effects()]
         sent += [(act.kind, act.actuator)] if (act := state.unfinished) else []
         for kind, actuator in sent:
             if actuator and kind in moved and place_of(actuator) != moved[kind]:
@@ -93,7 +100,7 @@ def _regroupings(
         if (signal := old.conditions[name].signal) in changed
     }
     for key, state in states.items() if causes else ():
-        standing = [kind for kind, force in state.forces() if not force.shadow]
+        standing = [kind for kind, active_effect in state.active_effects() if not active_effect.shadow]
         standing += [act.kind] if (act := state.unfinished) else []
         for kind in (kind for kind in standing if kind in causes and old.undo_of(kind)):
             subject = " ".join(split_key(key))
@@ -106,7 +113,7 @@ def _regroupings(
 
 def _still_ailing(state: TargetState) -> set[str]:
     """The kinds that a target remembers until their symptoms go, though they may not be in force."""
-    steps = {one.kind for one in state.trials if one.step and not one.shadow}
+    steps = {one.kind for one in state.outcome_checks if one.step and not one.shadow}
     return steps | {one.kind for one in state.undone}
 
 
@@ -129,9 +136,9 @@ def _bequeathed(spent: tuple[Spent, ...], dropped: set[str], added: set[str]) ->
     return tuple(dict.fromkeys([*spent, *inherited]))
 
 
-def _without(trials: tuple[Trial, ...], dropped: set[str]) -> tuple[Trial, ...]:
-    """With no kind, a trial is judged as unknown at its next review."""
-    return tuple(replace(one, kind="", step=None) if one.kind in dropped else one for one in trials)
+def _without(outcome_checks: tuple[OutcomeCheck, ...], dropped: set[str]) -> tuple[OutcomeCheck, ...]:
+    """With no kind, an outcome check is judged as unknown at its next review."""
+    return tuple(replace(one, kind="", step=None) if one.kind in dropped else one for one in outcome_checks)
 
 
 def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: bool = False) -> None:
@@ -142,7 +149,9 @@ def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: b
     """
     steps = {name for kind, one in policy.actions.items() if one.after for name in (kind, one.after)}
 
-    def place(one: Trial | Past, is_agents: bool, earlier: list[Trial]) -> Step | None:
+    def place(
+        one: OutcomeCheck | PastAction, is_agents: bool, earlier: list[OutcomeCheck]
+    ) -> LadderStep | None:
         taken = [(each.kind, each.item) for each in earlier if each.step]
         if may_be_merged and one.kind in steps and (one.kind, one.item) not in taken:
             before = policy.actions[one.kind].after
@@ -154,13 +163,15 @@ def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: b
         return step_after(after, one.kind, one.item, earlier)._replace(halt=one.step.halt if one.step else "")
 
     for key, state in states.items():
-        trials: list[Trial] = []
-        for trial in state.trials:
-            trials.append(replace(trial, step=place(trial, not trial.by_person, trials)))
+        outcome_checks: list[OutcomeCheck] = []
+        for outcome_check in state.outcome_checks:
+            outcome_checks.append(
+                replace(outcome_check, step=place(outcome_check, not outcome_check.by_person, outcome_checks))
+            )
         past = state.past
         if act := state.unfinished:
-            past = *past[:-1], replace(past[-1], step=place(past[-1], act.by == AGENT, trials))
-        if (placed := replace(state, trials=tuple(trials), past=past)) != state:
+            past = *past[:-1], replace(past[-1], step=place(past[-1], act.by == AGENT, outcome_checks))
+        if (placed := replace(state, outcome_checks=tuple(outcome_checks), past=past)) != state:
             states[key] = placed
 
 
@@ -177,12 +188,16 @@ def follow_policy(
     for key, state in states.items() if dropped else ():
         states[key] = replace(
             state,
-            in_force={k: force for k, force in state.in_force.items() if force.kind(k) not in dropped},
+            in_force={
+                k: active_effect
+                for k, active_effect in state.in_force.items()
+                if active_effect.kind(k) not in dropped
+            },
             turns={kind: item for kind, item in state.turns.items() if kind not in dropped},
             rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in dropped),
             spent=_bequeathed(expiry.spent(key, None, dropped), dropped, added),
             departures=expiry.departures(key, dropped),
-            trials=_without(state.trials, dropped),
+            outcome_checks=_without(state.outcome_checks, dropped),
         )
     place_steps(new, states)
     for name, placed in list(controls.holds.items()):

@@ -17,8 +17,8 @@ from galewatch.evidence.premises import AGENT
 from galewatch.evidence.symptom import premises_of
 from galewatch.gate.arbiter.cases import Cases, Idle
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Block
-from galewatch.gate.arbiter.targets import Force, Standings, Targets, TargetState
-from galewatch.gate.levels import Persistence
+from galewatch.gate.arbiter.targets import ActiveEffect, Standings, Targets, TargetState
+from galewatch.gate.need_status import Persistence
 from galewatch.gate.records import Hold
 from galewatch.gate.state.controls import Controls, is_unapproved
 from galewatch.gate.state.coverage import Coverage
@@ -36,7 +36,9 @@ _PERSISTS = {
 }
 
 
-def sharing(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) -> dict[str, Force]:
+def sharing(
+    kinds: Needs, in_force: dict[str, ActiveEffect], kind: str, item: Item
+) -> dict[str, ActiveEffect]:
     """The other forces that have the same effect as this kind on this item.
 
     Each item has its own effect, as two unmounted disks do, unless the verb says otherwise.
@@ -47,14 +49,16 @@ def sharing(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) -> 
     return {name: one for name, one in in_force.items() if one.kind(name) in alike and name != kind + item}
 
 
-def switched(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) -> dict[str, Force]:
+def switched(
+    kinds: Needs, in_force: dict[str, ActiveEffect], kind: str, item: Item
+) -> dict[str, ActiveEffect]:
     """What is in force, once an action of this kind has put its effect on or, if it is an undo, off."""
     undoes = kinds.policy.actions[kind].undoes
     others = sharing(kinds, in_force, undoes or kind, item)
     return in_force | {name: replace(one, is_bypassed=bool(undoes)) for name, one in others.items()}
 
 
-def lifted_by(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) -> set[str]:
+def lifted_by(kinds: Needs, in_force: dict[str, ActiveEffect], kind: str, item: Item) -> set[str]:
     """The names of the forces whose effect an action of this kind would end."""
     undoes = kind in kinds.policy.actions and kinds.policy.actions[kind].undoes
     return {undoes + item, *sharing(kinds, in_force, undoes, item)} if undoes else set()
@@ -70,23 +74,27 @@ def hold_on_other_undo(
         return None
     is_shadow = targets.is_shadow(need, item)
     holds = (
-        coverage.hold_on(action.target, need.target, undo, force.item)
-        for name, force in sharing(kinds, targets[kinds.key_of(need)].in_force, action.undoes, item).items()
-        if (is_shadow or not force.shadow) and (undo := kinds.undos.get(force.kind(name)))
+        coverage.hold_on(action.target, need.target, undo, active_effect.item)
+        for name, active_effect in sharing(
+            kinds, targets[kinds.key_of(need)].in_force, action.undoes, item
+        ).items()
+        if (is_shadow or not active_effect.shadow) and (undo := kinds.undos.get(active_effect.kind(name)))
     )
     return min(filter(None, holds), key=is_unapproved, default=None)
 
 
-def undone_by(kinds: Needs, state: TargetState, kind: str, item: Item) -> Force | None:
+def undone_by(kinds: Needs, state: TargetState, kind: str, item: Item) -> ActiveEffect | None:
     """What an action of this kind would undo."""
     declared = kinds.policy.actions.get(kind)
     return state.in_force.get(declared.undoes + item) if declared and declared.undoes else None
 
 
-def came_back(heard: float, force: Force, drain: Force | None, settling_s: float) -> bool:
+def came_back(
+    heard: float, active_effect: ActiveEffect, drain: ActiveEffect | None, settling_s: float
+) -> bool:
     """Whether an instance's sample of that date shows that its drained host has returned from an action."""
-    was_drained_later = drain is not None and drain.finished >= force.finished
-    return heard - force.finished > (0 if was_drained_later else settling_s)
+    was_drained_later = drain is not None and drain.finished >= active_effect.finished
+    return heard - active_effect.finished > (0 if was_drained_later else settling_s)
 
 
 class Effects:
@@ -95,13 +103,14 @@ class Effects:
 
     def _other_actuator(self, need: Need, item: Item) -> Block | None:
         """Kubernetes cannot undo a webhook's work, nor a webhook its. Either would call that done."""
-        force = undone_by(self._kinds, self._targets[self._kinds.key_of(need)], need.kind, item)
-        if not (force and force.actuator and (now := self._controls.actuator_for(need.kind))):
+        active_effect = undone_by(self._kinds, self._targets[self._kinds.key_of(need)], need.kind, item)
+        if not (active_effect and active_effect.actuator and (now := self._controls.actuator_for(need.kind))):
             return None
-        if force.actuator.startswith(kubernetes.PREFIX) == now.startswith(kubernetes.PREFIX):
+        if active_effect.actuator.startswith(kubernetes.PREFIX) == now.startswith(kubernetes.PREFIX):
             return None
         reason = (
-            f"{force.action} went to another sort of actuator. Set that one again, or undo it by hand and"
+            f"{active_effect.action} went to another sort of actuator. Set that one again, or undo it "
+            "by hand and"
             f" run `galewatch act {need.kind} {need.target}`"
         )
         return Block("other_actuator", reason, page_key=f"other_actuator {need.kind}", page_after_s=0)
@@ -116,75 +125,84 @@ class Effects:
         every = self._targets[self._kinds.key_of(need)].in_force
         in_force = {name: one for name, one in every.items() if is_shadow or not one.shadow}
         others, target = sharing(self._kinds, in_force, own, item), need.target
-        for name, force in in_force.items():
-            kind = force.kind(name)
-            if name in others and force.by != AGENT:
-                return Block(OTHER_CAUSE, f"{force.by}'s {kind} is in force on {target}")
-            if name in others and kind == own and self._lasts(Need(kind, target), force):
-                return Block(OTHER_CAUSE, f"the symptom of another {kind} on {target} ({force.action}) lasts")
-            if self._keeps_the_host_out(own, in_force.get(own + item), Need(kind, target), force):
-                reason = f"{kind} ({force.action}) took {target} out of service, and its symptom has not gone"
+        for name, active_effect in in_force.items():
+            kind = active_effect.kind(name)
+            if name in others and active_effect.by != AGENT:
+                return Block(OTHER_CAUSE, f"{active_effect.by}'s {kind} is in force on {target}")
+            if name in others and kind == own and self._lasts(Need(kind, target), active_effect):
+                return Block(
+                    OTHER_CAUSE, f"the symptom of another {kind} on {target} ({active_effect.action}) lasts"
+                )
+            if self._keeps_the_host_out(own, in_force.get(own + item), Need(kind, target), active_effect):
+                reason = (
+                    f"{kind} ({active_effect.action}) took {target} out of service, and its symptom has not "
+                    "gone"
+                )
                 return _paging(need, reason)
         if item and self._another_item_ails(Need(own, target), item):
             return _paging(need, f"the symptom of {own} on {target} lasts on another series")
         kinds = {one.kind(name) for name, one in others.items()}
         return self._other_symptom(need, kinds, is_shadow) or self._still_in_force(need, others)
 
-    def _still_in_force(self, need: Need, others: dict[str, Force]) -> Block | None:
+    def _still_in_force(self, need: Need, others: dict[str, ActiveEffect]) -> Block | None:
         """Another action stands until its own undo is called for or, if it has none, its symptom has gone."""
-        for name, force in others.items():
-            kind, target = force.kind(name), need.target
+        for name, active_effect in others.items():
+            kind, target = active_effect.kind(name), need.target
             stands = f"{kind} is in force on {target}"
             if (undo := self._kinds.undos.get(kind)) is None:
-                if not self._cases.level(kind, target).of(force.item).has_gone:
+                if not self._cases.status(kind, target).of(active_effect.item).has_gone:
                     return _paging(need, f"{stands}, and its symptom has not wholly gone")
-            elif not (level := self._cases.level(undo, target)).of(force.item).symptoms:
+            elif not (status := self._cases.status(undo, target)).of(active_effect.item).symptoms:
                 return _paging(need, f"{stands}, and the premises of its {undo} do not hold")
-            elif level.look_alike:
-                return Block(OTHER_CAUSE, f"{stands}, and its {undo} waits: {level.look_alike}")
+            elif status.look_alike:
+                return Block(OTHER_CAUSE, f"{stands}, and its {undo} waits: {status.look_alike}")
             elif (self._controls.mode(need.kind), self._controls.mode(undo)) == ("live", "approve"):
                 return Block(OTHER_CAUSE, f"{stands}, and its {undo} needs approval")
             elif self._controls.mode(undo) == "shadow" != self._controls.mode(need.kind):
                 return _paging(need, f"{stands}, and its {undo} is in shadow mode")
         return None
 
-    def _lasts(self, need: Need, force: Force) -> bool:
-        return self._cases[need].level.of(force.item).shows is not CLEAR
+    def _lasts(self, need: Need, active_effect: ActiveEffect) -> bool:
+        return self._cases[need].status.of(active_effect.item).shows is not CLEAR
 
     def _another_item_ails(self, need: Need, item: Item) -> bool:
         """Whether one calls for the same effect, though a rule or a person may keep it from its action."""
         if not switch_of(need.kind, self._kinds.policy.actions[need.kind]):
             return False
-        level = self._cases[need].level
-        named = set(level.named)
+        status = self._cases[need].status
+        named = set(status.named)
         return any(
             one.shows is FIRING or (other in named and one.shows is not CLEAR and one.left_at == NEVER)
-            for other, one in level.items.items()
+            for other, one in status.items.items()
             if other != item
         )
 
-    def _keeps_the_host_out(self, own: str, drain: Force | None, other: Need, force: Force) -> bool:
+    def _keeps_the_host_out(
+        self, own: str, drain: ActiveEffect | None, other: Need, active_effect: ActiveEffect
+    ) -> bool:
         """An action with no undo, such as a reboot, does so while it is in force: until its symptom has gone.
         One that failed stays in force however well the host is, and so shows nothing."""
         return {own, other.kind} <= self._kinds.taking_out and not (
-            other.kind in self._kinds.lasting or force.half_done or self._is_hidden_by(drain, other, force)
+            other.kind in self._kinds.lasting
+            or active_effect.half_done
+            or self._is_hidden_by(drain, other, active_effect)
         )
 
-    def _is_hidden_by(self, drain: Force | None, need: Need, force: Force) -> bool:
+    def _is_hidden_by(self, drain: ActiveEffect | None, need: Need, active_effect: ActiveEffect) -> bool:
         """A drain moves or stops a host's instances, so none can show a recovery until the host is back.
 
         But instances also fall silent, and leave, if their host never came back from a reboot. So one of
         them must have reported after that action, and the drain must have come later. If they have all left,
         a report from after the action had settled is enough.
         """
-        policy, level = self._kinds.policy, self._cases[need].level.of(force.item)
-        is_emptied = level.last_heard == NEVER
-        heard = level.leavers_heard if is_emptied else level.last_heard
+        policy, status = self._kinds.policy, self._cases[need].status.of(active_effect.item)
+        is_emptied = status.last_heard == NEVER
+        heard = status.leavers_heard if is_emptied else status.last_heard
         settling_s = policy.actions[need.kind].settling_s if is_emptied else NEVER
         return (
-            level.is_silent
-            and came_back(heard, force, drain, settling_s)
-            and level.shows is not FIRING
+            status.is_silent
+            and came_back(heard, active_effect, drain, settling_s)
+            and status.shows is not FIRING
             and all(
                 policy.signals[policy.conditions[member].signal].of == "instance"
                 for premise in premises_of(policy.actions[need.kind], policy)
@@ -193,7 +211,7 @@ class Effects:
         )
 
     def _other_symptom(self, need: Need, in_force: set[str], is_shadow: bool) -> Block | None:
-        for kind, persistence in self._cases[need].level.other_causes:
+        for kind, persistence in self._cases[need].status.other_causes:
             if is_shadow or kind in in_force or self._controls.mode(kind) != "shadow":
                 reason = f"the symptom of {kind} on {need.target} {_PERSISTS[persistence]}"
                 is_idle = self._cases[Need(kind, need.target)].state == Idle()

@@ -1,4 +1,5 @@
-"""The arbiter's end of the dealer's link: it follows cues, and collects what was decided. It does no IO."""
+"""The arbiter's end of the dealer's link: it follows commands, and collects what was decided. It does no
+IO."""
 
 from collections.abc import Callable
 from operator import attrgetter
@@ -8,18 +9,18 @@ import msgspec
 
 from galewatch.errors import Refusal
 from galewatch.evidence.premises import Plan
-from galewatch.gate import lasting, records, retractions
-from galewatch.gate import messages as cues
+from galewatch.gate import messages as commands
+from galewatch.gate import records, retractions, state_diff
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.arbiter.fences import Fences
-from galewatch.gate.arbiter.outline import Outline
-from galewatch.gate.messages import ArbiterCue, Findings, Ruling, Terms
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.messages import ArbiterCommand, ArbiterReply, ControlFlags, ShardReply
 from galewatch.gate.news import News, merged
-from galewatch.gate.output import Counts, Outcome, Step
-from galewatch.gate.state.answers import Answers
-from galewatch.gate.state.memory import Answer, Memory, remember
-from galewatch.gate.state.pages import Cause
+from galewatch.gate.output import ArbiterCounts, PassOutcome, StateStep
+from galewatch.gate.state.answers import OrderAnswers
+from galewatch.gate.state.memory import Memory, OrderAnswer, remember
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.support import Mood
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need
@@ -32,15 +33,15 @@ _DISMISSALS = "partition.dismissals"
 
 
 class _Unsent(msgspec.Struct):
-    """What has been gathered for the next `Outcome`."""
+    """What has been gathered for the next `PassOutcome`."""
 
-    steps: list[Step] = []
+    steps: list[StateStep] = []
     retitled: list[str] = []
     slots: dict[Need, tuple[bool, bool]] = {}
     polls: dict[Need, tuple[int, Mood]] = {}
     rollbacks: dict[Need, Plan] = {}
-    answers: dict[int, Answer] = {}
-    seats: list[cues.Seating | cues.Attendance] = []
+    answers: dict[int, OrderAnswer] = {}
+    seats: list[commands.PlacementChanged | commands.WorkerLiveness] = []
     policy: Policy | None = None
     paged: bool = False
     ordered: bool = False
@@ -49,111 +50,114 @@ class _Unsent(msgspec.Struct):
 class ArbiterEnd:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         memory: Memory,
         state: ArbiterState,
-        watch: lasting.Watch,
+        watch: state_diff.ChangeTracker,
         news: Callable[[], list[News]],
-        send: Callable[[Outcome], None],
+        send: Callable[[PassOutcome], None],
         origin: Callable[[], bytes],
     ) -> None:
         """`watch` is over the memory and the state. `news` gives the next from each shard, and `origin` the
         checkpoint of a blank gate."""
         self.memory, self._clock = memory, memory.clock
         self._lasting, self._news, self._origin = watch, news, origin
-        self.arbiter = Arbiter(outline, memory, state)
-        self._answers = Answers(memory.clock, memory.receipts)
+        self.arbiter = Arbiter(inventory_summary, memory, state)
+        self._answers = OrderAnswers(memory.clock, memory.receipts)
         self._dismissals: dict[Need, Any] = {}
         self._in_play: list[Need] = []
-        self._send, self._unsent, self._has_sent = send, _Unsent(policy=outline.policy), False
+        self._send, self._unsent, self._has_sent = send, _Unsent(policy=inventory_summary.policy), False
 
-    def ask(self, cue: ArbiterCue) -> Ruling:
+    def ask(self, command: ArbiterCommand) -> ArbiterReply:
         self._answers.has_obeyed, self._in_play = False, []
-        self.tell(cue)
+        self.tell(command)
         controls, vetoes = self.memory.controls, self.arbiter.vetoes
-        terms = Terms(*attrgetter(*Terms.__struct_fields__)(controls))
-        ruling = Ruling(terms, self._answers.has_obeyed, self._in_play)
-        if isinstance(cue, cues.Inquire):
-            self._inquire(cue, ruling)
+        control_flags = ControlFlags(*attrgetter(*ControlFlags.__struct_fields__)(controls))
+        arbiter_reply = ArbiterReply(control_flags, self._answers.has_obeyed, self._in_play)
+        if isinstance(command, commands.Inquire):
+            self._inquire(command, arbiter_reply)
         if controls.is_halted:
-            ruling.vetoed = {need: vetoes.awaited_since(need) for need in vetoes.needs()}
-        return ruling
+            arbiter_reply.vetoed = {need: vetoes.awaited_since(need) for need in vetoes.needs()}
+        return arbiter_reply
 
-    def _inquire(self, wanted: cues.Inquire, ruling: Ruling) -> None:
-        ruling.retractions = dict(self.memory.retractions)
+    def _inquire(self, wanted: commands.Inquire, arbiter_reply: ArbiterReply) -> None:
+        arbiter_reply.retractions = dict(self.memory.retractions)
         if wanted.in_play:
-            ruling.in_play = self.arbiter.needs_in_play(self.arbiter.outline.policy)
+            arbiter_reply.in_play = self.arbiter.needs_in_play(self.arbiter.inventory_summary.policy)
         if wanted.awaited:
-            ruling.awaited = self.arbiter.vetoes.awaited()
+            arbiter_reply.awaited = self.arbiter.vetoes.awaited()
         if wanted.ended:
-            ended, actions = self.memory.controls.ended_vetoes.values(), self.arbiter.outline.policy.actions
-            ruling.ended = {
+            ended, actions = (
+                self.memory.controls.ended_vetoes.values(),
+                self.arbiter.inventory_summary.policy.actions,
+            )
+            arbiter_reply.ended = {
                 Need(kind, its[0].veto.target): its
                 for its in ended
                 if (kind := its[0].veto.kind or "") in actions and actions[kind].target == its[0].veto.of
             }
 
-    def tell(self, cue: ArbiterCue) -> None:
-        match cue:
-            case cues.Advance(lapse):
+    def tell(self, command: ArbiterCommand) -> None:
+        match command:
+            case commands.Advance(lapse):
                 self._clock.follow(lapse)
-            case cues.Answered(position, answer):
+            case commands.PatchVerdict(position, answer):
                 self._unsent.answers[position] = answer
-            case cues.OutlineChange():
-                self.arbiter.follow(cue)
-            case cues.Chores():
-                self._do_chores(cue)
-            case cues.Attendance() | cues.Seating():
-                cue.copy_to(self.memory.roster)
-                self._unsent.seats.append(cue)
-            case cues.Hear(waiting):
+            case commands.InventorySummaryChange():
+                self.arbiter.follow(command)
+            case commands.Chores():
+                self._do_chores(command)
+            case commands.WorkerLiveness() | commands.PlacementChanged():
+                command.copy_to(self.memory.roster)
+                self._unsent.seats.append(command)
+            case commands.Hear(waiting):
                 self._hear(waiting)
-            case cues.Settle(decides):
+            case commands.Settle(decides):
                 (self.arbiter.settle if decides else self.arbiter.postpone)()
-            case cues.Close(changes):
+            case commands.Close(changes):
                 self._collect(changes)
-            case cues.Bulletin():
-                self._send(self._outcome(cue))
+            case commands.EndOfPass():
+                self._send(self._outcome(command))
             case _:
-                self._follow_rare(cue)
+                self._follow_rare(command)
 
-    def _follow_rare(self, cue: ArbiterCue) -> None:
+    def _follow_rare(self, command: ArbiterCommand) -> None:
         arbiter, memory = self.arbiter, self.memory
-        match cue:
-            case cues.Absence():
-                self._note_absence(cue)
-            case cues.ClockStep(by_s):
+        match command:
+            case commands.Absence():
+                self._note_absence(command)
+            case commands.ClockStep(by_s):
                 self._unsent.ordered |= arbiter.holds.put_off(by_s)
-            case cues.NewEra(era):
+            case commands.NewEra(era):
                 memory.totals.era = era
-            case cues.Judge(order):
-                self._once(order, lambda: self._judge(cue))
-            case cues.Adopt(policy, is_founding):
+            case commands.JudgeOrder(order):
+                self._once(order, lambda: self._judge(command))
+            case commands.Adopt(policy, is_founding):
                 self._follow_policy(policy, is_founding)
-            case cues.BeginGeneration(generation, ever_named):
+            case commands.StartGeneration(generation, ever_named):
                 if (
                     memory.controls.inherited_series is None
                     and generation.generation > memory.controls.generation
                 ):
                     memory.controls.inherited_series = ever_named
                 self._hear_record(generation)
-            case cues.Hindsight(findings):
+            case commands.Hindsight(findings):
                 self._put_vetoes_right(findings)
-            case cues.Skip():
-                self._skip(cue)
-            case cues.StayHaltedOrResume():
+            case commands.Skip():
+                self._skip(command)
+            case commands.StayHaltedOrResume():
                 arbiter.review_targets()
                 memory.controls.is_halted = memory.controls.stop is not None
-            case cues.HearAfresh():
+            case commands.HearAfresh():
                 arbiter.review_all()
                 arbiter.hear(self._take_news())
                 arbiter.drop_leftovers()
-            case _ if not isinstance(cue, cues.Inquire):
-                raise AssertionError(f"the arbiter cannot follow {cue!r}")
+            case _ if not isinstance(command, commands.Inquire):
+                raise AssertionError(f"the arbiter cannot follow {command!r}")
 
     # A round
 
-    def _do_chores(self, chores: cues.Chores) -> None:
+    def _do_chores(self, chores: commands.Chores) -> None:
         controls, before, now = self.memory.controls, chores.last_steady, self._clock.steady
         if chores.stop_seen_at:
             controls.date_own_stop(chores.stop_seen_at)
@@ -179,10 +183,10 @@ class ArbiterEnd:
         return news
 
     def _hear(self, waiting: list[records.Record]) -> None:
-        """The levels come first, so that a claim is judged by all the evidence so far."""
+        """The statuses come first, so that a claim is judged by all the evidence so far."""
         if self.memory.controls.is_halted:
-            for need, level in self._take_news().levels.items():
-                self.arbiter.vetoes.hear(need, level)
+            for need, status in self._take_news().statuses.items():
+                self.arbiter.vetoes.hear(need, status)
         else:
             self.arbiter.hear(self._take_news())
         for record in waiting:
@@ -205,24 +209,24 @@ class ArbiterEnd:
             case records.Paged():
                 arbiter.notices.hear(record)
             case records.Warn():
-                arbiter.pages.warn(Cause(record.key, record.summary, {}))
+                arbiter.pages.warn(PageRequest(record.key, record.summary, {}))
             case records.Request() if is_halted:
                 self._once(record, _refuse_while_halted)
             case records.Request():
-                self._once(record, lambda: Answer(arbiter.requests.decide(record)))
+                self._once(record, lambda: OrderAnswer(arbiter.requests.decide(record)))
             case _ if isinstance(record, records.Control):
                 self._once(record, lambda: arbiter.orders.obey(record))
 
-    def _once(self, order: records.Order, obey: Callable[[], Answer | None]) -> None:
+    def _once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> None:
         self._unsent.answers[self._clock.position] = self._answers.once(order, obey)
         self._unsent.ordered = True
 
-    def _outcome(self, bulletin: cues.Bulletin) -> Outcome:
+    def _outcome(self, end_of_pass: commands.EndOfPass) -> PassOutcome:
         arbiter, cases, unsent, self._unsent = self.arbiter, self.arbiter.cases, self._unsent, _Unsent()
-        outcome = Outcome(
-            bulletin,
+        outcome = PassOutcome(
+            end_of_pass,
             self.memory.digest,
-            Counts(len(cases.open), cases.blocked, arbiter.state.silent_series),
+            ArbiterCounts(len(cases.open), cases.blocked, arbiter.state.silent_series),
             blockers=cases.take_blockers(),
             budgets=arbiter.commons.holdings.take_budget_uses(),
             **msgspec.structs.asdict(unsent),
@@ -233,7 +237,7 @@ class ArbiterEnd:
             outcome.rollbacks = arbiter.slots.open_rollbacks()
         return outcome
 
-    def _collect(self, dealers: cues.Changes | None) -> None:
+    def _collect(self, dealers: commands.DealerChanges | None) -> None:
         unsent, arbiter, cases = self._unsent, self.arbiter, self.arbiter.cases
         self._extend_digest(dealers)
         if arbiter.retitled or cases.asked:
@@ -248,7 +252,7 @@ class ArbiterEnd:
         unsent.ordered |= arbiter.vetoes.changed
         arbiter.pages.changed = arbiter.vetoes.changed = False
 
-    def _extend_digest(self, dealers: cues.Changes | None) -> None:
+    def _extend_digest(self, dealers: commands.DealerChanges | None) -> None:
         decided, acts = self.arbiter.sequence.decided, self.arbiter.targets.acts
         memory, index, rows = self.memory, self._clock.index, self._lasting.take()
         if dealers:
@@ -262,33 +266,36 @@ class ArbiterEnd:
         if judged := self.arbiter.targets.judged:
             rows.judged = sorted(judged.items())
             judged.clear()
-        if rows != lasting.NO_ROWS:
+        if rows != state_diff.NO_ROWS:
             rows.origin = b"" if memory.digest else self._origin()
             encoded = msgspec.msgpack.encode(rows)
-            memory.digest = lasting.digest_after(memory.digest, index, encoded)
+            memory.digest = state_diff.digest_after(memory.digest, index, encoded)
             self._unsent.steps.append(
-                Step(index, memory.digest, encoded, bool(decided or acts or rows.judged))
+                StateStep(index, memory.digest, encoded, bool(decided or acts or rows.judged))
             )
         decided.clear()
         acts.clear()
 
     # Edits
 
-    def _judge(self, cue: cues.Judge) -> Answer | None:
-        if cue.verdict is None:
-            self._accept(cue)
-        return cue.verdict
+    def _judge(self, command: commands.JudgeOrder) -> OrderAnswer | None:
+        if command.verdict is None:
+            self._accept(command)
+        return command.verdict
 
-    def _accept(self, cue: cues.Judge) -> None:
+    def _accept(self, command: commands.JudgeOrder) -> None:
         """The arbiter's share of an order that the dealer is about to carry out."""
-        memory, order, position = self.memory, cue.order, self._clock.position
-        if cue.retraction:
-            remember(memory.retractions, position, cue.retraction, retractions.RETRACTIONS_MAX)
+        memory, order, position = self.memory, command.order, self._clock.position
+        if command.retraction:
+            remember(memory.retractions, position, command.retraction, retractions.RETRACTIONS_MAX)
         if not isinstance(order, records.Configure):
             return
         if order.policy:
             edits.check(
-                self.arbiter.outline.policy, order.policy, self.arbiter.state.targets, memory.controls
+                self.arbiter.inventory_summary.policy,
+                order.policy,
+                self.arbiter.state.targets,
+                memory.controls,
             )
             self._in_play = self.arbiter.needs_in_play(order.policy)
             memory.controls.policies_at = (*memory.controls.policies_at, position)[-POLICIES_MAX:]
@@ -303,7 +310,7 @@ class ArbiterEnd:
             Fences(memory).begin()
 
     def _follow_policy(self, policy: Policy, is_founding: bool) -> None:
-        old, memory = self.arbiter.outline.policy, self.memory
+        old, memory = self.arbiter.inventory_summary.policy, self.memory
         if not is_founding:
             states, expiry = self.arbiter.state.targets, self.arbiter.expiry
             edits.follow_policy(old, policy, states, memory.controls, expiry, self._clock.position)
@@ -311,7 +318,7 @@ class ArbiterEnd:
         self.arbiter.review_all()
         self.arbiter.orders.follow_actuators()
 
-    def _put_vetoes_right(self, findings: Findings) -> None:
+    def _put_vetoes_right(self, findings: ShardReply) -> None:
         """A person is told of a symptom with no recovery, since its veto may be for an earlier fault."""
         vetoes = self.arbiter.vetoes
         for _, ended in findings.undermined:
@@ -323,7 +330,7 @@ class ArbiterEnd:
                 f"{kind} is vetoed on {target}, and the halted gates may have missed a recovery."
                 f" If its symptom is a new one, run `galewatch release {target} --kind {kind}`"
             )
-            self.arbiter.pages.notify(Cause(f"unwatched {kind} {target}", summary, {"target": target}))
+            self.arbiter.pages.notify(PageRequest(f"unwatched {kind} {target}", summary, {"target": target}))
 
     def _page_inherited_vetoes(self) -> None:
         count, self.memory.controls.inherited_vetoes = self.memory.controls.inherited_vetoes, 0
@@ -331,7 +338,7 @@ class ArbiterEnd:
             f"Vetoes from before the upgrade no longer end when their symptoms go, and there are {count}."
             " `galewatch status` lists them. Release those whose targets have been repaired"
         )
-        self.arbiter.pages.notify(Cause("inherited_vetoes", summary, {}))
+        self.arbiter.pages.notify(PageRequest("inherited_vetoes", summary, {}))
 
     def _page_forgotten_members(self) -> None:
         names, self.memory.controls.forgotten_members = self.memory.controls.forgotten_members, ()
@@ -340,11 +347,11 @@ class ArbiterEnd:
             " as a drill. They are no longer stopped from here. If this cluster replaces them, wipe them or"
             " change the actuator's credentials. If it is a drill, unset its actuators, pager and receivers"
         )
-        self.arbiter.pages.notify(Cause("former_members", summary, {}))
+        self.arbiter.pages.notify(PageRequest("former_members", summary, {}))
 
     # Mishaps
 
-    def _note_absence(self, absence: cues.Absence) -> None:
+    def _note_absence(self, absence: commands.Absence) -> None:
         """Only a person can tell a power cut from snapshots of every member that were put back."""
         self.memory.totals.away_from, away_s = absence.began, absence.lasted_s
         if absence.is_paged:
@@ -354,9 +361,9 @@ class ArbiterEnd:
                 " If its machines were only down, all is well. If they were put back from snapshots, every"
                 " later stop, hold and action is forgotten: run `galewatch stop`, and check the fleet"
             )
-            self.arbiter.pages.notify(Cause("away", summary, {}))
+            self.arbiter.pages.notify(PageRequest("away", summary, {}))
 
-    def _skip(self, skip: cues.Skip) -> None:
+    def _skip(self, skip: commands.Skip) -> None:
         """A lost report costs its session. Anything else stops all actions, since nobody knows what was
         missed. So does a second failure, and a third halts the gate: the fault is then more likely in its
         state than in the entries. Nothing is decided here, because that may be what failed."""
@@ -368,7 +375,7 @@ class ArbiterEnd:
         if skip.has_lost_facts:
             cause += ". Any facts and deploy notices in it could not be read: send them again first"
         if skip.is_report and not earlier:
-            self.arbiter.pages.notify(Cause(key, f"A report was lost: {cause}", {}))
+            self.arbiter.pages.notify(PageRequest(key, f"A report was lost: {cause}", {}))
         else:
             if controls.is_halted or len(controls.set_aside_at) == FAILURES_TO_HALT:
                 controls.fails_while_halted, controls.is_halted = controls.is_halted, True

@@ -13,7 +13,7 @@ from typing import get_args
 from galewatch.actuators.fence import RANK_MIN, fence_of, given_at, rank_of
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.records import Result
-from galewatch.gate.state.actions import Act
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.memory import Memory
 from galewatch.policy.schema import Target
 from galewatch.policy.world import target_key
@@ -50,7 +50,7 @@ class Fences:
         """It uses up no rank. Only `take` does, so an action that is never sent lifts no later one."""
         return fence_of(self._last_rank(target) + 1, self._clock.time)
 
-    def take(self, act: Act) -> int:
+    def take(self, act: ActionRecord) -> int:
         """The fence of an attempt that is being claimed.
 
         If the log has been away since the commit, a lost history may have sent the action under its fence.
@@ -68,17 +68,17 @@ class Fences:
         totals.ranks[act.target] = rank_of(fence)
         return fence
 
-    def give_back(self, act: Act) -> None:
+    def give_back(self, act: ActionRecord) -> None:
         """Its target has not heard of it."""
         if self._is_newest(act):
             self._totals.ranks[act.target] -= 1
 
-    def keep(self, act: Act) -> None:
+    def keep(self, act: ActionRecord) -> None:
         """Undoes `give_back`, since the target may bear its fence after all."""
         if rank_of(act.fence) > self._last_rank(act.target):
             self._totals.ranks[act.target] = rank_of(act.fence)
 
-    def awaits_namesake(self, act: Act, targets: Targets) -> bool:
+    def awaits_namesake(self, act: ActionRecord, targets: Targets) -> bool:
         """Whether a call about another target of this name may still be on its way."""
         for of in _TYPES:
             other = targets[target_key(of, act.target)].unfinished
@@ -87,7 +87,7 @@ class Fences:
                 return True
         return False
 
-    def shows_loss(self, act: Act, result: Result) -> bool:
+    def shows_loss(self, act: ActionRecord, result: Result) -> bool:
         """Whether the target may have had a higher fence, from entries that the log has lost.
 
         Only a log that has been away can have gone back. An absence that began before this generation did is
@@ -102,7 +102,7 @@ class Fences:
             may_be_fenced_off and self._is_newest(act) and self._totals.away_from > self._controls.generation
         )
 
-    def _is_newest(self, act: Act) -> bool:
+    def _is_newest(self, act: ActionRecord) -> bool:
         return self._totals.ranks.get(act.target) == rank_of(act.fence)
 
     def _last_rank(self, target: str) -> int:

@@ -13,14 +13,14 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.messages import OutlineChange
+from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.records import Hold
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, Placed, is_repeat
 from galewatch.gate.state.coverage import Coverage, Labels
-from galewatch.gate.state.memory import Answer
+from galewatch.gate.state.memory import OrderAnswer
 from galewatch.policy.items import HOST
 from galewatch.policy.schema import Target
 from galewatch.policy.world import target_key
@@ -31,15 +31,20 @@ SELECTORS_MAX = 4000
 
 class Holds:
     def __init__(
-        self, outline: Outline, clock: Clock, controls: Controls, targets: Targets, cases: Cases
+        self,
+        inventory_summary: InventorySummary,
+        clock: Clock,
+        controls: Controls,
+        targets: Targets,
+        cases: Cases,
     ) -> None:
-        self._outline, self._clock, self._controls = outline, clock, controls
+        self._inventory_summary, self._clock, self._controls = inventory_summary, clock, controls
         self._targets, self._cases = targets, cases
         self.coverage = Coverage(controls, self._labels_of)
-        self._on_instances = {kind for kind, its in outline.sources.items() if HOST in its.values()}
+        self._on_instances = {kind for kind, its in inventory_summary.sources.items() if HOST in its.values()}
         self._list_expiries()
 
-    def obey(self, order: Hold) -> Answer:
+    def obey(self, order: Hold) -> OrderAnswer:
         if order.is_guess:
             order = replace(order, of=self._type_of(order.target), is_guess=False)
         if order.held:
@@ -59,7 +64,7 @@ class Holds:
             self._controls.release(order, self._clock.position)
             self.coverage.follow(order)
         self._stir([order])
-        return Answer(of=order.of, expires=order.expires, cut_short=cut_short)
+        return OrderAnswer(of=order.of, expires=order.expires, cut_short=cut_short)
 
     def _cut_short_by(self, order: Hold) -> Hold | None:
         """Finds the author's longer hold that this one would replace, which is to lift the rest of it."""
@@ -107,7 +112,7 @@ class Holds:
         self._list_expiries()
         return bool(self._expiries)
 
-    def follow(self, change: OutlineChange) -> None:
+    def follow(self, change: InventorySummaryChange) -> None:
         """A patch makes its own targets due. A host's new labels also bear on the instances there."""
         if self.coverage.has_selectors("host") and any(of == "host" for of, _, _ in change.details):
             self._stir_instances()
@@ -118,24 +123,30 @@ class Holds:
         self._listed = len(self._expiries)
 
     def _labels_of(self, of: Target, target: str) -> Labels | None:
-        return self._outline.fleet.labels_of(of, target) if target in self._outline.targets[of] else None
+        return (
+            self._inventory_summary.fleet.labels_of(of, target)
+            if target in self._inventory_summary.targets[of]
+            else None
+        )
 
     def _check(self, order: Hold) -> None:
         if not order.select:
-            if order.target not in self._outline.targets[order.of]:
+            if order.target not in self._inventory_summary.targets[order.of]:
                 raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
         elif order.name not in self._controls.holds and self.coverage.selector_count >= SELECTORS_MAX:
             raise InvalidInput(f"{SELECTORS_MAX} selectors are held, which is the limit: release one first")
         if order.kind is not None:
-            self._outline.check_kind(order.kind)
-            if (of := self._outline.policy.actions[order.kind].target) != order.of:
+            self._inventory_summary.check_kind(order.kind)
+            if (of := self._inventory_summary.policy.actions[order.kind].target) != order.of:
                 held = f"`of` is {order.of}" if order.select else f"{order.target} is a {order.of}"
                 raise InvalidInput(f"{order.kind} is taken on a {of}, and {held}")
 
     def _type_of(self, target: str) -> Target:
         """A hold outlasts its target's place in the inventory, so it counts here too."""
-        on_hold = self._controls.types_on_hold(target, self._outline.policy.actions)
-        types = [of for of in get_args(Target) if of in on_hold or target in self._outline.targets[of]]
+        on_hold = self._controls.types_on_hold(target, self._inventory_summary.policy.actions)
+        types = [
+            of for of in get_args(Target) if of in on_hold or target in self._inventory_summary.targets[of]
+        ]
         if not types:
             raise InvalidInput(f"target: the inventory has no host, tenant or service {target!r}")
         if len(types) > 1:
@@ -153,7 +164,9 @@ class Holds:
     def _stir_matching(self, holds: Iterable[Hold]) -> None:
         whole = [replace(one, kind=None, held=True) for one in holds]
         these = Coverage(Controls(holds={one.name: (Placed(one, 0, 0),) for one in whole}), self._labels_of)
-        sorts = {kind: of for of in {one.of for one in whole} for kind in self._outline.kinds_on[of]}
+        sorts = {
+            kind: of for of in {one.of for one in whole} for kind in self._inventory_summary.kinds_on[of]
+        }
         busy = {(sorts[kind], target) for kind, target in self._cases.by_need if kind in sorts}
         busy.update((act.of, act.target) for act in self._targets.live.values() if act.kind in sorts)
         self._targets.changed.update(target_key(*one) for one in busy if these.hold_on(*one))

@@ -23,18 +23,26 @@ from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.effects import switched, undone_by
 from galewatch.gate.arbiter.fences import Fences
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
-from galewatch.gate.arbiter.targets import REFUSED, Force, Past, Targets, Trial, Undone, step_after
+from galewatch.gate.arbiter.targets import (
+    REFUSED,
+    ActiveEffect,
+    OutcomeCheck,
+    PastAction,
+    Targets,
+    Undone,
+    step_after,
+)
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.decisions import Ordered
 from galewatch.gate.records import Claim, Learnt, Result, Reverted
-from galewatch.gate.state.actions import ATTEMPTS_MAX, Act, State
+from galewatch.gate.state.actions import ATTEMPTS_MAX, ActionRecord, State
 from galewatch.gate.state.controls import UNAPPROVED
 from galewatch.gate.state.memory import Memory
-from galewatch.gate.state.pages import Cause, Pages
+from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import (
@@ -57,7 +65,7 @@ Effect = Literal["none", "some", "all"]
 class Lifecycle:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         memory: Memory,
         targets: Targets,
         cases: Cases,
@@ -68,8 +76,8 @@ class Lifecycle:
         pages: Pages,
         notices: Notices,
     ) -> None:
-        self._outline, self._memory, self._clock, self._controls = (
-            outline,
+        self._inventory_summary, self._memory, self._clock, self._controls = (
+            inventory_summary,
             memory,
             memory.clock,
             memory.controls,
@@ -81,9 +89,14 @@ class Lifecycle:
     def commit(self, need: Need, planned: Plan, by: str) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
         clock, is_shadow = self._clock, self._targets.is_shadow(need, planned.item)
-        declared = self._outline.policy.actions[need.kind]
-        undone = undone_by(self._outline, self._targets[self._outline.key_of(need)], need.kind, planned.item)
-        act = Act(
+        declared = self._inventory_summary.policy.actions[need.kind]
+        undone = undone_by(
+            self._inventory_summary,
+            self._targets[self._inventory_summary.key_of(need)],
+            need.kind,
+            planned.item,
+        )
+        act = ActionRecord(
             id=self._sequence.next_action_id(self._memory.cluster),
             number=self._sequence.next_number,
             kind=need.kind,
@@ -103,15 +116,17 @@ class Lifecycle:
             ailed_ts=self._ailed_ts(need, planned.item) if planned.item and by == AGENT else 0.0,
             decided_at=clock.time,
             templates=self._templates(need) if declared.reverts_deploy_within_s else {},
-            cluster=self._outline.fleet.details(declared.target, need.target).labels.get(CLUSTER, ""),
+            cluster=self._inventory_summary.fleet.details(declared.target, need.target).labels.get(
+                CLUSTER, ""
+            ),
             waiting_since=clock.time,
         )
         state = self._targets[key := act.key]
         if state.unfinished:
             raise AssertionError(f"{act.id} would start while {state.unfinished.id} is unfinished")
-        is_step = by == AGENT and act.kind in self._outline.steps
-        step = step_after(declared.after, act.kind, act.item, state.trials) if is_step else None
-        own = Past(
+        is_step = by == AGENT and act.kind in self._inventory_summary.steps
+        step = step_after(declared.after, act.kind, act.item, state.outcome_checks) if is_step else None
+        own = PastAction(
             act.kind, act.params, is_shadow, clock.now, item=act.item, step=step, by_person=by != AGENT
         )
         past = [*state.past, own]
@@ -125,15 +140,15 @@ class Lifecycle:
         return Ordered(act.id, act.kind, act.target, act.params)
 
     def _ailed_ts(self, need: Need, item: Item) -> float:
-        level = self._cases.level(*need).of(item)
-        return max(level.ailed_ts, 0.0)
+        status = self._cases.status(*need).of(item)
+        return max(status.ailed_ts, 0.0)
 
     def _templates(self, need: Need) -> dict[str, str]:
-        return dict(self._outline.fleet.details("service", need.target).templates)
+        return dict(self._inventory_summary.fleet.details("service", need.target).templates)
 
     def end(
         self,
-        act: Act,
+        act: ActionRecord,
         ending: State,
         effect: Effect,
         note: str = "",
@@ -157,7 +172,7 @@ class Lifecycle:
             failure = act.id if ending == "failed" else ""
             past.append(replace(own, finished=clock.now, refused=refused, step=None, failure=failure))
         in_force = dict(state.in_force)
-        declared = self._outline.policy.actions.get(act.kind)
+        declared = self._inventory_summary.policy.actions.get(act.kind)
         name = (declared.undoes or act.kind if declared else act.kind) + act.item
         if declared and declared.undoes:
             if effect == "all" and (undone := in_force.pop(name, None)) and is_shadow > undone.shadow:
@@ -167,16 +182,22 @@ class Lifecycle:
         elif effect != "none" and not (is_shadow and name in in_force and not in_force[name].shadow):
             began = act.by, act.id, clock.time, is_shadow, effect == "some"
             actuator = address_of(act.actuator)
-            force = Force(*began, params=act.params, actuator=actuator, item=act.item, cluster=act.cluster)
+            active_effect = ActiveEffect(
+                *began, params=act.params, actuator=actuator, item=act.item, cluster=act.cluster
+            )
             if act.reverts is None and (last := in_force.get(name)):
-                force = replace(force, first_finished=last.first_finished or last.finished)
-                if act.by == AGENT and act.kind in self._outline.waiting_undos and not last.shadow:
-                    force = replace(force, by=last.by)  # A person's stays theirs, so no undo lifts it.
-                if force.half_done and not last.shadow and act.kind in self._outline.undos:
-                    force = replace(force, over=last.over or last)
-            in_force[name] = replace(force, rollback=rollback) if force.half_done else force
+                active_effect = replace(active_effect, first_finished=last.first_finished or last.finished)
+                if act.by == AGENT and act.kind in self._inventory_summary.waiting_undos and not last.shadow:
+                    active_effect = replace(
+                        active_effect, by=last.by
+                    )  # A person's stays theirs, so no undo lifts it.
+                if active_effect.half_done and not last.shadow and act.kind in self._inventory_summary.undos:
+                    active_effect = replace(active_effect, over=last.over or last)
+            in_force[name] = (
+                replace(active_effect, rollback=rollback) if active_effect.half_done else active_effect
+            )
         if declared and not is_shadow and (effect == "all" or (effect == "some" and declared.undoes)):
-            in_force = switched(self._outline, in_force, act.kind, act.item)
+            in_force = switched(self._inventory_summary, in_force, act.kind, act.item)
         if spent := state.spent:
             spent = tuple(
                 replace(one, dated=clock.now, is_unfinished=False) if one.is_unfinished else one
@@ -190,7 +211,8 @@ class Lifecycle:
             in_force=in_force,
             spent=spent,
             has_left=False,
-            trials=state.trials + self._trial_of(act, own, ending, effect, overruled or state.has_left),
+            outcome_checks=state.outcome_checks
+            + self._outcome_check_of(act, own, ending, effect, overruled or state.has_left),
         )
         self._targets.put(key, ended.settled(clock.position, is_shadow))
         self._targets.live.pop(act.id, None)
@@ -206,38 +228,42 @@ class Lifecycle:
         )
         self._notices.tell_of(self._targets.acts[-1])
 
-    def _trial_of(
-        self, act: Act, own: Past, ending: State, effect: Effect, is_moot: bool
-    ) -> tuple[Trial, ...]:
+    def _outcome_check_of(
+        self, act: ActionRecord, own: PastAction, ending: State, effect: Effect, is_moot: bool
+    ) -> tuple[OutcomeCheck, ...]:
         """One or none. An action that was stopped for no fault of its own shows nothing about the remedy."""
         declared, is_shadow, by_person = (
-            self._outline.policy.actions.get(act.kind),
+            self._inventory_summary.policy.actions.get(act.kind),
             ending == "shadow",
             act.by != AGENT,
         )
         if ending == "cancelled" or declared is None or declared.undoes:
             return ()
-        if (is_shadow or by_person) and not (own.step or act.kind in self._outline.patient):
+        if (is_shadow or by_person) and not (own.step or act.kind in self._inventory_summary.patient):
             return ()
         if act.abort not in ("", OVERDUE, SYMPTOM_GONE):
             is_moot |= not (ending == "done" and own.step and not own.step.halt and self._was_only_held(act))
         is_cut_short = is_moot or ending == "failed"
-        trial = Trial(act.kind, act.number, self._clock.now, None, is_cut_short, is_shadow, by_person)
-        trial = replace(trial, item=act.item, began=own.committed.time if act.item else 0.0, step=own.step)
+        outcome_check = OutcomeCheck(
+            act.kind, act.number, self._clock.now, None, is_cut_short, is_shadow, by_person
+        )
+        outcome_check = replace(
+            outcome_check, item=act.item, began=own.committed.time if act.item else 0.0, step=own.step
+        )
         if is_cut_short:
-            trial = self._targets.judge(
-                trial, "unknown" if is_moot or act.abort == SYMPTOM_GONE else "did_not_help"
+            outcome_check = self._targets.judge(
+                outcome_check, "unknown" if is_moot or act.abort == SYMPTOM_GONE else "did_not_help"
             )
-        is_void = self._targets[act.key].has_left or (trial.was_interrupted and effect == "none")
-        return () if is_void else (trial,)
+        is_void = self._targets[act.key].has_left or (outcome_check.was_interrupted and effect == "none")
+        return () if is_void else (outcome_check,)
 
-    def _was_only_held(self, act: Act) -> bool:
+    def _was_only_held(self, act: ActionRecord) -> bool:
         """Whether it was aborted by something like a stop, which says nothing against the remedy itself."""
-        if any(act.abort == one.because for one in self._outline.policy.actions[act.kind].unless):
+        if any(act.abort == one.because for one in self._inventory_summary.policy.actions[act.kind].unless):
             return False
         return not self._rules.is_held_back(act.need, act.item)
 
-    def _rollback_of(self, act: Act) -> Rollback | None:
+    def _rollback_of(self, act: ActionRecord) -> Rollback | None:
         """As of now. If its claimant's own result did not come, it may have ended at any time since."""
         if act.reverts is None:
             return None
@@ -247,7 +273,7 @@ class Lifecycle:
 
     # Whatever may have changed while it was unfinished
 
-    def review(self, act: Act) -> tuple[list[Cause], float]:
+    def review(self, act: ActionRecord) -> tuple[list[PageRequest], float]:
         """Cancels or aborts it if need be. Returns what a person should hear, and when to look again."""
         if act.state == "pending":
             time, timeout_s = self._clock.time, self._timeout_s(act)
@@ -280,7 +306,7 @@ class Lifecycle:
                 wake_at = min(wake_at, planned.expires)
         return causes, wake_at
 
-    def _outlook(self, act: Act) -> tuple[list[Cause], float]:
+    def _outlook(self, act: ActionRecord) -> tuple[list[PageRequest], float]:
         time, unclaimed_at = self._clock.time, act.waiting_since + UNCLAIMED_PAGE_S
         if act.state == "pending" and act.approve_by is None and time < unclaimed_at:
             return [], unclaimed_at
@@ -288,35 +314,41 @@ class Lifecycle:
         if act.state == "unknown":
             summary = f"Find out whether {what} ran, and resolve it" + _quoted(act.note)
             # It may be running after all, and must then be aborted at its deadline.
-            return [Cause(f"unknown {act.id}", summary, details)], deadline if time < deadline else NEVER
+            return [
+                PageRequest(f"unknown {act.id}", summary, details)
+            ], deadline if time < deadline else NEVER
         if act.approve_by is not None:
-            return [Cause(f"approve {act.id}", f"Approve {what}", details)], act.approve_by
+            return [PageRequest(f"approve {act.id}", f"Approve {what}", details)], act.approve_by
         # A target that keeps turning it away has it claimed again and again, and that is no start.
         is_retry = not act.started and time < deadline and self._pages.gives(f"target {act.key}", "unstarted")
         if act.state == "claimed" and not is_retry:
             if time < deadline and act.blocked_since is not None:
                 if time < act.blocked_since + BLOCKED_PAGE_S:
                     return [], min(deadline, act.blocked_since + BLOCKED_PAGE_S)
-                return [Cause(f"held up {act.id}", f"{what} is {act.note}", details)], deadline
+                return [PageRequest(f"held up {act.id}", f"{what} is {act.note}", details)], deadline
             if time < deadline:
                 return [], deadline
-            return [Cause(f"overdue {act.id}", f"{what} has not ended" + _quoted(act.note), details)], NEVER
+            return [
+                PageRequest(f"overdue {act.id}", f"{what} has not ended" + _quoted(act.note), details)
+            ], NEVER
         if time < unclaimed_at:
             return [], unclaimed_at
-        cause = Cause("unstarted", f"No executor has been able to start {what}" + _quoted(act.note), details)
+        cause = PageRequest(
+            "unstarted", f"No executor has been able to start {what}" + _quoted(act.note), details
+        )
         is_pending = act.state == "pending"
         return [cause], max(deadline, act.waiting_since + 2 * UNCLAIMED_PAGE_S) if is_pending else deadline
 
-    def _deadline(self, act: Act) -> float:
+    def _deadline(self, act: ActionRecord) -> float:
         """An attempt that runs has all its time, however long the target was down before."""
         since = act.waiting_since if act.state == "pending" else max(act.waiting_since, act.claimed_at)
         return since + self._timeout_s(act)
 
-    def _timeout_s(self, act: Act) -> float:
-        declared = self._outline.policy.actions.get(act.kind)
+    def _timeout_s(self, act: ActionRecord) -> float:
+        declared = self._inventory_summary.policy.actions.get(act.kind)
         return declared.timeout_s if declared else 0
 
-    def _with_approval(self, act: Act) -> Act:
+    def _with_approval(self, act: ActionRecord) -> ActionRecord:
         """A pending action follows its kind's present mode."""
         if self._controls.mode(act.kind) != "approve" or act.by != AGENT or act.approved:
             return (
@@ -328,24 +360,27 @@ class Lifecycle:
             return replace(act, approve_by=self._clock.time + self._controls.modes[act.kind].expires_s)
         return act
 
-    def _why_not(self, act: Act) -> str | None:
+    def _why_not(self, act: ActionRecord) -> str | None:
         """Why a pending action must not run."""
         if reason := act.abort or self._objection(act):
             return reason
         if act.attempt > ATTEMPTS_MAX:
             return f"none of its {ATTEMPTS_MAX} attempts ran"
-        level, declared = self._cases.level(act.kind, act.target), self._outline.policy.actions[act.kind]
+        status, declared = (
+            self._cases.status(act.kind, act.target),
+            self._inventory_summary.policy.actions[act.kind],
+        )
         within_s = declared.reverts_deploy_within_s
         if self._controls.mode(act.kind) == "shadow":
             return f"{act.kind} is now in shadow mode"
         if (act.reverts is None) != (within_s is None):
             return "the policy now declares it otherwise"
-        planned = self._plan(act) if act.by == AGENT and level.of(act.item).symptoms else None
+        planned = self._plan(act) if act.by == AGENT and status.of(act.item).symptoms else None
         is_as_planned = planned and planned.deploy == act.reverts and planned.params == act.params
-        if within_s and level.notices and not is_as_planned:
+        if within_s and status.notices and not is_as_planned:
             rollbacks = self._targets.standing(act.key).rollbacks
             release = self._plans.release(
-                act.need, level.notices, rollbacks, self._targets.unheeded(act.kind)
+                act.need, status.notices, rollbacks, self._targets.unheeded(act.kind)
             )
             if release.position != act.reverts:
                 return "another deploy came"
@@ -353,39 +388,39 @@ class Lifecycle:
                 return "a late notice has changed the last good version"
         if act.by != AGENT:
             return None
-        if level.of(act.item).symptoms is None:
+        if status.of(act.item).symptoms is None:
             return "its premises no longer hold"
         if planned is None:
             return "the time for a rollback has passed" if within_s else "its premises no longer hold"
         if not declared.is_alike(planned.params, act.params):
             return "the policy now gives it other parameters"
-        return level.look_alike or planned.look_alike
+        return status.look_alike or planned.look_alike
 
-    def _plan(self, act: Act) -> Plan | None:
+    def _plan(self, act: ActionRecord) -> Plan | None:
         """What the agent would do now, had it not committed this action."""
         unheeded = self._targets.unheeded(act.kind)
         standing = replace(self._targets.standing(act.key), unfinished=None, unheeded=unheeded)
         standing = self._targets.with_turn(standing, act.need, act.item) if act.item else standing
-        return self._plans.plan(act.need, standing, self._cases.level(act.kind, act.target).notices)
+        return self._plans.plan(act.need, standing, self._cases.status(act.kind, act.target).notices)
 
-    def _why_abort(self, act: Act) -> str | None:
+    def _why_abort(self, act: ActionRecord) -> str | None:
         """A rollback or a reboot is meant to end its symptom. Only a kind with an undo stops for that."""
         if reason := self._objection(act):
             return reason
         if self._clock.time >= self._deadline(act):
             return OVERDUE
-        if act.by == AGENT and act.kind in self._outline.undos:
-            level = self._cases.level(act.kind, act.target)
-            return SYMPTOM_GONE if level.of(act.item).has_gone else level.look_alike
+        if act.by == AGENT and act.kind in self._inventory_summary.undos:
+            status = self._cases.status(act.kind, act.target)
+            return SYMPTOM_GONE if status.of(act.item).has_gone else status.look_alike
         return None
 
-    def _objection(self, act: Act) -> str | None:
-        if self._targets[act.key].has_left or not self._outline.knows(need := act.need):
+    def _objection(self, act: ActionRecord) -> str | None:
+        if self._targets[act.key].has_left or not self._inventory_summary.knows(need := act.need):
             return "its target has left the inventory"
         block = self._rules.objection(need, act.by != AGENT, act.item)
         return block.reason if block else None
 
-    def decline(self, act: Act, by: str, note: str) -> None:
+    def decline(self, act: ActionRecord, by: str, note: str) -> None:
         """A person does not want it. If it may be running, it is aborted."""
         self._vetoes.cast(act.need, by, note, act.reverts, act.item, _reverted(act))
         if act.state == "pending":
@@ -395,7 +430,7 @@ class Lifecycle:
         if act.abort in ("", SYMPTOM_GONE):
             self._targets.put_act(replace(act, abort=note))
 
-    def doubt(self, act: Act, reason: str) -> None:
+    def doubt(self, act: ActionRecord, reason: str) -> None:
         """Its claim may be among entries that were lost, so it is only settled, and never sent again."""
         actuator = act.actuator or self._controls.actuator_for(act.kind) or ""
         # Nobody may ask about it yet, so a person should know of one that had gone to its target.
@@ -405,7 +440,7 @@ class Lifecycle:
             replace(doubted, claimant=None, never_ran=None, off_limits=True, ends_generation=None)
         )
 
-    def _adopted(self, act: Act) -> Act:
+    def _adopted(self, act: ActionRecord) -> ActionRecord:
         """A doubted action is this cluster's once a person has resumed it with the same actuator.
 
         Until then, or while its kind is in shadow, this may be a copy whose original is still at work on it.
@@ -424,7 +459,7 @@ class Lifecycle:
 
     # Executors
 
-    def claim(self, act: Act, claim: Claim) -> None:
+    def claim(self, act: ActionRecord, claim: Claim) -> None:
         if (act.attempt, act.releases) != (claim.attempt, claim.releases):
             return
         if claim.to_settle:
@@ -455,7 +490,7 @@ class Lifecycle:
                 )
                 self._targets.put_act(claimed)
 
-    def is_prompt_claim(self, before: Act, now: Act) -> bool:
+    def is_prompt_claim(self, before: ActionRecord, now: ActionRecord) -> bool:
         """Whether a review would change nothing. The claim has just passed every check, nobody has been paged
         for the wait, and the target's timer comes before the new deadline."""
         time = self._clock.time
@@ -465,7 +500,7 @@ class Lifecycle:
             and self._targets[now.key].wake_at <= time + self._timeout_s(now)
         )
 
-    def result(self, act: Act, result: Result) -> None:
+    def result(self, act: ActionRecord, result: Result) -> None:
         if act.ends_generation is not None or act.may_run_despite(result.outcome, result.attempt):
             return
         if act.may_hide_attempts and result.attempt >= act.attempt:
@@ -500,16 +535,16 @@ class Lifecycle:
     def reverted(self, news: Reverted) -> None:
         """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""
         need = Need(news.kind, news.target)
-        if not self._outline.knows(need):
+        if not self._inventory_summary.knows(need):
             return
-        key = self._outline.key_of(need)
+        key = self._inventory_summary.key_of(need)
         state = self._targets[key]
         if state.unfinished and state.unfinished.state != "pending":
             return  # What was seen may be that action's work.
-        for kind, force in state.forces():
-            if (kind, force.action) == (news.kind, news.action) and not force.is_bypassed:
-                self._end_force(key, kind, force.item, note := news.note[:NOTE_CHARACTERS_MAX])
-                self._vetoes.cast(need, AGENT, note, item=force.item)
+        for kind, active_effect in state.active_effects():
+            if (kind, active_effect.action) == (news.kind, news.action) and not active_effect.is_bypassed:
+                self._end_force(key, kind, active_effect.item, note := news.note[:NOTE_CHARACTERS_MAX])
+                self._vetoes.cast(need, AGENT, note, item=active_effect.item)
 
     def _end_force(self, key: str, kind: str, item: Item, note: str) -> None:
         """Someone else has undone what was in force."""
@@ -518,18 +553,24 @@ class Lifecycle:
         undone = tuple(one for one in state.undone if (one.kind, one.item) != (kind, item))
         if in_force.pop(kind + item).by == AGENT:
             undone += (Undone(kind, self._clock.time, note, item),)
-        trials = tuple(
+        outcome_checks = tuple(
             self._targets.judge(replace(one, is_cut_short=True), "unknown")
             if (one.kind, one.item) == (kind, item) and not one.outcome
             else one
-            for one in state.trials
+            for one in state.outcome_checks
         )
         self._targets.put(
             key,
-            replace(state, in_force=in_force, undone=undone, trials=trials, settled_at=self._clock.position),
+            replace(
+                state,
+                in_force=in_force,
+                undone=undone,
+                outcome_checks=outcome_checks,
+                settled_at=self._clock.position,
+            ),
         )
 
-    def _learn(self, act: Act, outcome: Learnt) -> None:
+    def _learn(self, act: ActionRecord, outcome: Learnt) -> None:
         # While another executor may be having the attempt voided, what that one learns decides.
         is_certain = not act.settling or act.state == "unknown"
         match outcome:
@@ -544,7 +585,7 @@ class Lifecycle:
                 )
                 self._fail(act, "none", note := act.note or "someone else changed the target", overruled=True)
                 earlier = self._targets[act.key].in_force.get(act.kind + act.item)
-                if earlier and not earlier.shadow and act.kind in self._outline.undos:
+                if earlier and not earlier.shadow and act.kind in self._inventory_summary.undos:
                     self._end_force(act.key, act.kind, act.item, note)
             case "started":
                 self._targets.put_act(replace(act, started=True))
@@ -571,21 +612,23 @@ class Lifecycle:
             case _:
                 self._targets.put_act(act)
 
-    def _warn_if_undone_elsewhere(self, undo: Act) -> None:
+    def _warn_if_undone_elsewhere(self, undo: ActionRecord) -> None:
         """Pages if the actuator or the cluster has changed. Only a person knows if that was just a move."""
-        force = undone_by(self._outline, self._targets[undo.key], undo.kind, undo.item)
-        if force is None:
+        active_effect = undone_by(self._inventory_summary, self._targets[undo.key], undo.kind, undo.item)
+        if active_effect is None:
             return
-        is_other_cluster = force.cluster and undo.cluster and force.cluster != undo.cluster
-        if is_other_cluster or (force.actuator and place_of(force.actuator) != place_of(undo.actuator)):
+        is_other_cluster = active_effect.cluster and undo.cluster and active_effect.cluster != undo.cluster
+        if is_other_cluster or (
+            active_effect.actuator and place_of(active_effect.actuator) != place_of(undo.actuator)
+        ):
             where = "in another Kubernetes cluster" if is_other_cluster else "at another address"
             summary = (
-                f"{undo.kind} of {undo.target} is done, but {where} than {force.action} went to."
+                f"{undo.kind} of {undo.target} is done, but {where} than {active_effect.action} went to."
                 " Check that it has taken effect"
             )
-            self._pages.notify(Cause(f"moved {undo.kind} {undo.target}", summary, {"action": undo.id}))
+            self._pages.notify(PageRequest(f"moved {undo.kind} {undo.target}", summary, {"action": undo.id}))
 
-    def _reopen(self, act: Act) -> None:
+    def _reopen(self, act: ActionRecord) -> None:
         pending = replace(act, state="pending", claimant=None, actuator="", settling=False, never_ran=None)
         if reason := self._why_not(pending):
             self.end(pending, "cancelled", "none", reason)
@@ -593,15 +636,15 @@ class Lifecycle:
             self._targets.put_act(self._with_approval(pending))
 
     def _fail(
-        self, act: Act, effect: Effect, note: str, *, refused: bool = False, overruled: bool = False
+        self, act: ActionRecord, effect: Effect, note: str, *, refused: bool = False, overruled: bool = False
     ) -> None:
         note = f"aborted, because {act.abort}. {note}".strip() if act.abort and effect == "some" else note
         self.end(act, "failed", effect, note, refused=refused, overruled=overruled)
         summary = f"{act.kind} of {act.target} failed" + _quoted(note)
-        self._pages.notify(Cause(f"failed {act.kind} {act.target}", summary, {"action": act.id}))
+        self._pages.notify(PageRequest(f"failed {act.kind} {act.target}", summary, {"action": act.id}))
 
 
-def _reverted(act: Act) -> str:
+def _reverted(act: ActionRecord) -> str:
     """The version, if it is a rollback."""
     return "" if act.reverts is None else str(act.params.get("from", ""))
 

@@ -10,17 +10,17 @@ from galewatch.gate.arbiter.cases import Blocked, Cases
 from galewatch.gate.arbiter.commons.commons import SOURCE_QUEUE
 from galewatch.gate.arbiter.effects import OTHER_CAUSE
 from galewatch.gate.arbiter.holds import Holds
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.rules import STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets, TargetState
-from galewatch.gate.lasting import refill
-from galewatch.gate.state.actions import Act, number_of
+from galewatch.gate.state.actions import ActionRecord, number_of
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import check_tenants
-from galewatch.gate.state.memory import Answer, Memory
-from galewatch.gate.state.pages import Cause, Pages
+from galewatch.gate.state.memory import Memory, OrderAnswer
+from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state_diff import refill
 
 STOP_SOURCE = "stop"
 
@@ -31,7 +31,7 @@ ACTUATORS_MAX = 64
 class Orders:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         memory: Memory,
         targets: Targets,
         cases: Cases,
@@ -41,19 +41,19 @@ class Orders:
         holds: Holds,
     ) -> None:
         self._notices, self._holds = notices, holds
-        self._outline, self._memory, self._clock, self._controls = (
-            outline,
+        self._inventory_summary, self._memory, self._clock, self._controls = (
+            inventory_summary,
             memory,
             memory.clock,
             memory.controls,
         )
         self._targets, self._cases, self._lifecycle, self._pages = targets, cases, lifecycle, pages
 
-    def obey(self, order: records.Control) -> Answer | None:
+    def obey(self, order: records.Control) -> OrderAnswer | None:
         controls = self._controls
         match order:
             case records.Refused():
-                return Answer(error=order.code, message=order.message)
+                return OrderAnswer(error=order.code, message=order.message)
             case records.Stop(stopped=True):
                 self._stop(order)
             case records.Stop():
@@ -61,7 +61,7 @@ class Orders:
             case records.Hold():
                 return self._holds.obey(order)
             case records.SetMode():
-                self._outline.check_kind(order.kind)
+                self._inventory_summary.check_kind(order.kind)
                 controls.check_prefix(order, self._clock)
                 controls.set_mode(order, self._clock.position)
                 self._follow_modes({order.kind})
@@ -77,7 +77,7 @@ class Orders:
                     self._pages.follow_receiver(order.name, receivers)
                     self._notices.follow_receiver(order.name)
                 elif records.role_of(order.name) == "actuator":
-                    kinds = self._outline.policy.actions
+                    kinds = self._inventory_summary.policy.actions
                     self._follow_modes({one for one in kinds if controls.actuator_setting(one) == order.name})
                 elif order.name == "inventory":
                     controls.follower, controls.source_notes = None, b""
@@ -109,7 +109,9 @@ class Orders:
         if records.role_of(order.name) == "actuator":
             if order.value and not setting(order.name) and len(actuators) >= ACTUATORS_MAX:
                 raise InvalidInput(f"{ACTUATORS_MAX} actuators are set, which is the limit: unset one first")
-            check_tenants([order.value], setting("inventory"), bool(self._outline.fleet.tenants_by_label))
+            check_tenants(
+                [order.value], setting("inventory"), bool(self._inventory_summary.fleet.tenants_by_label)
+            )
         elif order.name == "inventory":
             check_tenants(actuators, order.value)
         elif records.role_of(order.name) == "receiver" and order.value and not setting(order.name):
@@ -122,7 +124,7 @@ class Orders:
         self._targets.changed.update(act.key for act in self._targets.live.values())
         self._cases.due |= self._cases.open
 
-    def _resume(self, order: records.Stop) -> Answer:
+    def _resume(self, order: records.Stop) -> OrderAnswer:
         controls = self._controls
         controls.check_prefix(order, self._clock)
         lifted = controls.resume(order, self._clock.position)
@@ -130,19 +132,21 @@ class Orders:
         self._cases.wake([STOP_QUEUE])
         if all(stop.author != AGENT for stop in controls.stops):
             self._pages.give(STOP_SOURCE, [])
-        return Answer(lifted=lifted, stops=controls.stops)
+        return OrderAnswer(lifted=lifted, stops=controls.stops)
 
     def stop_unasked(self, key: str, reason: str) -> None:
         """For when the agent cannot be sure of itself. The page stands until a person resumes."""
         self._stop(records.Stop(True, author=AGENT, reason=reason))
-        cause = Cause(key, f"All actions are stopped until you resume: {reason}", {})
+        cause = PageRequest(key, f"All actions are stopped until you resume: {reason}", {})
         self._pages.give(STOP_SOURCE, [cause], adds=True)
 
     def follow_actuators(self) -> None:
         """After a new policy. A kind that it gives another actuator may enter or leave shadow mode."""
-        old, new = dict(self._controls.named_actuators), self._outline.policy.named_actuators()
+        old, new = dict(self._controls.named_actuators), self._inventory_summary.policy.named_actuators()
         refill(self._controls.named_actuators, new)
-        if moved := {kind for kind in self._outline.policy.actions if old.get(kind) != new.get(kind)}:
+        if moved := {
+            kind for kind in self._inventory_summary.policy.actions if old.get(kind) != new.get(kind)
+        }:
             self._follow_modes(moved)
 
     def _follow_modes(self, kinds: set[str]) -> None:
@@ -157,16 +161,20 @@ class Orders:
         targets.changed.update(key for key, state in targets.states.items() if state.may_have_shadows)
         for key, state in targets.states.items() if real else ():
             in_force = {
-                kind + force.item: replace(force, undo_pretended=False)
-                if self._outline.undos.get(kind) in real
-                else force
-                for kind, force in state.forces()
-                if not (force.shadow and kind in real)
+                kind + active_effect.item: replace(active_effect, undo_pretended=False)
+                if self._inventory_summary.undos.get(kind) in real
+                else active_effect
+                for kind, active_effect in state.active_effects()
+                if not (active_effect.shadow and kind in real)
             }
             past = tuple(past for past in state.past if not (past.shadow and past.kind in real))
             rollbacks = tuple(pair for pair in state.rollbacks if pair[1] not in real)
-            trials = tuple(one for one in state.trials if not (one.shadow and one.kind in real))
-            left = replace(state, in_force=in_force, past=past, rollbacks=rollbacks, trials=trials)
+            outcome_checks = tuple(
+                one for one in state.outcome_checks if not (one.shadow and one.kind in real)
+            )
+            left = replace(
+                state, in_force=in_force, past=past, rollbacks=rollbacks, outcome_checks=outcome_checks
+            )
             if left != state:
                 targets.put(key, replace(left, settled_at=self._clock.position))
 
@@ -196,23 +204,25 @@ class Orders:
         if not act and self._targets.forget_departure(order.action):
             return None
         for key, state in () if act else self._targets.states.items():
-            for name, force in state.in_force.items():
+            for name, active_effect in state.in_force.items():
                 # A drain with no undo is in force once it is finished, and over if it is resolved when whole.
-                lasts = force.kind(name) in (
-                    self._outline.lasting if force.half_done else self._outline.undos
+                lasts = active_effect.kind(name) in (
+                    self._inventory_summary.lasting
+                    if active_effect.half_done
+                    else self._inventory_summary.undos
                 )
-                is_of_undo = bool(force.half_undone) and force.half_undone == order.action
-                is_open = force.half_done or force.half_undone or not lasts
-                if is_of_undo or (force.action == order.action and is_open):
+                is_of_undo = bool(active_effect.half_undone) and active_effect.half_undone == order.action
+                is_open = active_effect.half_done or active_effect.half_undone or not lasts
+                if is_of_undo or (active_effect.action == order.action and is_open):
                     in_force = {other: kept for other, kept in state.in_force.items() if other != name}
                     if is_of_undo:
                         if order.state == "failed":
-                            in_force[name] = replace(force, half_undone="")
+                            in_force[name] = replace(active_effect, half_undone="")
                     elif lasts and order.state == "done":
-                        in_force[name] = replace(force, half_done=False, half_undone="", over=None)
-                    elif force.over:
-                        in_force[name] = force.over
-                    if (rollback := force.rollback) and order.state == "done":
+                        in_force[name] = replace(active_effect, half_done=False, half_undone="", over=None)
+                    elif active_effect.over:
+                        in_force[name] = active_effect.over
+                    if (rollback := active_effect.rollback) and order.state == "done":
                         earliest = min(rollback.earliest, rollback.time)  # A person finished it since then.
                         rollback = rollback._replace(time=self._clock.time, earliest=earliest)
                         state = state.rolled_back(rollback)
@@ -261,16 +271,16 @@ class Orders:
 
 def _with_step_resolved(state: TargetState, number: int, finished: Moment | None) -> TargetState:
     """An interrupted step settles from when a person finished it. If it left no effect, it is taken again."""
-    trials = []
-    for one in state.trials:
+    outcome_checks = []
+    for one in state.outcome_checks:
         if one.number != number or not one.was_interrupted:
-            trials.append(one)
+            outcome_checks.append(one)
         elif finished:
-            trials.append(replace(one, ended=finished, outcome=None, is_cut_short=False))
-    return replace(state, trials=tuple(trials))
+            outcome_checks.append(replace(one, ended=finished, outcome=None, is_cut_short=False))
+    return replace(state, outcome_checks=tuple(outcome_checks))
 
 
-def _may_never_end(act: Act) -> bool:
+def _may_never_end(act: ActionRecord) -> bool:
     return act.state == "unknown" or (act.state == "claimed" and bool(act.abort))
 
 

@@ -22,11 +22,11 @@ from galewatch.cluster.workers import machine_of
 from galewatch.evidence.causes import Culprit, Excuse
 from galewatch.evidence.deploys.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.records import Recovery
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.pages import Cause, Pages
+from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need, split_key, target_key
 
@@ -72,14 +72,19 @@ class Outage(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 class Outages:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         clock: Clock,
         targets: Targets,
         cases: Cases,
         pages: Pages,
         rows: dict[str, Outage],
     ) -> None:
-        self._outline, self._clock, self._targets, self._cases = outline, clock, targets, cases
+        self._inventory_summary, self._clock, self._targets, self._cases = (
+            inventory_summary,
+            clock,
+            targets,
+            cases,
+        )
         self._pages, self._rows = pages, rows
         self._excused = defaultdict[Culprit, set[str]](set)
         """The targets under each culprit, and some that no longer are."""
@@ -90,7 +95,7 @@ class Outages:
     # Excuses
 
     def excuse(self, need: Need, culprit: Culprit, deploy: int, since: float) -> None:
-        key = self._outline.key_of(need)
+        key = self._inventory_summary.key_of(need)
         earlier = old if (old := self._targets.standing_for(need).excuse) and old.deploy == deploy else None
         # A shadow that took a real kind's excuse over would hide it from that kind.
         kind = earlier.kind if earlier and self._targets.is_shadow(need) else need.kind
@@ -124,18 +129,18 @@ class Outages:
         state, time = self._targets[key], self._clock.time
         if (excuse := state.excuse) is None:
             return NEVER
-        action = self._outline.policy.actions.get(excuse.kind)
+        action = self._inventory_summary.policy.actions.get(excuse.kind)
         within_s = (action and action.reverts_deploy_within_s) or 0
         if not excuse.stands:
             if time > (kept_until := excuse.until + max(within_s, EXCUSE_S_MAX)):
                 self._targets.put(key, replace(state, excuse=None))
             return kept_until
-        level = self._cases[Need(excuse.kind, split_key(key)[1])].level
+        status = self._cases[Need(excuse.kind, split_key(key)[1])].status
         rollbacks = self._targets.standing(key, self._targets.is_pretended(excuse)).rollbacks
         is_outdated = (
-            level.notices and current_release(level.notices, rollbacks, within_s).position != excuse.deploy
+            status.notices and current_release(status.notices, rollbacks, within_s).position != excuse.deploy
         )
-        well_since = min(excuse.well_since, time) if level.has_gone else NEVER
+        well_since = min(excuse.well_since, time) if status.has_gone else NEVER
         ends_at = min(well_since + WELL_S, excuse.since + EXCUSE_S_MAX)
         if time >= ends_at or is_outdated or not within_s:
             self._end(key, excuse, min(well_since, time))
@@ -160,7 +165,7 @@ class Outages:
     def touch(self, service: str) -> bool:
         """Whether some outage's page covers the service."""
         real = (outage for outage in self._rows.values() if not outage.is_shadow)
-        return any(self._outline.fleet.touches(outage.culprit, service) for outage in real)
+        return any(self._inventory_summary.fleet.touches(outage.culprit, service) for outage in real)
 
     def review(self) -> None:
         """Call it about once a second."""
@@ -216,7 +221,7 @@ class Outages:
         for service in sorted(were_named - are_named):
             self._pages.give(_source_in_cycle(service), [])
 
-    def _cause(self, key: str, culprit: Culprit, in_cycle: tuple[str, ...]) -> Cause:
+    def _cause(self, key: str, culprit: Culprit, in_cycle: tuple[str, ...]) -> PageRequest:
         services = list(dict.fromkeys([*in_cycle, *self._some_services(culprit)]))[:SERVICES_NAMED_MAX]
         names, deploys = ", ".join(services), ", ".join(map(self._deploy_of, services))
         summary = f"The replicas blame {culprit} for errors in {names}, and do not roll back {deploys}"
@@ -226,18 +231,18 @@ class Outages:
                 f" If {culprit.name} has no fault of its own, roll back with `galewatch act`"
             )
         details = {"cause": culprit.kind, "target": culprit.name, "services": names, "deploys": deploys}
-        return Cause(key, summary, details)
+        return PageRequest(key, summary, details)
 
     def _deploy_of(self, service: str) -> str:
         excuse = self._targets[target_key("service", service)].excuse
-        notices = self._cases[Need(excuse.kind, service)].level.notices if excuse else ()
+        notices = self._cases[Need(excuse.kind, service)].status.notices if excuse else ()
         return f"the deploy of {notices[-1].version} to {service}" if notices else f"the deploy to {service}"
 
     def _in_cycle(self, culprit: Culprit) -> tuple[str, ...]:
         """Returns a few of the services that a dependency excuses, and depends on to any depth."""
         if culprit.kind != "dependency" or not self._excused.get(culprit):
             return ()
-        details, reached, ahead = self._outline.fleet.details, set[str](), {culprit.name}
+        details, reached, ahead = self._inventory_summary.fleet.details, set[str](), {culprit.name}
         while (
             ahead := {name for service in ahead for name in details("service", service).depends_on} - reached
         ):
@@ -264,7 +269,9 @@ class Outages:
 
     def _could_explain(self, culprit: Culprit, other: Culprit) -> bool:
         """Whether it touches a service that the other excuses."""
-        return any(self._outline.fleet.touches(culprit, service) for service in self._some_services(other))
+        return any(
+            self._inventory_summary.fleet.touches(culprit, service) for service in self._some_services(other)
+        )
 
     def _some_services(self, culprit: Culprit) -> list[str]:
         keys = (key for key in self._excused.get(culprit, ()) if self._standing(key, culprit))
@@ -273,8 +280,8 @@ class Outages:
     def _is_named_already(self, culprit: Culprit) -> bool:
         """By the page of a wider outage."""
         wider = [_FLEET]
-        if culprit.kind == "host" and culprit.name in self._outline.targets["host"]:
-            wider.append(Culprit("rack", self._outline.fleet.rack_of[culprit.name]))
+        if culprit.kind == "host" and culprit.name in self._inventory_summary.targets["host"]:
+            wider.append(Culprit("rack", self._inventory_summary.fleet.rack_of[culprit.name]))
         return any(one != culprit and (row := self._rows.get(_name(one))) and row.page_key for one in wider)
 
     def _is_being_remedied(self, culprit: Culprit) -> bool:
@@ -286,9 +293,9 @@ class Outages:
             self._clock.time,
         )
         real = (past for past in self._targets[key].past if not past.shadow)
-        return any(need in self._cases.open for need in self._outline.needs_on(*split_key(key))) or any(
-            time - past.dated.time < REMEDY_HELPS_IN_S for past in real
-        )
+        return any(
+            need in self._cases.open for need in self._inventory_summary.needs_on(*split_key(key))
+        ) or any(time - past.dated.time < REMEDY_HELPS_IN_S for past in real)
 
 
 def _name(culprit: Culprit) -> str:

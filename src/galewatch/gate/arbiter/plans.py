@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from galewatch.evidence.deploys.releases import History, Release, Rollback, Standard, current_release
 from galewatch.evidence.premises import Plan, Standing, plan
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.world import Need
 
@@ -21,8 +21,8 @@ T = TypeVar("T")
 
 
 class Plans:
-    def __init__(self, outline: Outline, clock: Clock) -> None:
-        self._actions, self._clock = outline.policy.actions, clock
+    def __init__(self, inventory_summary: InventorySummary, clock: Clock) -> None:
+        self._actions, self._clock = inventory_summary.policy.actions, clock
         self._plans: dict[Need | str, tuple[object, Plan | None]] = {}
         self._releases: dict[Need | str, tuple[object, Release]] = {}
         self._emptied_at = clock.steady

@@ -8,8 +8,8 @@ from galewatch.evidence.premises import Plan, declared_params
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.effects import lifted_by
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.vetoes import Vetoes
@@ -30,10 +30,10 @@ from galewatch.policy.schema import Params
 from galewatch.policy.world import Need
 
 
-class Requests:
+class OperatorRequests:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         clock: Clock,
         controls: Controls,
         targets: Targets,
@@ -43,7 +43,12 @@ class Requests:
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
     ) -> None:
-        self._outline, self._clock, self._targets, self._cases = outline, clock, targets, cases
+        self._inventory_summary, self._clock, self._targets, self._cases = (
+            inventory_summary,
+            clock,
+            targets,
+            cases,
+        )
         self._controls = controls
         self._rules, self._vetoes, self._lifecycle, self._sequence = rules, vetoes, lifecycle, sequence
 
@@ -52,7 +57,7 @@ class Requests:
         need, by = Need(request.kind, request.target), request.author
         release = self._release(need)
         params = self._complete(need, request.params, release)
-        sources = self._outline.sources.get(need.kind)
+        sources = self._inventory_summary.sources.get(need.kind)
         item = item_of({label: str(params[name]) for name, label in sources.items()}) if sources else WHOLE
         if request.prefix < self._controls.generation_at:
             raise Refusal("stale", f"the cluster was recovered or restored after position {request.prefix}")
@@ -75,9 +80,13 @@ class Requests:
             ).number
         if not self._targets.is_shadow(need, item):
             self._vetoes.lift(need, item)
-            in_force = self._targets[self._outline.key_of(need)].in_force
-            for name in sorted(lifted_by(self._outline, in_force, need.kind, item) & in_force.keys()):
-                if undo := self._outline.undos.get(in_force[name].kind(name)):  # It does their work too.
+            in_force = self._targets[self._inventory_summary.key_of(need)].in_force
+            for name in sorted(
+                lifted_by(self._inventory_summary, in_force, need.kind, item) & in_force.keys()
+            ):
+                if undo := self._inventory_summary.undos.get(
+                    in_force[name].kind(name)
+                ):  # It does their work too.
                     self._vetoes.lift(Need(undo, need.target), in_force[name].item)
         self._veto_what_it_undoes(need, item, by)
         # A person who names the version has looked at what lies between.
@@ -86,7 +95,7 @@ class Requests:
             if release
             else Plan(params, item=item)
         )
-        action, passed = self._lifecycle.commit(need, planned, by), list(self._outline.rules)
+        action, passed = self._lifecycle.commit(need, planned, by), list(self._inventory_summary.rules)
         reason = (
             request.reason or "an operator asked"
         ) + " (hold-down overridden)" * request.override_hold_down
@@ -95,21 +104,23 @@ class Requests:
         ).number
 
     def _release(self, need: Need) -> Release | None:
-        declared = self._outline.policy.actions.get(need.kind)
+        declared = self._inventory_summary.policy.actions.get(need.kind)
         if declared is None:
-            raise InvalidInput(f"kind: {need.kind!r} is not one of {', '.join(self._outline.policy.actions)}")
-        if not self._outline.knows(need):
+            raise InvalidInput(
+                f"kind: {need.kind!r} is not one of {', '.join(self._inventory_summary.policy.actions)}"
+            )
+        if not self._inventory_summary.knows(need):
             raise InvalidInput(f"target: the inventory has no {declared.target} {need.target!r}")
         if declared.reverts_deploy_within_s is None:
             return None
-        standing, notices = self._targets.standing_for(need), self._cases[need].level.notices
+        standing, notices = self._targets.standing_for(need), self._cases[need].status.notices
         return current_release(
             notices, standing.rollbacks, declared.reverts_deploy_within_s, standing.unheeded
         )
 
     def _complete(self, need: Need, given: Params, release: Release | None) -> Params:
-        sources = self._outline.sources.get(need.kind, {})
-        params = declared_params(self._outline.policy.actions[need.kind])
+        sources = self._inventory_summary.sources.get(need.kind, {})
+        params = declared_params(self._inventory_summary.policy.actions[need.kind])
         params.update(dict.fromkeys(sources, ""))
         if HOST in sources.values():
             given = self._host_of(need, given.get("instance")) | given
@@ -131,10 +142,10 @@ class Requests:
 
     def _host_of(self, need: Need, instance: object) -> Params:
         """The arbiter knows only the instances that have a symptom, or an action in force."""
-        forces = self._targets[self._outline.key_of(need)].in_force.values()
-        level, is_undo = self._cases[need].level, self._outline.policy.actions[need.kind].undoes
-        items = [*level.named, *(force.item for force in forces)]
-        known = (labels_in(item) for item in items if is_undo or level.of(item).left_at == NEVER)
+        active_effects = self._targets[self._inventory_summary.key_of(need)].in_force.values()
+        status, is_undo = self._cases[need].status, self._inventory_summary.policy.actions[need.kind].undoes
+        items = [*status.named, *(active_effect.item for active_effect in active_effects)]
+        known = (labels_in(item) for item in items if is_undo or status.of(item).left_at == NEVER)
         hosts = {labels[HOST] for labels in known if instance and labels.get(INSTANCE) == instance}
         return {"host": hosts.pop()} if len(hosts) == 1 else {}
 
@@ -154,11 +165,11 @@ class Requests:
 
         Only if it is the same action, and is known to be running its course or to have its whole effect.
         """
-        key, by = self._outline.key_of(need), request.author
-        state, is_alike = self._targets[key], self._outline.policy.actions[need.kind].is_alike
-        act, force = (
+        key, by = self._inventory_summary.key_of(need), request.author
+        state, is_alike = self._targets[key], self._inventory_summary.policy.actions[need.kind].is_alike
+        act, active_effect = (
             state.unfinished,
-            state.in_force.get(need.kind + item) if need.kind in self._outline.undos else None,
+            state.in_force.get(need.kind + item) if need.kind in self._inventory_summary.undos else None,
         )
         if act and act.kind == need.kind:
             if act.abort or act.state == "unknown" or not is_alike(act.params, params):
@@ -168,11 +179,17 @@ class Requests:
             self._veto_what_it_undoes(need, item, by)
             return True
         is_being_lifted = act and need.kind + item in lifted_by(
-            self._outline, state.in_force, act.kind, act.item
+            self._inventory_summary, state.in_force, act.kind, act.item
         )
-        if force and force.is_whole and is_alike(force.params, params) and not is_being_lifted:
+        if (
+            active_effect
+            and active_effect.is_whole
+            and is_alike(active_effect.params, params)
+            and not is_being_lifted
+        ):
             self._targets.put(
-                key, replace(state, in_force=state.in_force | {need.kind + item: replace(force, by=by)})
+                key,
+                replace(state, in_force=state.in_force | {need.kind + item: replace(active_effect, by=by)}),
             )
             return True
         return (
@@ -186,12 +203,12 @@ class Requests:
     def _makes_no_sense(
         self, need: Need, item: Item, params: Params, release: Release | None
     ) -> Block | None:
-        undoes = self._outline.policy.actions[need.kind].undoes
+        undoes = self._inventory_summary.policy.actions[need.kind].undoes
         if release and release.version not in (params["from"], UNKNOWN):
             return Block("version", f"{need.target} runs {release.version}, not {params['from']}")
         if self._was_rolled_back(need, release):
             return Block("version", f"{need.target} was rolled back, and that is never rolled back")
-        state = self._targets[self._outline.key_of(need)]
+        state = self._targets[self._inventory_summary.key_of(need)]
         if (
             undoes
             and undoes + item not in state.in_force
@@ -201,6 +218,6 @@ class Requests:
         return None
 
     def _veto_what_it_undoes(self, need: Need, item: Item, by: str) -> None:
-        if undoes := self._outline.policy.actions[need.kind].undoes:
+        if undoes := self._inventory_summary.policy.actions[need.kind].undoes:
             self._targets.halt_after(Need(undoes, need.target), item, f"was undone by {by}")
             self._vetoes.cast(Need(undoes, need.target), by, f"{by} undid it", item=item)

@@ -12,9 +12,9 @@ from galewatch.gate.arbiter.commons.brakes import Brakes
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.doubts import doubt_about
 from galewatch.gate.arbiter.effects import Effects, hold_on_other_undo
-from galewatch.gate.arbiter.outline import Outline
-from galewatch.gate.arbiter.targets import Past, Targets
-from galewatch.gate.state.actions import Act
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.arbiter.targets import PastAction, Targets
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, is_unapproved
 from galewatch.gate.state.coverage import Coverage
@@ -34,7 +34,7 @@ STOP_QUEUE = "stop"
 class Rules:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         targets: Targets,
         cases: Cases,
         commons: Commons,
@@ -43,10 +43,10 @@ class Rules:
         brakes: Brakes,
         coverage: Coverage,
     ) -> None:
-        self._outline, self._targets, self._commons = outline, targets, commons
+        self._inventory_summary, self._targets, self._commons = inventory_summary, targets, commons
         self._controls, self._clock, self._brakes, self._coverage = controls, clock, brakes, coverage
-        self._effects = Effects(outline, targets, cases, controls)
-        rules = outline.rules.items()
+        self._effects = Effects(inventory_summary, targets, cases, controls)
+        rules = inventory_summary.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
         self._windows = [(name, rule) for name, rule in rules if isinstance(rule, Window)]
 
@@ -68,7 +68,10 @@ class Rules:
         # A closed window goes first, since it pages nobody.
         if self._windows and not by_person and (block := self.closed_window(need)):
             return block
-        state, is_shadow = self._targets[self._outline.key_of(need)], self._targets.is_shadow(need, item)
+        state, is_shadow = (
+            self._targets[self._inventory_summary.key_of(need)],
+            self._targets.is_shadow(need, item),
+        )
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
@@ -82,11 +85,15 @@ class Rules:
     def holds_back_s(self, need: Need, params: Params, item: Item) -> float:
         """For how long the rules that can tell a target's items apart block the agent's action on one."""
         is_shadow = self._targets.is_shadow(need, item)
-        taken = [one for one in self._targets[self._outline.key_of(need)].past if is_shadow or not one.shadow]
+        taken = [
+            one
+            for one in self._targets[self._inventory_summary.key_of(need)].past
+            if is_shadow or not one.shadow
+        ]
         block = self.objection(need, False, item) or self._on_target(need, params, taken, True)
         return block.wait_s if block else 0.0
 
-    def at_claim(self, act: Act) -> Block | None:
+    def at_claim(self, act: ActionRecord) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
         need, by_person = act.need, act.by != AGENT
         if not by_person and (
@@ -108,8 +115,8 @@ class Rules:
         time = self._clock.time
         for name, rule in self._windows:
             if need.kind in rule.actions and not windows.allows(rule, time):
-                of = self._outline.policy.actions[need.kind].target
-                if compiled(rule.select).match(self._outline.fleet.labels_of(of, need.target)):
+                of = self._inventory_summary.policy.actions[need.kind].target
+                if compiled(rule.select).match(self._inventory_summary.fleet.labels_of(of, need.target)):
                     reason = f"{need.kind} may start {windows.in_words(rule)}"
                     return Block(name, reason, wait_s=windows.unchanged_for_s(rule, time))
         return None
@@ -118,11 +125,11 @@ class Rules:
         return (
             self._effects.other_cause(need, item, is_shadow)
             or self._brakes.check(need)
-            or doubt_about(need, item, self._outline, self._controls, self._brakes)
+            or doubt_about(need, item, self._inventory_summary, self._controls, self._brakes)
         )
 
     def _on_target(
-        self, need: Need, params: Params, taken: list[Past], override_hold_down: bool
+        self, need: Need, params: Params, taken: list[PastAction], override_hold_down: bool
     ) -> Block | None:
         block = None
         for name, rule in self._of_target if taken else ():
@@ -138,19 +145,19 @@ class Rules:
 
     def objection(self, need: Need, by_person: bool, item: Item = WHOLE) -> Block | None:
         """A person's own action overrules a hold on its kind alone, and protection."""
-        controls, of = self._controls, self._outline.policy.actions[need.kind].target
+        controls, of = self._controls, self._inventory_summary.policy.actions[need.kind].target
         if controls.stop:
             return Block("stop", controls.stop.as_reason, STOP_QUEUE)
         if controls.holds and (block := self._hold(need, of, by_person, item)):
             return block
-        if not by_person and need.target in self._outline.fleet.protected[of]:
+        if not by_person and need.target in self._inventory_summary.fleet.protected[of]:
             reason = f"{need.target} is protected, so only a person may act on it"
             return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
         return None
 
     def is_held_back(self, need: Need, item: Item) -> bool:
         """Whether a person has vetoed this very kind on the target, or put it on hold."""
-        block = self._hold(need, self._outline.policy.actions[need.kind].target, False, item)
+        block = self._hold(need, self._inventory_summary.policy.actions[need.kind].target, False, item)
         return block is not None and block.rule == "operator" and not block.page_key.startswith("unapproved")
 
     def _hold(self, need: Need, of: Target, by_person: bool, item: Item) -> Block | None:
@@ -160,7 +167,7 @@ class Rules:
             return None
         hold = self._coverage.hold_on(of, need.target, need.kind, item)
         if not hold or is_unapproved(hold):
-            other = hold_on_other_undo(self._outline, self._targets, self._coverage, need, item)
+            other = hold_on_other_undo(self._inventory_summary, self._targets, self._coverage, need, item)
             hold = min(filter(None, (hold, other)), key=is_unapproved, default=None)
         if hold is None:
             return None
@@ -178,7 +185,7 @@ class Rules:
             return Block("operator", reason, page_key=f"old_veto {hold.kind}", page_after_s=PAGE_AFTER_S)
         return Block("operator", reason)
 
-    def _hold_down(self, name: str, rule: HoldDown, taken: list[Past]) -> Block | None:
+    def _hold_down(self, name: str, rule: HoldDown, taken: list[PastAction]) -> Block | None:
         """Replicas know when a hold-down of all kinds ends, and have votes ready only for that."""
         counted = [past for past in taken if past.kind in rule.actions] if rule.actions else taken
         if not counted:
@@ -189,8 +196,13 @@ class Rules:
         reason = f"{last.kind} finished less than {rule.seconds:g} s ago"
         return Block(name, reason, wait_s=left_s, is_brief=not rule.actions)
 
-    def _rate(self, name: str, rule: Rate, need: Need, params: Params, taken: list[Past]) -> Block | None:
-        action, alike = self._outline.policy.actions[need.kind], [p for p in taken if p.kind == need.kind]
+    def _rate(
+        self, name: str, rule: Rate, need: Need, params: Params, taken: list[PastAction]
+    ) -> Block | None:
+        action, alike = (
+            self._inventory_summary.policy.actions[need.kind],
+            [p for p in taken if p.kind == need.kind],
+        )
         if action.reverts_deploy_within_s:  # A refusal says nothing against another deploy's rollback.
             alike = [past for past in alike if not past.refused or action.is_alike(past.params, params)]
         if rule.same_params:  # It binds a kind with no parameters only if it names it.

@@ -30,21 +30,21 @@ from galewatch.gate.arbiter.cases import (
 )
 from galewatch.gate.arbiter.commons.asks import LAST, Block
 from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outages import Outages
-from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.paging.unremedied import Unremedied
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
-from galewatch.gate.arbiter.turns import Turns
+from galewatch.gate.arbiter.turns import ItemTurns
 from galewatch.gate.decisions import Ordered, Outcome, Voter
-from galewatch.gate.levels import Level
+from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.pages import Cause, Pages
+from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import DecisionSequence
-from galewatch.gate.support import Tally, Vote
+from galewatch.gate.support import ReplicaVote, VoteTally
 from galewatch.gate.timers import NEVER, soonest
 from galewatch.policy.items import WHOLE, Item
 from galewatch.policy.world import Need
@@ -86,7 +86,7 @@ class Grounds(msgspec.Struct, frozen=True, gc=False):
 class Slots:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         clock: Clock,
         roster: Roster,
         cases: Cases,
@@ -100,41 +100,53 @@ class Slots:
         unremedied: Unremedied,
         outages: Outages,
     ) -> None:
-        self._outline, self._clock, self._roster, self._cases = outline, clock, roster, cases
+        self._inventory_summary, self._clock, self._roster, self._cases = (
+            inventory_summary,
+            clock,
+            roster,
+            cases,
+        )
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
         self._plans, self._commons, self._outages = plans, commons, outages
-        self._turns, self._actions = Turns(outline, targets, plans, rules), outline.policy.actions
+        self._turns, self._actions = (
+            ItemTurns(inventory_summary, targets, plans, rules),
+            inventory_summary.policy.actions,
+        )
         self.planned: dict[Need, Plan] = {}
         """The plans to tell of the open slots that it has considered, until the replicas hear of them."""
 
     def open_rollbacks(self) -> dict[Need, Plan]:
-        levels = ((need, self._cases[need].level) for need in sorted(self._cases.open))
-        found = (self._grounds(need, level) for need, level in levels)
+        statuses = ((need, self._cases[need].status) for need in sorted(self._cases.open))
+        found = (self._grounds(need, status) for need, status in statuses)
         return {grounds.need: grounds.told_plan for grounds in found if grounds}
 
     def consider(self, need: Need) -> bool:
         """Returns whether it has started an action, and the need then has nothing more to decide."""
         case = self._cases.by_need.get(need, NO_CASE)
-        level, source, has_started = case.level, f"need {need.kind}\n{need.target}", False
-        if level.symptoms is None and type(case.state) is Idle and self._is_over(need, level, source):
+        status, source, has_started = case.status, f"need {need.kind}\n{need.target}", False
+        if status.symptoms is None and type(case.state) is Idle and self._is_over(need, status, source):
             self._cases.put(need, None)
             return False
-        grounds = self._grounds(need, level) if level.symptoms or need.kind in self._outline.sources else None
-        causes: list[Cause] = []
-        if level.tally is not None and (grounds or case.slot):
+        grounds = (
+            self._grounds(need, status)
+            if status.symptoms or need.kind in self._inventory_summary.sources
+            else None
+        )
+        causes: list[PageRequest] = []
+        if status.tally is not None and (grounds or case.slot):
             case = case.with_votes_read()
         if grounds is None:
             if type(case.state) is Open:
                 self._close(need, case, "no_action", "its premises no longer hold")
-            case = Case(case.level)
-        elif because := case.level.look_alike or grounds.plan.look_alike:
+            case = Case(case.status)
+        elif because := case.status.look_alike or grounds.plan.look_alike:
             if not isinstance(case.state, LookAlike):
                 self._close(need, case, "no_action", because, grounds, rule="unless")
-            case = Case(case.level, LookAlike())
+            case = Case(case.status, LookAlike())
             if because == clusters.BECAUSE and self._actions[need.kind].undoes:
                 summary = series_pages.UNDO_IN_DOUBT.format(kind=need.kind, subject=need.target)
-                causes = [Cause("two_clusters", summary, {"target": need.target})]
+                causes = [PageRequest("two_clusters", summary, {"target": need.target})]
         elif block := self._rules.at_commit(
             need, grounds.plan.params, self._ticket(case, grounds), grounds.plan.item
         ):
@@ -145,39 +157,43 @@ class Slots:
                 self.planned[need] = grounds.told_plan
             rest = case.rest
             if type(case.state) is Idle and not grounds.plan.item:
-                has_started = self._targets[self._outline.key_of(need)].unfinished is not None
+                has_started = self._targets[self._inventory_summary.key_of(need)].unfinished is not None
             elif type(rest) is Escalated:
                 summary = f"Decide whether {need.target} needs {need.kind}"
-                causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]
-            elif type(rest) is Dismissed and not level.notices:  # A rollback has its deploy's page.
+                causes = [PageRequest(f"escalated {need.kind}", summary, {"target": need.target})]
+            elif type(rest) is Dismissed and not status.notices:  # A rollback has its deploy's page.
                 case, causes = self._tell_of_dismissal(need, case, rest.since)
-        if level.notices or (level.items and self._outline.knows(need)):
-            if level.notices:
+        if status.notices or (status.items and self._inventory_summary.knows(need)):
+            if status.notices:
                 more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
             else:
-                more, wake_at = self._turns.unnamed(need, case.level, self._clock.time)
-                more += self._turns.passed_over(need, case.level)
+                more, wake_at = self._turns.unnamed(need, case.status, self._clock.time)
+                more += self._turns.passed_over(need, case.status)
             causes += more
             if wake_at < case.wake_at:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
         # A shadow is only recorded. Whatever holds it back, nothing real has run or been left undone.
         self._pages.give(source, [] if causes and self._targets.is_shadow(need) else causes)
         is_kept = grounds and not self._actions[need.kind].undoes
-        self._cases.put(need, case if is_kept or self._is_worth_keeping(need, level) else None)
+        self._cases.put(need, case if is_kept or self._is_worth_keeping(need, status) else None)
         return has_started
 
-    def _is_over(self, need: Need, level: Level, source: str) -> bool:
+    def _is_over(self, need: Need, status: NeedStatus, source: str) -> bool:
         """Whether its target is well, and it has left no page, bad deploy or turn to see to."""
-        if not level.is_quiet or level.failing_since < NEVER or need.kind in self._outline.sources:
+        if (
+            not status.is_quiet
+            or status.failing_since < NEVER
+            or need.kind in self._inventory_summary.sources
+        ):
             return False
         return not (self._pages.has_source(source) or self._unremedied.has_row(need))
 
-    def _tell_of_dismissal(self, need: Need, case: Case, since: float) -> tuple[Case, list[Cause]]:
+    def _tell_of_dismissal(self, need: Need, case: Case, since: float) -> tuple[Case, list[PageRequest]]:
         """The gate cannot tell a right dismissal from a wrong one, so one that lasts is for a person."""
         if self._clock.time < (page_at := since + DISMISSAL_PAGES_AFTER_S):
             return replace(case, wake_at=page_at) if page_at < case.wake_at else case, []
         summary = f"The policy calls for {need.kind} of {need.target}, and the replicas are against it"
-        return case, [Cause(f"dismissed {need.kind}", summary, {"target": need.target})]
+        return case, [PageRequest(f"dismissed {need.kind}", summary, {"target": need.target})]
 
     def _ticket(self, case: Case, grounds: Grounds) -> float | None:
         """Whatever woke it, it may have only the room that older needs leave, up to its commit."""
@@ -190,17 +206,17 @@ class Slots:
         return waiting.ticket
 
     def _is_backed(self, case: Case, grounds: Grounds) -> bool:
-        return (tally := case.level.tally) is not None and tally.carries(self._ayes(tally, grounds))
+        return (tally := case.status.tally) is not None and tally.carries(self._ayes(tally, grounds))
 
-    def _is_worth_keeping(self, need: Need, level: Level) -> bool:
+    def _is_worth_keeping(self, need: Need, status: NeedStatus) -> bool:
         """An undo's premises hold on every healthy target. They matter where there is, or may soon be,
         something to undo."""
-        if (level.symptoms is None and level.is_quiet) or not self._outline.knows(need):
+        if (status.symptoms is None and status.is_quiet) or not self._inventory_summary.knows(need):
             return False
         if (undoes := self._actions[need.kind].undoes) is None:
             return True
-        state = self._targets[self._outline.key_of(need)]
-        may_be_done = state.unfinished or self._cases.level(undoes, need.target).symptoms
+        state = self._targets[self._inventory_summary.key_of(need)]
+        may_be_done = state.unfinished or self._cases.status(undoes, need.target).symptoms
         return may_be_done is not None or state.is_under(undoes)
 
     def confirm(self, worker: str, prefix: int) -> None:
@@ -218,17 +234,17 @@ class Slots:
         """Such a prefix is also fresh."""
         return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S
 
-    def _grounds(self, need: Need, level: Level) -> Grounds | None:
-        outline, kind, item = self._outline, need.kind, WHOLE
-        if not outline.knows(need):
+    def _grounds(self, need: Need, status: NeedStatus) -> Grounds | None:
+        inventory_summary, kind, item = self._inventory_summary, need.kind, WHOLE
+        if not inventory_summary.knows(need):
             return None
-        if kind in outline.sources:
-            if not (item := self._turns.choose(need, level)):
+        if kind in inventory_summary.sources:
+            if not (item := self._turns.choose(need, status)):
                 return None
-            level = level.of(item)
-        if (symptoms := level.symptoms) is None:
+            status = status.of(item)
+        if (symptoms := status.symptoms) is None:
             return None
-        state = self._targets.states.get(outline.key_of(need), UNTOUCHED)
+        state = self._targets.states.get(inventory_summary.key_of(need), UNTOUCHED)
         if (undoes := self._actions[kind].undoes) and undoes + item not in state.in_force:
             return None
         if state is not UNTOUCHED and self._has_been_taken(kind, item, state, symptoms):
@@ -237,9 +253,9 @@ class Slots:
         reverting = act.reverts if (act := state.unfinished) else None
         standing = self._targets.standing_for(need)
         standing = standing if reverting is None else replace(standing, unfinished=None)
-        planned = self._plans.plan(need, standing, level.notices)
-        if planned and level.votes_from:
-            planned = replace(planned, votes_from=level.votes_from)
+        planned = self._plans.plan(need, standing, status.notices)
+        if planned and status.votes_from:
+            planned = replace(planned, votes_from=status.votes_from)
         if planned is None or not planned.is_shown_by(symptoms):
             return None
         if act and act.kind == kind and planned.deploy == reverting:
@@ -253,13 +269,13 @@ class Slots:
         """
         if act := state.unfinished:
             return act.kind == kind and act.reverts is None
-        if kind in self._outline.undos and (force := state.in_force.get(kind + item)):
-            return not (force.shadow or force.half_undone)
+        if kind in self._inventory_summary.undos and (active_effect := state.in_force.get(kind + item)):
+            return not (active_effect.shadow or active_effect.half_undone)
         if not state.past or (last := state.past[-1]).shadow or last.finished is None:
             return False
         return last.kind == kind and last.item == item and symptoms.dated < last.finished.time
 
-    def _block(self, case: Case, grounds: Grounds, block: Block) -> tuple[Case, list[Cause]]:
+    def _block(self, case: Case, grounds: Grounds, block: Block) -> tuple[Case, list[PageRequest]]:
         need, time = grounds.need, self._clock.time
         earlier = rest if isinstance(rest := case.rest, Blocked) else Blocked()
         if block.queue and block.rule != earlier.rule:
@@ -282,26 +298,26 @@ class Slots:
             was_backed=earlier.was_backed or self._is_backed(case, grounds),
         )
         wake_at = soonest(time, time + block.wait_s, page_at, grounds.plan.expires)
-        return Case(case.level, blocked, wake_at), causes
+        return Case(case.status, blocked, wake_at), causes
 
     def _count(self, case: Case, grounds: Grounds) -> Case:
-        need, time, tally, state = grounds.need, self._clock.time, case.level.tally, case.state
+        need, time, tally, state = grounds.need, self._clock.time, case.status.tally, case.state
         slot, is_enough = state.slot if type(state) is Open else None, False
-        awaited: Sequence[Vote] = ()
+        awaited: Sequence[ReplicaVote] = ()
         if tally and (is_enough := tally.carries(ayes := self._ayes(tally, grounds))):
             backers = self._current(awaited := ayes, case, grounds, time - slot.opened if slot else 0.0)
             if len(backers) == len(ayes) or tally.carries(backers):
                 action = self._lifecycle.commit(need, grounds.plan, AGENT)
                 reason = f"the replicas are for it, {len(backers)} to {len(tally.noes)}"
                 self._close(need, case, "act", reason, grounds, backers, action)
-                return Case(case.level)
+                return Case(case.status)
         if tally and tally.culprit and tally.noes[0].after == grounds.settled_at:
             if tally.upholds_culprit(current := self._current(tally.noes, case, grounds)):
                 reason = f"the replicas blame {tally.culprit}, {len(current)} to {len(tally.ayes)}"
                 self._close(need, case, "no_action", reason, grounds, current, rule=CAUSE)
-                since = max(case.level.failing_since, grounds.plan.deployed)
+                since = max(case.status.failing_since, grounds.plan.deployed)
                 self._outages.excuse(need, tally.culprit, grounds.plan.deploy, since)
-                return Case(case.level)
+                return Case(case.status)
             awaited = awaited or tally.noes
         rest = case.rest
         if tally and tally.is_dismissed:
@@ -312,13 +328,15 @@ class Slots:
                 self._close(
                     need, case, "no_action", reason, grounds, self._current(tally.noes, case, grounds)
                 )
-            return Case(case.level, Dismissed(min(rest.since, time) if isinstance(rest, Dismissed) else time))
+            return Case(
+                case.status, Dismissed(min(rest.since, time) if isinstance(rest, Dismissed) else time)
+            )
         if type(state) is Open and time >= self._escalates_at(state.slot.opened):
             state = rest = self._escalate(case, state, grounds)
             slot = None
         if type(state) is Escalated and time < state.review_at and not awaited:
-            return Case(case.level, state, soonest(time, state.review_at))
-        slot = slot or self._sequence.open_slot(self._outline.owner(need))
+            return Case(case.status, state, soonest(time, state.review_at))
+        slot = slot or self._sequence.open_slot(self._inventory_summary.owner(need))
         awaits = dict.fromkeys(map(_WORKER, awaited), _changed_at(case, grounds)) if awaited else {}
         wants, wake_at = {}, self._escalates_at(slot.opened)
         if type(rest) is Blocked and case.waiting:
@@ -329,7 +347,7 @@ class Slots:
                 self._cases.slow_queues.update(wants)
             elif wants:
                 wake_at = calls_at
-        return Case(case.level, Open(slot, rest, awaits, wants), soonest(time, wake_at))
+        return Case(case.status, Open(slot, rest, awaits, wants), soonest(time, wake_at))
 
     def _escalate(self, case: Case, state: Open, grounds: Grounds) -> Escalated:
         self._close(grounds.need, case, "escalated", "the replicas did not agree in time", grounds)
@@ -343,9 +361,9 @@ class Slots:
     def _escalates_at(self, opened: float) -> float:
         return max(opened + ESCALATE_AFTER_S, self._clock.resumed + ESCALATE_AFTER_RESUMING_S)
 
-    def _ayes(self, tally: Tally, grounds: Grounds) -> list[Vote]:
+    def _ayes(self, tally: VoteTally, grounds: Grounds) -> list[ReplicaVote]:
         """Those for this very action, from replicas that knew of the target's last one and of this deploy."""
-        action, planned = self._outline.policy.actions[grounds.need.kind], grounds.plan
+        action, planned = self._inventory_summary.policy.actions[grounds.need.kind], grounds.plan
         began = grounds.symptoms.began if planned.item else 0
         least = max(grounds.settled_at, planned.deploy, planned.votes_from, began)
         return [
@@ -357,8 +375,8 @@ class Slots:
         ]
 
     def _current(
-        self, votes: Sequence[Vote], case: Case, grounds: Grounds, open_s: float = NEVER
-    ) -> list[Vote]:
+        self, votes: Sequence[ReplicaVote], case: Case, grounds: Grounds, open_s: float = NEVER
+    ) -> list[ReplicaVote]:
         """Those whose worker's prefix is fresh, and includes the last change to the action's grounds."""
         clock, changed_at, current = self._clock, _changed_at(case, grounds), []
         for vote in votes:
@@ -379,28 +397,28 @@ class Slots:
         outcome: Outcome,
         reason: str,
         grounds: Grounds | None = None,
-        supporters: Sequence[Vote] = (),
+        supporters: Sequence[ReplicaVote] = (),
         action: Ordered | None = None,
         rule: str | None = None,
     ) -> None:
-        tally = case.level.tally
+        tally = case.status.tally
         votes = tally.ayes + tally.noes if tally else ()
         others = [vote for vote in votes if vote not in supporters] if len(votes) > len(supporters) else ()
         self._sequence.close(
-            case.slot or self._sequence.open_slot(self._outline.owner(need)),
+            case.slot or self._sequence.open_slot(self._inventory_summary.owner(need)),
             need,
             outcome,
             reason,
             action=action,
             rule=rule,
             premises=self._cited(grounds) if grounds else (),
-            rules_passed=list(self._outline.rules) if action else (),
+            rules_passed=list(self._inventory_summary.rules) if action else (),
             supporters=self._voters(supporters),
             others=self._voters(others) if others else (),
             cause=tally.culprit if tally and rule == CAUSE else None,
         )
 
-    def _voters(self, votes: Sequence[Vote]) -> list[Voter]:
+    def _voters(self, votes: Sequence[ReplicaVote]) -> list[Voter]:
         voters = []
         for vote in sorted(votes, key=_REPLICA):
             worker = self._roster.in_session(vote.worker, vote.session)
@@ -417,12 +435,12 @@ class Slots:
         premises: list[dict[str, str | int]] = [
             {"condition": premise.condition, "subject": target, "state": premise.state, "since": since}
             for premise, since in zip(
-                self._outline.policy.actions[kind].when, grounds.symptoms.since, strict=True
+                self._inventory_summary.policy.actions[kind].when, grounds.symptoms.since, strict=True
             )
         ]
         for name, number in grounds.symptoms.overrides:
             for premise in premises:
-                if name in self._outline.policy.members(str(premise["condition"])):
+                if name in self._inventory_summary.policy.members(str(premise["condition"])):
                     premise[f"override of {name}"] = number
         if planned.deploy:
             premises.append(
@@ -432,4 +450,4 @@ class Slots:
 
 
 def _changed_at(case: Case, grounds: Grounds) -> int:
-    return max(*grounds.symptoms.since, case.level.changed_at, grounds.plan.deploy)
+    return max(*grounds.symptoms.since, case.status.changed_at, grounds.plan.deploy)

@@ -14,7 +14,7 @@ from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.histories import rollback_standards
 from galewatch.evidence.deploys.releases import Rollback, Standard
 from galewatch.evidence.premises import AGENT, Standing, Turn
-from galewatch.gate.state.actions import Act, Judgement
+from galewatch.gate.state.actions import ActionRecord, Judgement
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.timers import NEVER, Timers
@@ -32,7 +32,7 @@ REFUSED = "was refused"
 _SHADOW, _PRETENDED = attrgetter("shadow"), itemgetter(1)
 
 
-class Step(NamedTuple):
+class LadderStep(NamedTuple):
     """An action's place in an episode of a ladder. It is given at the commit, so that no edit moves it."""
 
     first: str
@@ -48,7 +48,7 @@ def deed_of(kind: str, params: Params) -> str:
     return repr((kind, sorted(params.items())))
 
 
-class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class PastAction(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the rules ask about an action that was not cancelled."""
 
     kind: str
@@ -59,8 +59,8 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     refused: bool = False
     """The target declined it, so it never ran."""
     item: Item = WHOLE
-    step: Step | None = None
-    """While it is unfinished. Its trial then takes this over."""
+    step: LadderStep | None = None
+    """While it is unfinished. Its outcome check then takes this over."""
     by_person: bool = False
     """A person's request began it."""
     failure: str = ""
@@ -79,7 +79,7 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.finished or self.committed
 
 
-class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class ActiveEffect(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """A finished action that still counts: until its undo or, if it has none, until its symptom has gone."""
 
     by: str
@@ -101,7 +101,7 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """If it repeats an action whose symptom never went: when the first of them finished."""
     actuator: str = ""
     """The address of the one that carried it out. Releases before 0.7.0 did not record it."""
-    over: "Force | None" = None
+    over: "ActiveEffect | None" = None
     """If it is half done: the earlier one of its kind, which stands again if this one has left nothing."""
     item: Item = WHOLE
     cluster: str = ""
@@ -117,7 +117,7 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return not (self.half_done or self.half_undone or self.is_bypassed)
 
 
-class Window(NamedTuple):
+class BudgetWindow(NamedTuple):
     """A budget that counts by time, and still counts this target."""
 
     rule: str
@@ -137,7 +137,7 @@ class Spent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rack: str | None
     is_unfinished: bool = False
     deed: str = ""
-    """As in `Past`."""
+    """As in `PastAction`."""
 
 
 class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -166,7 +166,7 @@ class Undone(msgspec.Struct, frozen=True, gc=False):
     item: Item = WHOLE
 
 
-class Trial(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+class OutcomeCheck(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """An action that has ended, until it has been judged and nothing more depends on that."""
 
     kind: str
@@ -182,7 +182,7 @@ class Trial(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc
     item: Item = WHOLE
     began: float = 0.0
     """For an item: the log time of its commit."""
-    step: Step | None = None
+    step: LadderStep | None = None
     """If the agent took it as a step, even though a person has since made it theirs."""
 
     @property
@@ -197,19 +197,19 @@ class Trial(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc
         )
 
 
-def step_after(after: str | None, kind: str, item: Item, earlier: Iterable[Trial]) -> Step:
+def step_after(after: str | None, kind: str, item: Item, earlier: Iterable[OutcomeCheck]) -> LadderStep:
     """The place of an action that follows `after`. With no such step before it, it begins an episode."""
     for one in earlier:
         if one.step and one.kind == after and overlap(item, one.item):
-            return Step(one.step.first, one.kind)
-    return Step(kind)
+            return LadderStep(one.step.first, one.kind)
+    return LadderStep(kind)
 
 
 class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    unfinished: Act | None = None
-    past: tuple[Past, ...] = ()
+    unfinished: ActionRecord | None = None
+    past: tuple[PastAction, ...] = ()
     """Oldest first. The last is the unfinished action's, if there is one."""
-    in_force: dict[str, Force] = {}
+    in_force: dict[str, ActiveEffect] = {}
     """By kind and item, joined."""
     rollbacks: tuple[tuple[Rollback, str | None], ...] = ()
     """Each with its kind, if it was only a shadow."""
@@ -217,7 +217,7 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     wake_at: float = NEVER
     has_left: bool = False
     """The unfinished action was for a subject that has left the inventory, and binds no other of its name."""
-    windows: tuple[Window, ...] = ()
+    windows: tuple[BudgetWindow, ...] = ()
     departures: tuple[Departure, ...] = ()
     """Of earlier subjects of its name, too."""
     excuse: Excuse | None = None
@@ -225,18 +225,18 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     spent: tuple[Spent, ...] = ()
     pretended_at: int = 0
     """As `settled_at`, for what only shadows are to heed."""
-    trials: tuple[Trial, ...] = ()
+    outcome_checks: tuple[OutcomeCheck, ...] = msgspec.field(name="trials", default=())
     """Oldest first."""
     turns: dict[str, Item] = {}
     """By kind. See `turns.py`."""
     deserted: tuple[str, ...] = ()
     """The actions since whose commit a failing instance has left the inventory, named as in `in_force`."""
 
-    def forces(self) -> list[tuple[str, Force]]:
+    def active_effects(self) -> list[tuple[str, ActiveEffect]]:
         """Each after its kind."""
-        return [(force.kind(name), force) for name, force in self.in_force.items()]
+        return [(active_effect.kind(name), active_effect) for name, active_effect in self.in_force.items()]
 
-    def deeds(self, policy: Policy) -> list[tuple[str, Past]]:
+    def deeds(self, policy: Policy) -> list[tuple[str, PastAction]]:
         """Its past, each after its deed. A failure has none once a person's retry has taken its place.
         Nor has a rollback: each reverts another deploy, even between the same two versions."""
         found, is_retried = [], dict[str, bool]()
@@ -265,16 +265,16 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     def halted(self, kind: str, item: Item, why: str) -> "TargetState":
         """Nothing more follows that step in its episode, whether it has ended or is under way."""
-        trials = tuple(
+        outcome_checks = tuple(
             msgspec.structs.replace(one, step=one.step._replace(halt=why))
             if one.step and (one.kind, one.item) == (kind, item)
             else one
-            for one in self.trials
+            for one in self.outcome_checks
         )
         past = self.past
         if past and (step := past[-1].step) and (past[-1].kind, past[-1].item) == (kind, item):
             past = *past[:-1], msgspec.structs.replace(past[-1], step=step._replace(halt=why))
-        return msgspec.structs.replace(self, trials=trials, past=past)
+        return msgspec.structs.replace(self, outcome_checks=outcome_checks, past=past)
 
     def rolled_back(self, rollback: Rollback, pretended: str | None = None) -> "TargetState":
         """`pretended` is its kind, if it was only a shadow. Those push out no real one."""
@@ -285,11 +285,13 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def has_aftermath(self) -> bool:
         """Whether any action that has finished is still remembered."""
-        return bool(self.in_force or self.rollbacks or self.trials or (self.past and self.past[0].finished))
+        return bool(
+            self.in_force or self.rollbacks or self.outcome_checks or (self.past and self.past[0].finished)
+        )
 
     @property
     def is_blank(self) -> bool:
-        has_actions = self.unfinished or self.past or self.in_force or self.rollbacks or self.trials
+        has_actions = self.unfinished or self.past or self.in_force or self.rollbacks or self.outcome_checks
         return not (has_actions or self.departures or self.spent or self.excuse or self.undone or self.turns)
 
     def settled(self, position: int, is_shadow: bool) -> "TargetState":
@@ -362,56 +364,66 @@ class Standings:
     def with_turn(self, standing: Standing, need: Need, item: Item) -> Standing:
         """As if it were this item's turn. Only a step that was about the same item admits it."""
         after, state = self._kinds.policy.actions[need.kind].after, self[self._kinds.key_of(need)]
-        before = (one for one in state.trials if one.kind == after and overlap(one.item, item))
+        before = (one for one in state.outcome_checks if one.kind == after and overlap(one.item, item))
         admits = any(self.admits_a_step(state, one) for one in before)
         turns = self._turns({need.kind: item})
         return msgspec.structs.replace(standing, turns=turns, admitted=(need.kind,) * admits)
 
-    def admits_a_step(self, state: TargetState, trial: Trial) -> bool:
-        return trial.calls_for_more and not self.halt(state, trial)
+    def admits_a_step(self, state: TargetState, outcome_check: OutcomeCheck) -> bool:
+        return outcome_check.calls_for_more and not self.halt(state, outcome_check)
 
-    def halt(self, state: TargetState, trial: Trial) -> str:
+    def halt(self, state: TargetState, outcome_check: OutcomeCheck) -> str:
         """Why its ladder may not go on after it, if so. A step rests on all that came before it, in its
         episode or in today's policy. One that followed several items needs only one of those to stand."""
-        before = {*self._kinds.policy.steps_before(trial.kind), trial.step and trial.step.after}
-        faults = {trial.kind: [self._fault(state, trial)]}
-        for one in reversed(state.trials):
-            if one.step and not one.shadow and one.kind in before and overlap(trial.item, one.item):
+        before = {
+            *self._kinds.policy.steps_before(outcome_check.kind),
+            outcome_check.step and outcome_check.step.after,
+        }
+        faults = {outcome_check.kind: [self._fault(state, outcome_check)]}
+        for one in reversed(state.outcome_checks):
+            if one.step and not one.shadow and one.kind in before and overlap(outcome_check.item, one.item):
                 before.add(one.step.after)
                 faults.setdefault(one.kind, []).append(self._fault(state, one))
         fault = next((f"{kind} {its[0]}" for kind, its in faults.items() if all(its)), "")
-        return fault or self._skipped(state, trial)
+        return fault or self._skipped(state, outcome_check)
 
-    def _skipped(self, state: TargetState, trial: Trial) -> str:
+    def _skipped(self, state: TargetState, outcome_check: OutcomeCheck) -> str:
         """An edit may have put a step before those that were taken. The rest then wait until it has not
         helped either, unless the agent has no such step to take because its effect is there already."""
-        followed = {one.step.after for one in state.trials if one.step and overlap(trial.item, one.item)}
-        for kind in self._kinds.policy.steps_before(trial.kind):
+        followed = {
+            one.step.after
+            for one in state.outcome_checks
+            if one.step and overlap(outcome_check.item, one.item)
+        }
+        for kind in self._kinds.policy.steps_before(outcome_check.kind):
             if kind in followed:
                 continue
             outcomes = [
                 one.outcome
-                for one in state.trials
-                if one.step and one.kind == kind and not one.shadow and overlap(trial.item, one.item)
+                for one in state.outcome_checks
+                if one.step and one.kind == kind and not one.shadow and overlap(outcome_check.item, one.item)
             ]
             if outcomes and "did_not_help" not in outcomes:
                 return f"{kind} comes first, and may have been enough"
             is_there = kind in self._kinds.lasting and any(
-                its == kind and force.is_whole and not force.shadow and overlap(trial.item, force.item)
-                for its, force in state.forces()
+                its == kind
+                and active_effect.is_whole
+                and not active_effect.shadow
+                and overlap(outcome_check.item, active_effect.item)
+                for its, active_effect in state.active_effects()
             )
             if not (outcomes or is_there):
                 return f"{kind} comes first, and has not been taken"
         return ""
 
-    def _fault(self, state: TargetState, trial: Trial) -> str:
+    def _fault(self, state: TargetState, outcome_check: OutcomeCheck) -> str:
         """The steps after a drain count on the host being drained, and likewise for any lasting kind."""
-        if trial.step and trial.step.halt:
-            return trial.step.halt
-        if trial.kind not in self._kinds.lasting:
+        if outcome_check.step and outcome_check.step.halt:
+            return outcome_check.step.halt
+        if outcome_check.kind not in self._kinds.lasting:
             return ""
-        force = state.in_force.get(trial.kind + trial.item)
-        return "" if force and force.is_whole else "is not wholly in force"
+        active_effect = state.in_force.get(outcome_check.kind + outcome_check.item)
+        return "" if active_effect and active_effect.is_whole else "is not wholly in force"
 
     def _turns(self, items: dict[str, Item]) -> dict[str, Turn]:
         return {kind: Turn(item, params_of(self._kinds.sources[kind], item)) for kind, item in items.items()}
@@ -432,8 +444,12 @@ class Standings:
         settled_at = max(state.settled_at, state.pretended_at) if with_shadows else state.settled_at
         if not (state.has_aftermath or state.excuse or state.turns):
             return Standing(unfinished=unfinished, settled_at=settled_at)
-        forces = {kind: force for kind, force in state.in_force.items() if with_shadows or not force.shadow}
-        finished = {kind: force.finished for kind, force in forces.items()}
+        active_effects = {
+            kind: active_effect
+            for kind, active_effect in state.in_force.items()
+            if with_shadows or not active_effect.shadow
+        }
+        finished = {kind: active_effect.finished for kind, active_effect in active_effects.items()}
         finished |= {
             p.kind + p.item: p.finished.time
             for p in state.past
@@ -442,7 +458,11 @@ class Standings:
         excuse = state.excuse
         tried, admitted = self._steps(state, with_shadows) if self._kinds.patient else ((), ())
         return Standing(
-            {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if f.kind(k) in undos},
+            {
+                k: f.by == AGENT and not f.undo_pretended
+                for k, f in active_effects.items()
+                if f.kind(k) in undos
+            },
             unfinished,
             settled_at,
             max(finished.values()) + self._kinds.hold_down_s if finished else 0,
@@ -451,7 +471,7 @@ class Standings:
             excuse if excuse and (with_shadows or not self.is_pretended(excuse)) else None,
             # A shadow cannot make it whole, and so would be decided again and again. A person's stays theirs.
             half_undone=tuple(
-                k for k, f in forces.items() if f.half_undone and f.by == AGENT and not with_shadows
+                k for k, f in active_effects.items() if f.half_undone and f.by == AGENT and not with_shadows
             ),
             tried=tried,
             admitted=admitted,
@@ -461,14 +481,14 @@ class Standings:
     def _steps(self, state: TargetState, with_shadows: bool) -> tuple[tuple[str, ...], tuple[str, ...]]:
         """A standing's `tried` and `admitted`."""
         patient, next_steps = self._kinds.patient, self._kinds.next_steps
-        heeded = (one for one in state.trials if with_shadows or not one.shadow)
-        trials = [one for one in heeded if one.step or one.kind in patient]
+        heeded = (one for one in state.outcome_checks if with_shadows or not one.shadow)
+        outcome_checks = [one for one in heeded if one.step or one.kind in patient]
         admitted = (
             next_steps[one.kind]
-            for one in trials
+            for one in outcome_checks
             if one.kind in next_steps and self.admits_a_step(state, one)
         )
-        tried = (one.kind + one.item for one in trials if one.outcome is None or one.step)
+        tried = (one.kind + one.item for one in outcome_checks if one.outcome is None or one.step)
         return tuple(tried), tuple(admitted)
 
     def shadow_standings(self, key: str) -> dict[str, Standing]:
@@ -489,15 +509,15 @@ class Targets(Standings):
         self.timers = Timers(states)
         self.changed: set[str] = set()
         """Targets whose needs must be looked at again, and whose replicas must be told."""
-        self.acts: list[Act] = []
+        self.acts: list[ActionRecord] = []
         """Each new state of an action, until the gate takes them."""
         self.judged: dict[int, Judgement] = {}
         """Likewise each new outcome, by the number of its action's decision."""
 
-    def judge(self, trial: Trial, outcome: Judgement) -> Trial:
-        if not (trial.shadow or trial.by_person):
-            self.judged[trial.number] = outcome
-        return msgspec.structs.replace(trial, outcome=outcome)
+    def judge(self, outcome_check: OutcomeCheck, outcome: Judgement) -> OutcomeCheck:
+        if not (outcome_check.shadow or outcome_check.by_person):
+            self.judged[outcome_check.number] = outcome
+        return msgspec.structs.replace(outcome_check, outcome=outcome)
 
     def put(self, key: str, state: TargetState) -> None:
         self.states[key] = state
@@ -507,14 +527,14 @@ class Targets(Standings):
         if (key := self._kinds.key_of(need)) in self.states:
             self.put(key, self.states[key].halted(need.kind, item, why))
 
-    def put_act(self, act: Act) -> None:
+    def put_act(self, act: ActionRecord) -> None:
         """For a change within an unfinished action, which leaves its target's standing as it was."""
         key = act.key
         self.states[key] = msgspec.structs.replace(self.states.get(key, UNTOUCHED), unfinished=act)
         self.live[act.id] = act
         self.acts.append(act)
 
-    def begin(self, key: str, act: Act, past: tuple[Past, ...]) -> None:
+    def begin(self, key: str, act: ActionRecord, past: tuple[PastAction, ...]) -> None:
         state = self[key]
         deserted = tuple(name for name in state.deserted if name != act.kind + act.item)
         self.put(key, msgspec.structs.replace(state, unfinished=act, past=past, deserted=deserted))
@@ -524,7 +544,7 @@ class Targets(Standings):
     def desert(self, need: Need, instance: Item) -> None:
         """Notes on the need's actions that a failing instance has left, in case a person vetoes one later."""
         state = self[key := self._kinds.key_of(need)]
-        actions = [(kind, force.item) for kind, force in state.forces()]
+        actions = [(kind, active_effect.item) for kind, active_effect in state.active_effects()]
         if act := state.unfinished:
             actions.append((act.kind, act.item))
         deserted = {
@@ -538,7 +558,7 @@ class Targets(Standings):
     def leave(self, key: str, now: Moment, spent: tuple[Spent, ...]) -> None:
         """Its subject has left the inventory. One that returns under its name will be a new one."""
         state, kinds, is_host = self[key], self._kinds, split_key(key)[0] == "host"
-        held = {kind: (f.action, f.half_done) for kind, f in state.forces() if not f.shadow}
+        held = {kind: (f.action, f.half_done) for kind, f in state.active_effects() if not f.shadow}
         earlier = {*held, *(one.kind for one in state.departures)}
         if (act := state.unfinished) and act.state != "pending" and act.kind not in kinds.undos.values():
             held[act.kind] = act.id, False
@@ -550,9 +570,9 @@ class Targets(Standings):
                 departures[kind] = Departure(
                     kind, action, now, needs_undoing, is_out, is_tentative=kind not in earlier
                 )
-        for trial in state.trials:
-            if trial.outcome is None:
-                self.judge(trial, "unknown")
+        for outcome_check in state.outcome_checks:
+            if outcome_check.outcome is None:
+                self.judge(outcome_check, "unknown")
         past = state.past[-1:] if act else ()
         left = TargetState(
             act,

@@ -7,12 +7,12 @@ import math
 
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.levels import QUIET, Level
-from galewatch.gate.state.pages import Cause
+from galewatch.gate.need_status import QUIET, NeedStatus
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import OTHERS, UNNAMED, WHOLE, Item
 from galewatch.policy.world import Need
@@ -21,34 +21,48 @@ LABELS_AWAITED_S = 120.0
 """After an edit, a firing series' labels may be unknown until its next bad sample."""
 
 
-class Turns:
-    def __init__(self, outline: Outline, targets: Targets, plans: Plans, rules: Rules) -> None:
-        self._outline, self._targets, self._plans, self._rules = outline, targets, plans, rules
+class ItemTurns:
+    def __init__(
+        self, inventory_summary: InventorySummary, targets: Targets, plans: Plans, rules: Rules
+    ) -> None:
+        self._inventory_summary, self._targets, self._plans, self._rules = (
+            inventory_summary,
+            targets,
+            plans,
+            rules,
+        )
 
-    def choose(self, need: Need, level: Level) -> Item:
+    def choose(self, need: Need, status: NeedStatus) -> Item:
         """`WHOLE` if no item needs the action now."""
-        key, undoes = self._outline.key_of(need), self._outline.policy.actions[need.kind].undoes
+        key, undoes = (
+            self._inventory_summary.key_of(need),
+            self._inventory_summary.policy.actions[need.kind].undoes,
+        )
         state = self._targets[key]
-        items = [force.item for kind, force in state.forces() if kind == undoes] if undoes else level.named
-        ranked = [(rank, item) for item in items if (rank := self._rank(need, item, level))]
+        items = (
+            [active_effect.item for kind, active_effect in state.active_effects() if kind == undoes]
+            if undoes
+            else status.named
+        )
+        ranked = [(rank, item) for item in items if (rank := self._rank(need, item, status))]
         chosen = min(ranked)[1] if ranked else WHOLE
         if chosen != state.turns.get(need.kind, WHOLE):
             turns = {kind: item for kind, item in sorted((state.turns | {need.kind: chosen}).items()) if item}
             self._targets.put(key, replace(state, turns=turns))
         return chosen
 
-    def _rank(self, need: Need, item: Item, level: Level) -> tuple[float, ...] | None:
+    def _rank(self, need: Need, item: Item, status: NeedStatus) -> tuple[float, ...] | None:
         """One that is held back goes after the others. So does one that has had the action since it began
         to fire, or it could take every turn. Otherwise the longest firing goes first."""
-        symptoms = level.of(item).symptoms
+        symptoms = status.of(item).symptoms
         planned = symptoms and self._plans.plan(need, self._targets.standing_for(need, item), ())
         if not (symptoms and planned):
             return None
         # Only a vote makes a shard read an undo's newer samples, so one that awaits those still needs a turn.
         awaits_samples = not planned.is_shown_by(symptoms)
-        if awaits_samples and not self._outline.policy.actions[need.kind].undoes:
+        if awaits_samples and not self._inventory_summary.policy.actions[need.kind].undoes:
             return None
-        served = planned.dated_from if planned.dated_from > level.of(item).failing_since else -math.inf
+        served = planned.dated_from if planned.dated_from > status.of(item).failing_since else -math.inf
         return (
             self._rules.holds_back_s(need, planned.params, item),
             self._is_left_alone(need, item),
@@ -62,23 +76,23 @@ class Turns:
         block = self._rules.objection(need, False, item)
         return block is not None and not block.page_key
 
-    def passed_over(self, need: Need, level: Level) -> list[Cause]:
+    def passed_over(self, need: Need, status: NeedStatus) -> list[PageRequest]:
         """The pages for items that only a person can let through, whichever item has the turn."""
         return [
             block.page(need)
-            for item in level.named
+            for item in status.named
             if (block := self._rules.objection(need, False, item)) and block.page_key
-            if not level.look_alike and self._rank(need, item, level)
+            if not status.look_alike and self._rank(need, item, status)
         ]
 
-    def unnamed(self, need: Need, level: Level, time: float) -> tuple[list[Cause], float]:
+    def unnamed(self, need: Need, status: NeedStatus, time: float) -> tuple[list[PageRequest], float]:
         """The page for a symptom that no action can name, and when to look again."""
-        page_at = level.items.get(OTHERS, QUIET).failing_since + LABELS_AWAITED_S
-        action = self._outline.policy.actions[need.kind]
-        if action.undoes or level.look_alike:
+        page_at = status.items.get(OTHERS, QUIET).failing_since + LABELS_AWAITED_S
+        action = self._inventory_summary.policy.actions[need.kind]
+        if action.undoes or status.look_alike:
             return [], NEVER
-        if time < page_at and not level.items.get(UNNAMED, QUIET).symptoms:
+        if time < page_at and not status.items.get(UNNAMED, QUIET).symptoms:
             return [], page_at
         labels = " or ".join(sorted({param.label for param in action.params.values() if param.label}))
         summary = f"{need.target} needs {need.kind}, but a firing series has no label {labels}"
-        return [Cause(f"no label {need.kind}", summary, {"target": need.target})], NEVER
+        return [PageRequest(f"no label {need.kind}", summary, {"target": need.target})], NEVER

@@ -20,10 +20,10 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.releases import changes, current_release
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.holds import Holds
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.levels import AWAY_S_MAX, Level
-from galewatch.gate.messages import OutlineChange
+from galewatch.gate.messages import InventorySummaryChange
+from galewatch.gate.need_status import AWAY_S_MAX, NeedStatus
 from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, EndedVeto, Placed, is_repeat, is_unapproved
@@ -41,9 +41,15 @@ ENDED_MAX = 4096
 
 class Vetoes:
     def __init__(
-        self, outline: Outline, clock: Clock, controls: Controls, targets: Targets, cases: Cases, holds: Holds
+        self,
+        inventory_summary: InventorySummary,
+        clock: Clock,
+        controls: Controls,
+        targets: Targets,
+        cases: Cases,
+        holds: Holds,
     ) -> None:
-        self._outline, self._clock, self._controls = outline, clock, controls
+        self._inventory_summary, self._clock, self._controls = inventory_summary, clock, controls
         self._targets, self._cases, self._holds = targets, cases, holds
         self.changed = False
 
@@ -56,17 +62,17 @@ class Vetoes:
         item: Item = WHOLE,
         version: str = "",
     ) -> None:
-        if not self._outline.knows(need):
+        if not self._inventory_summary.knows(need):
             return
-        of, labels = self._outline.policy.actions[need.kind].target, dict(labels_in(item)) or None
+        of, labels = self._inventory_summary.policy.actions[need.kind].target, dict(labels_in(item)) or None
         veto = Hold(of, need.target, True, need.kind, "recovery", labels=labels, author=by, reason=reason)
         if deploy is not None:
             self._place(replace(veto, until="deploy", deploy=deploy, version=version), self._clock.time)
         elif self._has_had_a_departure(need, item) and not is_unapproved(veto):
             self._place(replace(veto, until="person"), self._clock.time)
-        elif self._cases[need].level.of(item).has_gone:
+        elif self._cases[need].status.of(item).has_gone:
             # The recovery came first, at some time after the action.
-            state = self._targets[self._outline.key_of(need)]
+            state = self._targets[self._inventory_summary.key_of(need)]
             taken = (one.committed.time for one in state.past if (one.kind, one.item) == (need.kind, item))
             self._remember(veto, max(taken, default=0.0), 0)
         else:
@@ -74,18 +80,18 @@ class Vetoes:
 
     def _has_had_a_departure(self, need: Need, item: Item) -> bool:
         """Tells whether the target or a failing instance has left since the vetoed action was decided."""
-        state = self._targets[self._outline.key_of(need)]
+        state = self._targets[self._inventory_summary.key_of(need)]
         # An upgrade marks every action as deserted, since it reads no policy.
         return state.has_left or (need.kind + item in state.deserted and self._reads_instances(need.kind))
 
     def _reads_instances(self, kind: str) -> bool:
-        policy, action = self._outline.policy, self._outline.policy.actions[kind]
+        policy, action = self._inventory_summary.policy, self._inventory_summary.policy.actions[kind]
         signals = (policy.signals[policy.conditions[premise.condition].signal] for premise in action.when)
         return not action.undoes and any(signal.of == "instance" for signal in signals)
 
     def hear_departures(self, departures: dict[Need, list[Item]]) -> None:
         """Takes the news of failing instances that have left the inventory."""
-        for need in filter(self._outline.knows, departures):
+        for need in filter(self._inventory_summary.knows, departures):
             for instance in departures[need]:
                 self._targets.desert(need, instance)
                 self._leave_to_a_person(need, instance)
@@ -96,45 +102,45 @@ class Vetoes:
                 self._controls.amend(veto, replace(veto, hold=kept))
                 self._stir(kept)
 
-    def hear(self, need: Need, level: Level) -> None:
-        """Ends each of the need's vetoes for which this level shows what it was waiting for."""
+    def hear(self, need: Need, status: NeedStatus) -> None:
+        """Ends each of the need's vetoes for which this status shows what it was waiting for."""
         for one in self._of(need):
-            within_s = self._outline.policy.actions[need.kind].reverts_deploy_within_s
+            within_s = self._inventory_summary.policy.actions[need.kind].reverts_deploy_within_s
             if one.hold.until == "recovery":
-                if self._has_recovered(need, one, level):
+                if self._has_recovered(need, one, status):
                     self._end_by_recovery(one)
             elif (
                 one.hold.until == "deploy"
-                and level.notices
+                and status.notices
                 and within_s
-                and self._has_next_deploy(need, one, level, within_s)
+                and self._has_next_deploy(need, one, status, within_s)
             ):
                 self._end(one)
 
-    def _has_next_deploy(self, need: Need, veto: Placed, level: Level, within_s: float) -> bool:
+    def _has_next_deploy(self, need: Need, veto: Placed, status: NeedStatus, within_s: float) -> bool:
         """A service that returns begins a new history, in which old deploys may be heard of again. So there
         only versions and dates tell, and not positions."""
         if veto.hold.cast_at is None:
             rollbacks = self._targets.standing_for(need).rollbacks
-            return current_release(level.notices, rollbacks, within_s).position != veto.hold.deploy
+            return current_release(status.notices, rollbacks, within_s).position != veto.hold.deploy
         return any(
             old.version == veto.hold.version or (new.version != veto.hold.version and new.sent_ts is not None)
-            for old, new in pairwise([level.notices[0], *changes(level.notices)])
+            for old, new in pairwise([status.notices[0], *changes(status.notices)])
             if new.ts > veto.hold.cast_at
         )
 
-    def _has_recovered(self, need: Need, veto: Placed, level: Level) -> bool:
+    def _has_recovered(self, need: Need, veto: Placed, status: NeedStatus) -> bool:
         item, position = veto.hold.item, self._clock.position
         is_edit = position in self._controls.policies_at[-1:]
-        own = level.of(item)
+        own = status.of(item)
         if item and not is_edit and own.went_at == position:
             return True
-        is_later = level.went_at > veto.position and veto.since <= level.went_ts
+        is_later = status.went_at > veto.position and veto.since <= status.went_ts
         return is_later and self._ends_with_target(need, veto)
 
     def _ends_with_target(self, need: Need, veto: Placed) -> bool:
         """For an undo, any one item's failure ends the whole target's health, and says nothing of others."""
-        return not (veto.hold.labels and self._outline.policy.actions[need.kind].undoes)
+        return not (veto.hold.labels and self._inventory_summary.policy.actions[need.kind].undoes)
 
     def end_by_recovery(self, need: Need) -> None:
         """Of its whole target."""
@@ -166,19 +172,19 @@ class Vetoes:
             if overlap(one.hold.item, item):
                 self._end(one)
 
-    def follow(self, change: OutlineChange) -> None:
+    def follow(self, change: InventorySummaryChange) -> None:
         """After a patch. A target that returns is a new one, so its approval may be asked for again."""
         for one in change.targets:
             if one.slot is None:
-                for kind in self._outline.kinds_on[one.of]:
+                for kind in self._inventory_summary.kinds_on[one.of]:
                     self._see_off(Need(kind, one.name), change.now.time)
             elif one.of == "service" and self._controls.merged:
                 self._hold_part(one.name, change)
 
-    def follow_for_ended(self, change: OutlineChange) -> None:
+    def follow_for_ended(self, change: InventorySummaryChange) -> None:
         """Notes departures on ended vetoes, in case they stand again. Any instance counts, since one that
         left in good health may have had only samples that will be retracted."""
-        kinds_on = self._outline.kinds_on
+        kinds_on = self._inventory_summary.kinds_on
         needs = [
             Need(kind, target.name)
             for target in change.targets
@@ -198,16 +204,16 @@ class Vetoes:
             if is_unapproved(one.hold):
                 self._end(one)
         if staying := self._controls.holds.get(name := self._name(need)):
-            last = "".join(one.version for one in self._cases[need].level.notices[-1:])
+            last = "".join(one.version for one in self._cases[need].status.notices[-1:])
             self._controls.holds[name] = tuple(
                 replace(one, since=time, hold=_departed(one, last)) for one in staying
             )
             self.changed = True
 
-    def _hold_part(self, part: str, change: OutlineChange) -> None:
+    def _hold_part(self, part: str, change: InventorySummaryChange) -> None:
         """A service that is split by namespace leaves its holds to each part, once."""
         controls, whole = self._controls, part.partition("/")[2]
-        for kind in None, *self._outline.policy.actions:
+        for kind in None, *self._inventory_summary.policy.actions:
             name = hold_name("service", whole, kind)
             if part not in (seen := controls.merged.get(name, (part,))):
                 controls.merged[name], self.changed = (*seen, part), True
@@ -217,7 +223,7 @@ class Vetoes:
 
     def forget_departed(self) -> None:
         for one in self._all():
-            is_away = one.hold.target not in self._outline.targets[one.hold.of]
+            is_away = one.hold.target not in self._inventory_summary.targets[one.hold.of]
             if is_away and self._clock.time - one.since > AWAY_S_MAX:
                 self._end(one)
 
@@ -231,18 +237,20 @@ class Vetoes:
 
     def needs(self) -> list[Need]:
         """Those that are under a veto."""
-        return list(filter(self._outline.knows, dict.fromkeys(_need_of(one.hold) for one in self._all())))
+        return list(
+            filter(self._inventory_summary.knows, dict.fromkeys(_need_of(one.hold) for one in self._all()))
+        )
 
     def _all(self) -> list[Placed]:
         return [one for its in self._controls.holds.values() for one in its if one.hold.is_veto]
 
     def _of(self, need: Need) -> list[Placed]:
-        if need.kind not in self._outline.policy.actions:
+        if need.kind not in self._inventory_summary.policy.actions:
             return []
         return [one for one in self._controls.holds.get(self._name(need), ()) if one.hold.is_veto]
 
     def _name(self, need: Need) -> str:
-        return hold_name(self._outline.policy.actions[need.kind].target, need.target, need.kind)
+        return hold_name(self._inventory_summary.policy.actions[need.kind].target, need.target, need.kind)
 
     def _place(self, veto: Hold, since: float) -> None:
         self._controls.place(Placed(veto, self._clock.position, since))

@@ -3,8 +3,8 @@
 It owns the whole world, the roster and the receipts of patches. The order of a gate's work is written here.
 
 Events, patches and votes reach the shards at their own positions. At the entry that ends a round, the shards
-say which levels have changed. The arbiter hears those, then the round's claims, results and reports, then the
-order if there is one, and last it decides whatever has fallen due.
+say which statuses have changed. The arbiter hears those, then the round's claims, results and reports, then
+the order if there is one, and last it decides whatever has fallen due.
 
 A gate that keeps failing is *halted*: it folds evidence and obeys orders, and runs none of the deciding code.
 So no state can keep it from taking the policy that mends it. Lifting the stop works everything out afresh.
@@ -19,18 +19,18 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate import lasting, records, retractions
-from galewatch.gate import messages as cues
+from galewatch.gate import messages as commands
+from galewatch.gate import records, retractions, state_diff
 from galewatch.gate.checkpoint import Effect
-from galewatch.gate.dealer import outlining
+from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.dealer.editor import Dealt, Editor
-from galewatch.gate.dealer.hands import Hands
 from galewatch.gate.dealer.set_aside import verdict_on
-from galewatch.gate.messages import ArbiterCue, Link, Ruling
+from galewatch.gate.dealer.shard_set import ShardSet
+from galewatch.gate.messages import ArbiterCommand, ArbiterReply, PartLink
 from galewatch.gate.state.answers import PatchAnswers, refusal
 from galewatch.gate.state.clock import DOWN_S
 from galewatch.gate.state.controls import check_tenants
-from galewatch.gate.state.memory import Answer, DealerState
+from galewatch.gate.state.memory import DealerState, OrderAnswer
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Mark
@@ -47,11 +47,15 @@ _WORKING = [f"memory.{name}" for name in ("clock", "roster", "chores_steady", "c
 
 class Dealer:
     def __init__(
-        self, world: World, state: DealerState, shards: Hands, arbiter: Link[ArbiterCue, Ruling]
+        self,
+        world: World,
+        state: DealerState,
+        shards: ShardSet,
+        arbiter: PartLink[ArbiterCommand, ArbiterReply],
     ) -> None:
         self.state, self.clock, self.roster = state, state.clock, state.roster
         self._shards, self._arbiter, self._editor = shards, arbiter, Editor(world, state.clock, shards)
-        self._lasting = lasting.Watch({"memory": state}, _WORKING, {})
+        self._lasting = state_diff.ChangeTracker({"memory": state}, _WORKING, {})
         self._answers = PatchAnswers(state)
         self.decides_after = 0
         """Up to this index another release had the log, and this one only catches up with it."""
@@ -66,11 +70,11 @@ class Dealer:
         self._arbiter_index = self._arbiter_position = -1
         """Of the arbiter's clock."""
         self._placements = -1
-        self._attendance = cues.Attendance([])
+        self._attendance = commands.WorkerLiveness([])
         """These two are as the other parts last heard them."""
         shards.reach(self.clock)
         self._share_seats()
-        self._ask(cues.Inquire())
+        self._ask(commands.Inquire())
         self._groups: list[str] = []
         """As the history last heard them."""
         self._end_pass()
@@ -89,9 +93,9 @@ class Dealer:
             if before:
                 self._note_any_absence(*before)
                 if (step_s := self.clock.take_step_s()) and entry.index > self.decides_after:
-                    self._tell(cues.ClockStep(step_s))
+                    self._tell(commands.ClockStep(step_s))
                 self._follow(entry)
-            elif entry.kind is Kind.MARK and self._terms.unseen_stop:
+            elif entry.kind is Kind.MARK and self._control_flags.unseen_stop:
                 self._read_mark(entry)
             if not entry.count and self.round_index == entry.index - 1:
                 self.round_index = entry.index
@@ -108,28 +112,28 @@ class Dealer:
         self._share_attendance()
         if judged := verdict_on(entry):
             self._leave_receipt(judged)
-        skip = cues.Skip(entry.first, is_report=bool(worker), has_lost_facts=is_batch and is_unread)
-        if self._ask(skip).terms.unseen_stop == entry.index:
+        skip = commands.Skip(entry.first, is_report=bool(worker), has_lost_facts=is_batch and is_unread)
+        if self._ask(skip).control_flags.unseen_stop == entry.index:
             self.state.stop_seen_at = 0
-            if self._terms.is_halted:
-                self._shards.tell(cues.ForgetLevels())
+            if self._control_flags.is_halted:
+                self._shards.tell(commands.ForgetStatuses())
         self._close()
         return self._end_pass()
 
-    def _leave_receipt(self, judged: cues.Judge) -> None:
+    def _leave_receipt(self, judged: commands.JudgeOrder) -> None:
         """If an earlier copy of the order has an answer, that one stands."""
         match judged.order:
             case records.Change() | records.Refused(order=records.Change()):
                 answer = self._answers.once(judged.order, lambda: judged.verdict)
-                self._arbiter.tell(cues.Answered(self.clock.position, answer))
+                self._arbiter.tell(commands.PatchVerdict(self.clock.position, answer))
             case _:
                 self._tell(judged)
 
     def take_over(self) -> Dealt:
-        """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
-        if not self._terms.is_halted:
+        """For a gate that was rebuilt with no statuses, at a change of rules. It decides nothing."""
+        if not self._control_flags.is_halted:
             self._begin_afresh()
-            self._tell(cues.Settle(decides=False))
+            self._tell(commands.Settle(decides=False))
         self._close()
         return self._end_pass()
 
@@ -139,39 +143,42 @@ class Dealer:
             groups = self._groups = world.groups.copy()
         place = clock.index, clock.position, clock.now, self.round_index, self.has_waiting
         news = dealt.edits, dealt.retractions, dealt.closed_catalogs
-        self._arbiter.tell(cues.Bulletin(*place, world.version, groups, *news, survey=dealt.survey))
+        self._arbiter.tell(commands.EndOfPass(*place, world.version, groups, *news, survey=dealt.survey))
         return dealt
 
     # The other parts
 
-    def _tell(self, cue: ArbiterCue) -> None:
-        self._prepare(cue)
-        self._arbiter.tell(cue)
+    def _tell(self, command: ArbiterCommand) -> None:
+        self._prepare(command)
+        self._arbiter.tell(command)
 
-    def _ask(self, cue: ArbiterCue) -> Ruling:
-        self._prepare(cue)
-        ruling = self._arbiter.ask(cue)
-        self._terms = ruling.terms
-        if ruling.terms.is_halted:
-            self._shards.tell(cues.Halt(ruling.vetoed))
-        return ruling
+    def _ask(self, command: ArbiterCommand) -> ArbiterReply:
+        self._prepare(command)
+        arbiter_reply = self._arbiter.ask(command)
+        self._control_flags = arbiter_reply.control_flags
+        if arbiter_reply.control_flags.is_halted:
+            self._shards.tell(commands.Halt(arbiter_reply.vetoed))
+        return arbiter_reply
 
-    def _prepare(self, cue: ArbiterCue) -> None:
+    def _prepare(self, command: ArbiterCommand) -> None:
         """Sees to it that the arbiter has the time, and whatever news it will expect."""
         if self._arbiter_index != self.clock.index:
-            self._arbiter.tell(cues.Advance(self.clock.since(self._arbiter_position)))
+            self._arbiter.tell(commands.Advance(self.clock.since(self._arbiter_position)))
             self._arbiter_index, self._arbiter_position = self.clock.index, self.clock.position
-        if isinstance(cue, cues.Hear | cues.HearAfresh | cues.Skip):
-            self._shards.tell(cues.SendNews(with_levels=not isinstance(cue, cues.Skip)))
+        if isinstance(command, commands.Hear | commands.HearAfresh | commands.Skip):
+            self._shards.tell(commands.SendNews(with_statuses=not isinstance(command, commands.Skip)))
 
     def _share_seats(self, are_machines_new: bool = False) -> None:
         if are_machines_new or self._placements != self.roster.placements:
-            self._placements, self._attendance = self.roster.placements, cues.Attendance.of(self.roster)
-            self._shards.tell(seating := cues.Seating.of(self.roster))
+            self._placements, self._attendance = (
+                self.roster.placements,
+                commands.WorkerLiveness.of(self.roster),
+            )
+            self._shards.tell(seating := commands.PlacementChanged.of(self.roster))
             self._arbiter.tell(seating)
 
     def _share_attendance(self) -> None:
-        if (attendance := cues.Attendance.of(self.roster)) != self._attendance:
+        if (attendance := commands.WorkerLiveness.of(self.roster)) != self._attendance:
             self._attendance = attendance
             self._shards.tell(attendance)
             self._arbiter.tell(attendance)
@@ -183,18 +190,18 @@ class Dealer:
         away_s = (clock.time - last_time) - (clock.steady - last_steady)
         if away_s > RESTORE_S_MIN and clock.index > self.decides_after:
             is_paged = away_s > DOWN_S and clock.index > self.decides_after + 1
-            self._tell(cues.Absence(float(last_time), away_s, is_paged))
+            self._tell(commands.Absence(float(last_time), away_s, is_paged))
 
     def _read_mark(self, entry: Entry) -> None:
         with contextlib.suppress(msgspec.DecodeError):  # Another sort of statement.
             through = msgspec.msgpack.decode(entry.payload, type=Mark).through
-            if through >= self._terms.unseen_stop and not self.state.stop_seen_at:
+            if through >= self._control_flags.unseen_stop and not self.state.stop_seen_at:
                 self.state.stop_seen_at = self.clock.position
 
     def _follow(self, entry: Entry) -> None:
         record = records.unpack_record(entry.payload) if entry.holds_record else None
         if entry.kind is Kind.TICK and entry.payload:
-            self._tell(cues.NewEra(entry.payload.hex()))
+            self._tell(commands.NewEra(entry.payload.hex()))
         if entry.index <= self.decides_after and isinstance(record, records.Join | records.Report):
             record = None  # Those votes were cast under other rules.
         if self.ends_round(entry):
@@ -211,21 +218,23 @@ class Dealer:
                 self._hear_report(record)
             case records.Change():
                 answer = self._answers.once(record, lambda: self._change(record))
-                self._arbiter.tell(cues.Answered(self.clock.position, answer))
+                self._arbiter.tell(commands.PatchVerdict(self.clock.position, answer))
             case records.Refused(order=records.Change()):
-                answer = self._answers.once(record, lambda: Answer(error=record.code, message=record.message))
-                self._arbiter.tell(cues.Answered(self.clock.position, answer))
+                answer = self._answers.once(
+                    record, lambda: OrderAnswer(error=record.code, message=record.message)
+                )
+                self._arbiter.tell(commands.PatchVerdict(self.clock.position, answer))
             case records.Join():
                 self.roster.join(record, self.clock)
                 self._share_seats()
                 self._share_attendance()
             case records.Request():
-                self._shards.tell(cues.Requested(Need(record.kind, record.target)))
+                self._shards.tell(commands.Requested(Need(record.kind, record.target)))
                 self._waiting.append(self._vouched(record))
             case records.Configure():
                 self._configure(record)
             case records.Enlist():
-                if self._ask(cues.Judge(record, None)).is_obeyed:
+                if self._ask(commands.JudgeOrder(record, None)).is_obeyed:
                     self._enlist(record)
             case _:
                 self._waiting.append(record)
@@ -248,12 +257,12 @@ class Dealer:
 
     def _hear_report(self, report: records.Report) -> None:
         worker = self.roster.hear(report, self.clock)
-        if self._terms.is_halted:
+        if self._control_flags.is_halted:
             return
         heading = report.worker, report.session, report.seq, report.prefix
         if worker and (report.proposals or report.withdrawals):
             proposals = [self._checked(said) if said.cause else said for said in report.proposals]
-            self._shards.tell(cues.Votes(records.Report(*heading, report.withdrawals, proposals)))
+            self._shards.tell(commands.Votes(records.Report(*heading, report.withdrawals, proposals)))
         self._waiting.append(records.Report(*heading, recoveries=report.recoveries))
 
     def _checked(self, said: records.Proposal) -> records.Proposal:
@@ -280,30 +289,35 @@ class Dealer:
                 self._take(record)
         self._rule_on_waiting()
         if retraction:  # By now the arbiter has heard of any recovery that came just before it.
-            ruling = self._ask(cues.Inquire(ended=True))
-            asked = cues.Undermined(retraction, ruling.ended, ruling.retractions)
-            self._tell(cues.Hindsight(self._shards.ask(asked)))
-        if self._terms.is_halted:
+            arbiter_reply = self._ask(commands.Inquire(ended=True))
+            asked = commands.Undermined(retraction, arbiter_reply.ended, arbiter_reply.retractions)
+            self._tell(commands.Hindsight(self._shards.ask(asked)))
+        if self._control_flags.is_halted:
             self._stay_halted_or_resume()
-        if not self._terms.is_halted:
-            self._tell(cues.Settle(decides=self.clock.index > self.decides_after))
+        if not self._control_flags.is_halted:
+            self._tell(commands.Settle(decides=self.clock.index > self.decides_after))
         self._close()
         self._shards.after_round()
 
     def _do_chores(self) -> None:
-        state, terms, before, now = self.state, self._terms, self.state.chores_steady, self.clock.steady
+        state, control_flags, before, now = (
+            self.state,
+            self._control_flags,
+            self.state.chores_steady,
+            self.clock.steady,
+        )
         state.chores_steady, is_new_second = now, before // 1 != now // 1
         is_short = is_new_second and self.roster.give_up_on_silent(self.clock)
         if is_short or before // PLACE_EVERY_S != now // PLACE_EVERY_S:
             self.roster.place(self.world.groups, self.clock)
             self._share_seats()
-        if is_new_second and terms.is_halted and not terms.fails_while_halted:
-            self._shards.tell(cues.LookForRecoveries())  # A new series' healthy run moves nothing.
+        if is_new_second and control_flags.is_halted and not control_flags.fails_while_halted:
+            self._shards.tell(commands.LookForRecoveries())  # A new series' healthy run moves nothing.
         self._editor.survey_if_due(state.chores_time)
         state.chores_time = float(self.clock.time)
-        self._tell(cues.Chores(before, state.stop_seen_at))
+        self._tell(commands.Chores(before, state.stop_seen_at))
         if state.stop_seen_at:
-            state.stop_seen_at, self._terms = 0, replace(terms, unseen_stop=0)
+            state.stop_seen_at, self._control_flags = 0, replace(control_flags, unseen_stop=0)
         self.world.topology.former.expire(self.clock.time)
 
     def _rule_on_waiting(self) -> None:
@@ -311,42 +325,46 @@ class Dealer:
         self._share_attendance()
         order = waiting[-1] if waiting else None
         if not isinstance(order, records.Setting | records.Follow):
-            self._tell(cues.Hear(waiting))
+            self._tell(commands.Hear(waiting))
             return
-        is_obeyed = self._ask(cues.Hear(waiting)).is_obeyed
+        is_obeyed = self._ask(commands.Hear(waiting)).is_obeyed
         if is_obeyed and isinstance(order, records.Setting) and order.name == "reasoner":
             self.roster.end_sessions()  # A worker learns of it when it joins.
             self._share_attendance()
 
     def _close(self) -> None:
-        self._tell(cues.Close(cues.Changes.of(self._lasting.take())))
+        self._tell(commands.Close(commands.DealerChanges.of(self._lasting.take())))
 
     def _stay_halted_or_resume(self) -> None:
-        self._shards.tell(cues.Idle())
-        self._shards.tell(cues.ForgetLevels())
-        if self._ask(cues.StayHaltedOrResume()).terms.is_halted:
+        self._shards.tell(commands.HaltedRound())
+        self._shards.tell(commands.ForgetStatuses())
+        if self._ask(commands.StayHaltedOrResume()).control_flags.is_halted:
             return
-        if self._terms.fails_while_halted:
-            ruling = self._ask(cues.Inquire(awaited=True))
-            unwatched = cues.Unwatched(ruling.awaited, list(ruling.retractions.values()))
-            self._tell(cues.Hindsight(self._shards.ask(unwatched)))
+        if self._control_flags.fails_while_halted:
+            arbiter_reply = self._ask(commands.Inquire(awaited=True))
+            unwatched = commands.Unwatched(arbiter_reply.awaited, list(arbiter_reply.retractions.values()))
+            self._tell(commands.Hindsight(self._shards.ask(unwatched)))
         self.roster.end_sessions()  # Each worker then gives its votes again.
         self._share_attendance()
         self._begin_afresh()
 
     def _begin_afresh(self) -> None:
         """For shards with no watches."""
-        ruling = self._ask(cues.Inquire(in_play=True, awaited=True))
-        for cue in cues.ExamineAll(), cues.Retell(ruling.in_play), cues.AwaitRecoveries(ruling.awaited):
-            self._shards.tell(cue)
-        self._tell(cues.HearAfresh())
+        arbiter_reply = self._ask(commands.Inquire(in_play=True, awaited=True))
+        for command in (
+            commands.ExamineAll(),
+            commands.Retell(arbiter_reply.in_play),
+            commands.AwaitRecoveries(arbiter_reply.awaited),
+        ):
+            self._shards.tell(command)
+        self._tell(commands.HearAfresh())
 
     # Orders
 
     def _begin_generation(self, order: records.NewGeneration) -> None:
-        before = self._terms.generation
-        ruling = self._ask(cues.BeginGeneration(order, self.world.catalog.ever_named()))
-        if ruling.terms.generation > before and order.machines:
+        before = self._control_flags.generation
+        arbiter_reply = self._ask(commands.StartGeneration(order, self.world.catalog.ever_named()))
+        if arbiter_reply.control_flags.generation > before and order.machines:
             self.roster.workers.clear()
             self._enlist(records.Enlist(order.machines))
 
@@ -362,7 +380,7 @@ class Dealer:
             retraction, verdict = retractions.resolve(order, self.world), None
         except InvalidInput as error:
             retraction, verdict = None, refusal(error)
-        if not (self._ask(cues.Judge(order, verdict, retraction)).is_obeyed and retraction):
+        if not (self._ask(commands.JudgeOrder(order, verdict, retraction)).is_obeyed and retraction):
             return None
         self._editor.retract(retraction)
         self._lasting.note("noted.effects", self.clock.position, Effect(retraction))
@@ -371,41 +389,41 @@ class Dealer:
     # Edits
 
     def _change(self, change: records.Change) -> None:
-        if change.session and change.session != self._terms.following:
+        if change.session and change.session != self._control_flags.following:
             raise Refusal("stale", "its sender no longer follows the inventory's source")
         patch = records.unpack_patch(change.patch)
         if self.clock.index > self.decides_after:  # An earlier release may have acknowledged it.
             self.world.vet(patch)
         self._check_tenants(patch)
         self._edit(None, patch)
-        if self._terms.is_halted:
-            self._ask(cues.Inquire())  # A veto counts from when its target left.
+        if self._control_flags.is_halted:
+            self._ask(commands.Inquire())  # A veto counts from when its target left.
 
     def _check_tenants(self, patch: Patch) -> None:
         if patch.tenants:
-            check_tenants(self._terms.actuators, None, any(one.by_label for one in patch.tenants))
+            check_tenants(self._control_flags.actuators, None, any(one.by_label for one in patch.tenants))
 
     def _configure(self, order: records.Configure) -> None:
         try:
             verdict, patch = self._vet(order)
         except InvalidInput as error:
             verdict, patch = refusal(error), None
-        ruling = self._ask(cues.Judge(replace(order, patch=b""), verdict))
-        if verdict or not ruling.is_obeyed:
+        arbiter_reply = self._ask(commands.JudgeOrder(replace(order, patch=b""), verdict))
+        if verdict or not arbiter_reply.is_obeyed:
             return
         self._edit(order.policy, patch, is_founding=bool(order.founders))
-        self._shards.tell(cues.Retell(ruling.in_play))
+        self._shards.tell(commands.Retell(arbiter_reply.in_play))
         self._editor.end_configuring()
         if order.founders:
             self._enlist(records.Enlist(order.founders))
 
-    def _vet(self, order: records.Configure) -> tuple[Answer | None, Patch | None]:
+    def _vet(self, order: records.Configure) -> tuple[OrderAnswer | None, Patch | None]:
         """Returns the answer if there is nothing to do, and otherwise the order's patch."""
         world = self.world
         if order.refusal:
-            return Answer(error=order.refusal[0], message=order.refusal[1]), None
+            return OrderAnswer(error=order.refusal[0], message=order.refusal[1]), None
         if not (order.policy or order.patch):
-            return Answer(unchanged=True, version=order.in_force_at), None
+            return OrderAnswer(unchanged=True, version=order.in_force_at), None
         if order.replaces != world.version:
             cause = f"the configuration is now at version {world.version}"
             raise Refusal(
@@ -420,11 +438,11 @@ class Dealer:
         clock, numbering, has_freed = self.clock, None, False
         if policy:
             has_freed = self._editor.follow_policy(policy)
-            self._tell(cues.Adopt(policy, is_founding))
+            self._tell(commands.Adopt(policy, is_founding))
         if patch:
             touched = self._editor.follow_patch(patch)
             numbering = touched.numbering
-            self._arbiter.tell(outlining.change(self.world, patch, touched, clock))
+            self._arbiter.tell(summarize_inventory.change(self.world, patch, touched, clock))
             self.roster.follow(touched)
             self._share_seats()
         self._lasting.note("noted.effects", clock.position, Effect(None, numbering, has_freed))

@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 from galewatch.evidence import fleet
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate import messages as cues
-from galewatch.gate.dealer.hands import Hands
-from galewatch.gate.output import Revision
+from galewatch.gate import messages as commands
+from galewatch.gate.dealer.shard_set import ShardSet
+from galewatch.gate.output import CatalogRevision
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.memory import Retracted
 from galewatch.log.entries import Entry, Kind
@@ -29,13 +29,13 @@ class Dealt:
     samples: list[Samples] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
     retractions: list[Retracted] = field(default_factory=list)
-    revisions: list[Revision] = field(default_factory=list)
+    revisions: list[CatalogRevision] = field(default_factory=list)
     closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
     survey: fleet.FleetView | None = None
 
 
 class Editor:
-    def __init__(self, world: World, clock: Clock, shards: Hands) -> None:
+    def __init__(self, world: World, clock: Clock, shards: ShardSet) -> None:
         self.world, self._clock, self._shards = world, clock, shards
         self.dealt = Dealt()
 
@@ -68,7 +68,7 @@ class Editor:
                 yield entry, before
             if entry.index == unlabelled_through:
                 shards.reach(clock)
-                shards.tell(cues.AwaitScopes())
+                shards.tell(commands.AwaitScopes())
         shards.reach(clock)
         self.dealt.samples.append(samples)
 
@@ -89,8 +89,8 @@ class Editor:
         self._survey()
 
     def _survey(self) -> None:
-        self.dealt.survey = fleet.merged(self._shards.ask(cues.Survey()).surveys)
-        self._shards.tell(cues.Share(self.dealt.survey))
+        self.dealt.survey = fleet.merged(self._shards.ask(commands.SurveyFleet()).surveys)
+        self._shards.tell(commands.ShareFleetView(self.dealt.survey))
 
     def _advance(self, entry: Entry) -> None:
         if entry.index != self._clock.index + 1 or entry.first != self._clock.position + 1:
@@ -114,10 +114,10 @@ class Editor:
         return touched
 
     def _note(self, touched: Touched | None, closed: ClosedEpoch | None) -> None:
-        self.dealt.revisions.append(Revision(self._clock.index, self.world.catalog.version, touched))
+        self.dealt.revisions.append(CatalogRevision(self._clock.index, self.world.catalog.version, touched))
         if closed:
             self.dealt.closed_catalogs.append(closed)
 
     def retract(self, retraction: Retraction) -> None:
-        self._shards.tell(cues.Retracted(retraction))
+        self._shards.tell(commands.ApplyRetraction(retraction))
         self.dealt.retractions.append(Retracted(self._clock.position, retraction))

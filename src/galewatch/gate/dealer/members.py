@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.gate.view.listings import Listing, Row, Selector, Wanted
+from galewatch.gate.view.listings import Listing, ListingRequest, Row, Selector
 from galewatch.matchers import compiled
 from galewatch.policy.topology import Topology
 
@@ -24,7 +24,7 @@ def racks(topology: Topology) -> list[str]:
     return sorted(set(map(topology.racks.__getitem__, topology.targets["host"].values())))
 
 
-def members(topology: Topology, wanted: Wanted) -> Listing:
+def members(topology: Topology, wanted: ListingRequest) -> Listing:
     """In the order of their slots, which costs no sort of names and holds still from page to page."""
     catalog = topology.catalog
     if wanted.name == "host" or wanted.name == "tenant":

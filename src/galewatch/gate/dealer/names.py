@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from galewatch.capture import capture
 from galewatch.gate import api
-from galewatch.gate.output import Revision
+from galewatch.gate.output import CatalogRevision
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.catalog import CATALOG_BULK
 from galewatch.policy.leavers import Whose
@@ -36,7 +36,7 @@ _log_index, _numbering = attrgetter("log_index"), attrgetter("numbering")
 _slots = itemgetter(1)
 
 
-class Source(Protocol):
+class NamesSource(Protocol):
     """A dealer, or a whole gate."""
 
     @property
@@ -47,12 +47,12 @@ class Source(Protocol):
 
 
 class Edited(Protocol):
-    revisions: list[Revision]
+    revisions: list[CatalogRevision]
     edits: list[Edit]
 
 
 class Told(NamedTuple):
-    names: api.Names
+    names: api.NamesUpdate
     must_be_confirmed: int
     """The index that marks must cover before it leaves the gate."""
     whole: Callable[[], bytes] | None = None
@@ -73,7 +73,7 @@ class _Revision(NamedTuple):
 
 
 class RecentNames:
-    def __init__(self, source: Source, epoch: int) -> None:
+    def __init__(self, source: NamesSource, epoch: int) -> None:
         """`epoch` is that of the marks. What was told in an earlier one may have been set aside."""
         self._source, self._epoch, self._policy = source, epoch, source.world.policy
         self._revisions: deque[_Revision] = deque()
@@ -131,7 +131,7 @@ class RecentNames:
         joined, left = (dict(filter(_slots, its.items())) for its in (touched.joined, touched.left))
         return api.Renumbering(version, touched.named, joined, left, reshape)
 
-    def after(self, cursor: api.Cursor, confirmed: int) -> Told:
+    def after(self, cursor: api.NewsCursor, confirmed: int) -> Told:
         """Numbers go as far as `confirmed` where they can."""
         clock, is_known = self._source.clock, cursor.epoch == self._epoch
         is_known &= cursor.aliases >= self._since
@@ -140,16 +140,16 @@ class RecentNames:
         is_known &= cursor.with_aliases or not with_aliases
         realiased = self._later_than(cursor.aliases) if is_known and with_aliases else None
         later = self._later_than(cursor.numbers) if is_known else None
-        now = api.Cursor(self._epoch, clock.index, clock.index, clock.time, with_aliases=with_aliases)
+        now = api.NewsCursor(self._epoch, clock.index, clock.index, clock.time, with_aliases=with_aliases)
         aliases = self._aliases(realiased or [])
         if later is None or not all(map(_numbering, later)):
             whole = _whole(self._source.world, self._all_aliases() if with_aliases and not is_known else None)
-            return Told(api.Names(now, aliases, []), self.changed_index, whole)
+            return Told(api.NamesUpdate(now, aliases, []), self.changed_index, whole)
         told = later[: bisect_right(later, confirmed, key=_log_index)]
         if untold := later[len(told) :]:
             now = replace(now, numbers=untold[0].log_index - 1, numbers_time=untold[0].time)
         numberings = list(map(_numbering, told))
-        return Told(api.Names(now, aliases, numberings), told[-1].log_index if told else 0)
+        return Told(api.NamesUpdate(now, aliases, numberings), told[-1].log_index if told else 0)
 
     def _later_than(self, index: int) -> list[_Revision] | None:
         """None if some have been forgotten."""
@@ -166,8 +166,8 @@ class RecentNames:
         left = list(topology.leavers.all.values())
         return api.AllAliases(hosts, services, ranks, held.of_hosts.held, held.of_services.held, ago_s, left)
 
-    def _aliases(self, revisions: list[_Revision]) -> api.Aliases:
-        topology, aliases = self._source.world.topology, api.Aliases({}, {}, {}, [])
+    def _aliases(self, revisions: list[_Revision]) -> api.AliasChanges:
+        topology, aliases = self._source.world.topology, api.AliasChanges({}, {}, {}, [])
         for of, name in dict.fromkeys(subject for revision in revisions for subject in revision.subjects):
             if of == "host":
                 aliases.hosts[name] = topology.host_aliases(name)

@@ -10,7 +10,7 @@ import zstandard
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.stored import split
 from galewatch.evidence.stored.observed import COMMON, Observed
-from galewatch.gate.api import EvidenceWanted, Opening, Update
+from galewatch.gate.api import EvidenceWanted, FeedUpdate, Opening
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.feed import Feed
 from galewatch.policy.partitions import PARTITIONS, partitions_of
@@ -22,7 +22,7 @@ _decoder = msgspec.msgpack.Decoder(Observed)
 
 def opening(gate: Gate, feed: Feed) -> Opening:
     """For a feed that has just been opened."""
-    return Opening(gate.world.pack(), list(feed.groups), gate.seen.save(), feed.take())
+    return Opening(gate.world.pack(), list(feed.groups), gate.observations.save(), feed.take())
 
 
 def world_pieces(world: World) -> Iterator[bytes]:
@@ -30,25 +30,25 @@ def world_pieces(world: World) -> Iterator[bytes]:
     return parcels.in_pieces(pack() for pack in [world.pack_later()])
 
 
-def start(world: Iterator[bytes], first: Update) -> Iterator[bytes]:
+def start(world: Iterator[bytes], first: FeedUpdate) -> Iterator[bytes]:
     """An empty piece ends the world's."""
     return chain(world, [b""], parcels.in_pieces([msgspec.msgpack.encode(first)]))
 
 
-def read_start(pieces: Iterable[bytes]) -> tuple[World, Update]:
+def read_start(pieces: Iterable[bytes]) -> tuple[World, FeedUpdate]:
     rest = iter(pieces)
     world = World.unpack(parcels.joined(takewhile(bool, rest)))
-    return world, msgspec.msgpack.decode(parcels.joined(rest), type=Update)
+    return world, msgspec.msgpack.decode(parcels.joined(rest), type=FeedUpdate)
 
 
 def evidence(
-    seen: Observations, wanted: EvidenceWanted, own: Collection[int] = range(PARTITIONS)
+    observations: Observations, wanted: EvidenceWanted, own: Collection[int] = range(PARTITIONS)
 ) -> Iterator[bytes]:
     """One shard's share of it, at this moment. The pieces may be read later, on any thread.
 
     What all shards hold alike comes from the one with the first partition.
     """
-    world, partitions = seen.world, sorted([COMMON, *own] if 0 in own else own)
+    world, partitions = observations.world, sorted([COMMON, *own] if 0 in own else own)
     is_wanted = np.full(world.catalog.size, wanted.targets is None)
     is_wanted[split.of_targets(world, wanted.targets or {})] = True
     for signal, declared in world.policy.signals.items():
@@ -60,7 +60,7 @@ def evidence(
                 is_wanted[series[slots]] = np.isin(its, list(own))
             else:
                 is_wanted[series] = (is_wanted[series] | wanted.with_common) & (COMMON in partitions)
-    capture, rooms = seen.capture(is_wanted), partitions if wanted.with_common else ()
+    capture, rooms = observations.capture(is_wanted), partitions if wanted.with_common else ()
     pieces = enumerate(split.in_pieces(np.flatnonzero(is_wanted)))
     parts = (capture.part(series, () if number else rooms) for number, series in pieces)
     return (zstandard.compress(msgspec.msgpack.encode(part), 1) for part in parts)

@@ -33,7 +33,7 @@ def snapshots_to_archive(seals: list[Seal]) -> list[str]:
     return [seal.snapshot for seal in first_of_period.values()]
 
 
-class Archiver:
+class HistoryArchiver:
     def __init__(self, site: Site, files: Files, log_client: LogClient) -> None:
         self._site, self._files, self._log = site, files, log_client
         self._archive = Archive.of(site, Archives())

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from galewatch.errors import Unavailable
 from galewatch.gate.history.files import Files
-from galewatch.gate.history.rows import History, Rows
+from galewatch.gate.history.rows import History, HistoryRows
 
 FOLDER = "gate/index"
 BLOCK_ROWS = 1 << 16
@@ -121,7 +121,7 @@ class Index:
 
     # Asking
 
-    async def cover(self, sequences: Iterable[Rows], numbers: range) -> range:
+    async def cover(self, sequences: Iterable[HistoryRows], numbers: range) -> range:
         """Indexes these sequences' rows about the first of the numbers, which may rise or fall.
 
         Returns as many of the numbers, from the first and within one block, as can now be asked about.
@@ -206,14 +206,14 @@ class Index:
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(self._kept.create, *place, [content], 1)
 
-    def _lacks(self, rows: Rows) -> set[int]:
+    def _lacks(self, rows: HistoryRows) -> set[int]:
         """The places of the chunks that have not been indexed."""
         if (seen := self._chunks_seen[rows.kind]) < len(rows.chunks):
             self._lacking[rows.kind].update(range(seen, len(rows.chunks)))
             self._chunks_seen[rows.kind], self._recent_done[rows.kind] = len(rows.chunks), 0
         return self._lacking[rows.kind]
 
-    async def _cover(self, rows: Rows, numbers: range) -> None:
+    async def _cover(self, rows: HistoryRows, numbers: range) -> None:
         """Rows may move from memory to a chunk during any wait, so each is followed by another look."""
         while True:
             lacking = ((at, rows.chunks[at]) for at in self._lacks(rows))
@@ -231,7 +231,7 @@ class Index:
                 return
             await asyncio.sleep(0)
 
-    async def _index_chunk(self, rows: Rows, at: int) -> None:
+    async def _index_chunk(self, rows: HistoryRows, at: int) -> None:
         if at in self._lacks(rows):
             name = rows.chunks[at].name
             summary = await asyncio.to_thread(_summarize, rows.kind, await self._content(name))
@@ -239,7 +239,7 @@ class Index:
                 self._unsaved[rows.kind, at // CHUNKS_PER_FILE][name] = summary
                 self._add_chunk(rows, at, summary)
 
-    def _add_chunk(self, rows: Rows, at: int, summary: _Summary) -> None:
+    def _add_chunk(self, rows: HistoryRows, at: int, summary: _Summary) -> None:
         self._add(summary, at + 1 if rows is self._history.actions else 0)
         self._lacks(rows).discard(at)
 

@@ -19,7 +19,7 @@ from galewatch.gate import api
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.index import Index
 from galewatch.gate.history.rows import CHUNK_ROWS, Chunk, History
-from galewatch.gate.state.actions import Act
+from galewatch.gate.state.actions import ActionRecord
 
 CHUNKS_CACHED = 4
 THREADS = 4
@@ -63,14 +63,16 @@ class _OpenChunk:
         return self.line([row.number for row in _decode_numbered(self._content)].index(number))
 
 
-class Reader:
+class HistoryReader:
     def __init__(self, history: History, content: Callable[[str], Awaitable[bytes]], kept: Files) -> None:
         """`content` reads a chunk, and `kept` is the index's folder."""
         self._history, self._content, self.index = history, content, Index(history, content, kept)
         self._cache: OrderedDict[str, _OpenChunk] = OrderedDict()
         self._threads = asyncio.Semaphore(THREADS)
 
-    async def decisions(self, read: api.Read, total: int, live: Mapping[str, Act]) -> tuple[list[bytes], int]:
+    async def decisions(
+        self, read: api.ReadDecisions, total: int, live: Mapping[str, ActionRecord]
+    ) -> tuple[list[bytes], int]:
         """At most one chunk's worth of those up to `total`, and the last number that it looked at."""
         numbers, most = range(read.after + 1, total + 1), min(read.limit, CHUNK_ROWS)
         if read.before:
@@ -140,7 +142,9 @@ class Reader:
         # Some have moved to a chunk while this read waited for its turn.
         return [line for run in self._by_chunk(numbers) for line in await self._lines(*run)]
 
-    async def _with_actions(self, lines: list[bytes], numbers: range, live: Mapping[str, Act]) -> list[bytes]:
+    async def _with_actions(
+        self, lines: list[bytes], numbers: range, live: Mapping[str, ActionRecord]
+    ) -> list[bytes]:
         """Adds each action's state and outcome. `live` has the unfinished ones, and changes during a wait."""
         listed = [_decode_listed(line) for line in lines]
         unfinished = {

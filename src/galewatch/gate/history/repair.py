@@ -11,7 +11,7 @@ from galewatch.cluster.config import Machine, Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.gate.client import GateClient
 from galewatch.gate.history import snapshot
-from galewatch.gate.history.archiver import Archiver, snapshots_to_archive
+from galewatch.gate.history.archiver import HistoryArchiver, snapshots_to_archive
 from galewatch.gate.history.files import Files, check, number_in, unpack
 from galewatch.gate.history.rows import History
 from galewatch.log.client import LogClient
@@ -33,7 +33,7 @@ class Lost(Unavailable):
 
 class Repair:
     def __init__(self, site: Site, files: Files, log_client: LogClient, gates: GateClient) -> None:
-        self._files, self._gates, self._archiver = files, gates, Archiver(site, files, log_client)
+        self._files, self._gates, self._archiver = files, gates, HistoryArchiver(site, files, log_client)
         # What this member should hold.
         self.seals: list[Seal] = []
         self.history: History | None = None

@@ -26,7 +26,7 @@ _LEVEL = 1
 """Level 6 makes files 7% smaller, and takes six times as long."""
 
 
-class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class HistoryRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
     number: int
     """The decision's, for an action too. A catalog's is its version."""
     time: float
@@ -43,14 +43,14 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
     until: float
 
 
-class Rows(msgspec.Struct):
+class HistoryRows(msgspec.Struct):
     kind: str
     chunks: list[Chunk] = []
-    recent: list[Row] = []
+    recent: list[HistoryRow] = []
     """Those after the last chunk."""
 
-    def copy(self) -> "Rows":
-        return Rows(self.kind, self.chunks.copy(), self.recent.copy())
+    def copy(self) -> "HistoryRows":
+        return HistoryRows(self.kind, self.chunks.copy(), self.recent.copy())
 
     @property
     def _per_chunk(self) -> int:
@@ -74,13 +74,13 @@ class Rows(msgspec.Struct):
 
 
 class History(msgspec.Struct):
-    decisions: Rows = msgspec.field(default_factory=lambda: Rows("decisions"))
-    actions: Rows = msgspec.field(default_factory=lambda: Rows("actions"))
-    catalogs: Rows = msgspec.field(default_factory=lambda: Rows("catalogs"))
-    outcomes: Rows = msgspec.field(default_factory=lambda: Rows("outcomes"))
+    decisions: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("decisions"))
+    actions: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("actions"))
+    catalogs: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("catalogs"))
+    outcomes: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("outcomes"))
 
     @property
-    def sequences(self) -> tuple[Rows, ...]:
+    def sequences(self) -> tuple[HistoryRows, ...]:
         return self.decisions, self.actions, self.catalogs, self.outcomes
 
     @property
@@ -100,21 +100,25 @@ class History(msgspec.Struct):
         return History(*(rows.copy() for rows in self.sequences))
 
     def record(self, output: Output) -> None:
-        self.decisions.recent += [Row(made[0].number, made[0].time, made[1]) for made in output.decided]
+        self.decisions.recent += [
+            HistoryRow(made[0].number, made[0].time, made[1]) for made in output.decided
+        ]
         ended = [act for act in output.acts.values() if act.finished is not None]
         ended.sort(key=attrgetter("finished_position", "number"))
-        self.actions.recent += [Row(act.number, act.finished or 0, msgspec.json.encode(act)) for act in ended]
+        self.actions.recent += [
+            HistoryRow(act.number, act.finished or 0, msgspec.json.encode(act)) for act in ended
+        ]
         self.record_catalogs(output.closed_catalogs)
         self.record_outcomes(output.judged)
 
     def record_outcomes(self, judged: Iterable[tuple[int, str]]) -> None:
         for number, outcome in judged:
             self.outcomes.recent.append(
-                Row(number, 0.0, msgspec.json.encode({"number": number, "outcome": outcome}))
+                HistoryRow(number, 0.0, msgspec.json.encode({"number": number, "outcome": outcome}))
             )
 
     def record_catalogs(self, closed: Iterable[ClosedEpoch]) -> None:
-        self.catalogs.recent += [Row(one.last_version, 0.0, one.catalog) for one in closed]
+        self.catalogs.recent += [HistoryRow(one.last_version, 0.0, one.catalog) for one in closed]
 
     def write_full_chunks(self, files: Files) -> None:
         """Blocks, and changes this history, so it is for one that nothing else is using."""

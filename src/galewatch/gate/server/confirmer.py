@@ -9,8 +9,8 @@ from collections import deque
 from collections.abc import Iterable, Sequence
 from operator import itemgetter
 
-from galewatch.gate import lasting, records
-from galewatch.gate.output import Step
+from galewatch.gate import records, state_diff
+from galewatch.gate.output import StateStep
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested, Digests, MarkWithRows, digest_at
 
@@ -24,11 +24,11 @@ UNMARKED_STEPS_MAX = 64
 WANTS_TIMED_MAX = 256
 
 
-class Restart(Exception):
+class StartOver(Exception):
     """This gate's state is of no more use. Load the newest seal again."""
 
 
-class Diverged(Restart):
+class Diverged(StartOver):
     """Other members agree on something that this gate did not compute."""
 
 
@@ -88,7 +88,7 @@ class Confirmer:
             self._note_confirmation()
             self._check()
 
-    def folded(self, index: int, steps: Iterable[Step]) -> None:
+    def folded(self, index: int, steps: Iterable[StateStep]) -> None:
         """No round was open at `index`. Nothing later is marked or released, although it may be folded."""
         self._index = index
         for step in steps:
@@ -141,12 +141,12 @@ class Confirmer:
             and attested.wanted >= wanted
         ):
             return None
-        packed = lasting.pack_steps(rows)
+        packed = state_diff.pack_steps(rows)
         return MarkWithRows(self.member, self.epoch, wanted, through, digests, records.RULES, packed)
 
     def _note_confirmation(self) -> None:
         if self.attested.epoch != self.epoch:
-            raise Restart(f"epoch {self.attested.epoch} has begun")
+            raise StartOver(f"epoch {self.attested.epoch} has begun")
         if self.attested.confirmed > (self._unchecked[-1][0] if self._unchecked else self.confirmed):
             self._unchecked.append((self.attested.confirmed, self.attested.digest))
 

@@ -15,8 +15,8 @@ from galewatch.gate.history.cadence import Cadence, NewPeriod, Periods
 from galewatch.gate.history.rows import History
 from galewatch.gate.history.snapshot import Written
 from galewatch.gate.output import Output
-from galewatch.gate.server.confirmer import Confirmer, Restart
-from galewatch.gate.view.view import View
+from galewatch.gate.server.confirmer import Confirmer, StartOver
+from galewatch.gate.view.view import GateView
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, Seal
@@ -29,7 +29,7 @@ HEAVY_STATEMENTS = 5000
 """So many facts or deploy notices take a good part of a second."""
 
 
-class Failed(Restart):
+class Failed(StartOver):
     """The gate raised an error on one of these entries."""
 
     def __init__(self, indexes: range, cause: str, has_waiting: bool, has_died: bool = False) -> None:
@@ -78,11 +78,11 @@ class Candidate(NamedTuple):
     """Waits for the sections that other processes are writing."""
 
 
-class Course:
+class ApplyProgress:
     """The history's side, whichever processes fold the passes."""
 
     def __init__(
-        self, member: str, attested: Attested, view: View, history: History, period: int, *suspects: range
+        self, member: str, attested: Attested, view: GateView, history: History, period: int, *suspects: range
     ) -> None:
         """`period` is the number of the seal at which the gate stands. `suspects` are folded one by one."""
         self.view, self.history, self._suspects = view, history, list(suspects)
@@ -168,7 +168,7 @@ class Course:
         return Candidate(seal, fleet_series, self.history.copy(), ())
 
 
-class Fold(Course):
+class GateFold(ApplyProgress):
     """With the whole gate in this process."""
 
     def __init__(

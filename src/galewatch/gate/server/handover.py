@@ -29,22 +29,22 @@ from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.server.follower import attest
 from galewatch.gate.server.half_upgraded import HalfUpgraded
-from galewatch.gate.upgrade.from_0_5 import convert as released
-from galewatch.gate.upgrade.from_0_5.memory import carry_tokens
-from galewatch.gate.upgrade.from_0_5.recall import recall
-from galewatch.gate.upgrade.from_0_6.forces import recall_forces
-from galewatch.gate.upgrade.from_0_6.pooled_debts import recall_debtors
-from galewatch.gate.upgrade.from_0_6.pooled_facts import recall_senders
-from galewatch.gate.upgrade.from_0_8.authors import recall_authors
-from galewatch.gate.upgrade.from_0_8.receipts import leave_receipts
-from galewatch.gate.upgrade.from_0_8.rollbacks import recall_rollbacks
-from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
-from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
 from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import RULES_OF_0_5_0, VOTES_TO_SEAL, Attested, Seal, Waiting
 from galewatch.wire.fanout import Fanout
+from galewatch_compat.from_0_5 import convert as released
+from galewatch_compat.from_0_5.memory import carry_tokens
+from galewatch_compat.from_0_5.recall import recall
+from galewatch_compat.from_0_6.forces import recall_forces
+from galewatch_compat.from_0_6.pooled_debts import recall_debtors
+from galewatch_compat.from_0_6.pooled_facts import recall_senders
+from galewatch_compat.from_0_8.authors import recall_authors
+from galewatch_compat.from_0_8.receipts import leave_receipts
+from galewatch_compat.from_0_8.rollbacks import recall_rollbacks
+from galewatch_compat.old_folder import shut_out_earlier_releases
+from galewatch_compat.reopen import MarkedRows, Reopening
 
 log = logging.getLogger(__name__)
 
@@ -256,22 +256,22 @@ class HandOver:
         async for entries in self._entries(start, attested.confirmed):
             await asyncio.to_thread(reopening.refold, entries, attested)
         if reopening.ignored_labels:
-            await recall_senders(self._log, reopening.seen)
+            await recall_senders(self._log, reopening.observations)
             await self._recall_debts_and_forces(reopening)
         if reopening.is_of_0_8_0:
-            actions, policy = reopening.history.actions, reopening.seen.world.policy
+            actions, policy = reopening.history.actions, reopening.observations.world.policy
             await recall_authors(actions, self._repair.content, reopening.targets, reopening.controls, policy)
         return reopening
 
     async def _recall_what_0_8_0_forgot(self, attested: Attested, reopening: Reopening) -> None:
-        actions, policy = reopening.history.actions, reopening.seen.world.policy
+        actions, policy = reopening.history.actions, reopening.observations.world.policy
         await leave_receipts(self._log, attested, reopening.memory)
         await recall_rollbacks(actions, self._repair.content, reopening.targets, policy, reopening.clock.time)
 
     async def _recall_debts_and_forces(self, reopening: Reopening) -> None:
-        seen, actions = reopening.seen, reopening.history.actions
-        await recall_debtors(self._log, seen)
-        await recall_forces(self._log, actions, self._repair.content, reopening.targets, seen.world)
+        observations, actions = reopening.observations, reopening.history.actions
+        await recall_debtors(self._log, observations)
+        await recall_forces(self._log, actions, self._repair.content, reopening.targets, observations.world)
 
     async def _entries(self, after: int, last: int) -> AsyncIterator[list[Entry]]:
         while after < last:

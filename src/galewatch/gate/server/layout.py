@@ -53,8 +53,10 @@ class Layout:
         reasons = reasons_itself(self._site.machine, self._site.cluster.machines)
         return sizing.processes(self._site, fleet_series, reasons).shards
 
-    def stance(self, is_current: bool) -> api.Stance:
-        return api.Stance(self._site.machine.zone, is_current, self._wished_at is not None, self._is_changing)
+    def stance(self, is_current: bool) -> api.LayoutStatus:
+        return api.LayoutStatus(
+            self._site.machine.zone, is_current, self._wished_at is not None, self._is_changing
+        )
 
     async def review(self, fleet_series: int, share: float, steady: float) -> bool:
         """For a gate that is current. Returns whether it must now start over with another number."""
@@ -84,7 +86,7 @@ def reasons_itself(member: Machine, machines: Iterable[Machine]) -> bool:
     return all(one.holds_log for one in machines if one.zone == member.zone)
 
 
-def is_its_turn(zone: int, others: Iterable[api.Stance]) -> bool:
+def is_its_turn(zone: int, others: Iterable[api.LayoutStatus]) -> bool:
     """`others` are the gates that answered."""
     current = 0
     for other in others:

@@ -18,26 +18,25 @@ from typing import Any, NoReturn
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api, checkpoint, records
+from galewatch.gate.children.api import ChildStart
+from galewatch.gate.children.processes import ChildFailure, ChildProcesses
 from galewatch.gate.client import GateClient
-from galewatch.gate.crew.api import Start
-from galewatch.gate.crew.crew import Crew, Fall
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import cadence, index
 from galewatch.gate.history.files import Files
-from galewatch.gate.history.reader import Reader
+from galewatch.gate.history.reader import HistoryReader
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.history.snapshot import Sealed
-from galewatch.gate.server.confirmer import Diverged, Restart
-from galewatch.gate.server.fold import Course, Failed, Fold
-from galewatch.gate.server.follower import Follower, LoneFollower, attest
-from galewatch.gate.server.foreman import Foreman, PartDown
+from galewatch.gate.server.confirmer import Diverged, StartOver
+from galewatch.gate.server.fold import ApplyProgress, Failed, GateFold
+from galewatch.gate.server.follower import GateFollower, SingleProcessFollower, attest
 from galewatch.gate.server.handover import REASON_CHARACTERS_MAX, HandOver, load
 from galewatch.gate.server.layout import Layout, reasons_itself
+from galewatch.gate.server.multi_process_follower import MultiProcessFollower, PartDown
 from galewatch.gate.server.queries import HELD, UNHELD, Queries
 from galewatch.gate.server.suspects import Suspects
-from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
-from galewatch.gate.view.view import View
+from galewatch.gate.view.view import GateView
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal
@@ -46,6 +45,7 @@ from galewatch.trouble import Trouble
 from galewatch.watchdog import pulse
 from galewatch.watchdog.watch import TROUBLE_FOR_S
 from galewatch.wire.rpc import Method, Server
+from galewatch_compat.old_folder import shut_out_earlier_releases
 
 log = logging.getLogger(__name__)
 
@@ -62,7 +62,7 @@ TROUBLE_AFTER_S = 45.0
 UNSEALED_S_MAX = 600.0
 DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
-FALLS_TO_PAGE, FALLS_WITHIN_S = 3, 120.0
+CHILD_FAILURES_TO_PAGE, CHILD_FAILURES_WITHIN_S = 3, 120.0
 LET_GO_AFTER_S = 2.0
 """By then no request still refers to a gate that was dropped, which holds the whole fleet in cycles."""
 
@@ -90,9 +90,9 @@ class GateProcess:
         self._distrusted: set[str | None] = set()
         """The snapshots from which this gate came to disagree with the marks. None is the log's start."""
         self._layout = Layout(site)
-        self._crew: Crew | None = None
-        self._follower: Follower | None = None
-        self._falls: deque[tuple[float, Fall]] = deque(maxlen=FALLS_TO_PAGE)
+        self._child_processes: ChildProcesses | None = None
+        self._follower: GateFollower | None = None
+        self._child_failures: deque[tuple[float, ChildFailure]] = deque(maxlen=CHILD_FAILURES_TO_PAGE)
         self._queries: Queries | None = None
         self._setback: tuple[float, str] | None = None
         """Since when something has kept this gate from answering, and what did so last."""
@@ -118,9 +118,9 @@ class GateProcess:
         try:
             # A task of its own: after a failed task group, Python 3.11.2's timeouts cancel theirs.
             await asyncio.create_task(self._follow(started))
-        except* Restart as raised:
+        except* StartOver as raised:
             restart = _first_leaf(raised)
-        await self._end_crew()
+        await self._end_child_processes()
         if isinstance(restart, Failed):
             await self._after_failure(restart, started.fold.confirmer.epoch)
         elif isinstance(restart, Diverged):
@@ -133,10 +133,10 @@ class GateProcess:
         else:
             log.info("starting over: %s", restart)
 
-    async def _end_crew(self) -> None:
-        crew, self._crew = self._crew, None
-        if crew and (fall := await crew.stop()):
-            self._falls.append((asyncio.get_running_loop().time(), fall))
+    async def _end_child_processes(self) -> None:
+        child_processes, self._child_processes = self._child_processes, None
+        if child_processes and (child_failure := await child_processes.stop()):
+            self._child_failures.append((asyncio.get_running_loop().time(), child_failure))
 
     # Starting
 
@@ -149,7 +149,7 @@ class GateProcess:
                 return attested
             await asyncio.sleep(RETRY_S)
 
-    async def _load(self) -> Follower:
+    async def _load(self) -> GateFollower:
         while True:
             attested = await self._attested()
             with contextlib.suppress(Unavailable):
@@ -170,7 +170,7 @@ class GateProcess:
                         self._set_back(f"it cannot start from the snapshot {attested.seals[-1].snapshot}")
             await asyncio.sleep(2 * RETRY_S)
 
-    async def _from_newest_seal(self, attested: Attested) -> Follower | None:
+    async def _from_newest_seal(self, attested: Attested) -> GateFollower | None:
         """A snapshot may be nowhere, as after a restore, or be unsound. An older one only takes longer."""
         for seal in reversed(attested.seals):
             if seal.snapshot not in self._distrusted and (started := await self._from_seal(seal, attested)):
@@ -184,7 +184,7 @@ class GateProcess:
             return await self._with_crew(shards, attested, None, History(), {})
         return self._alone(attested, 0, History(), Gate())
 
-    async def _from_seal(self, seal: Seal, attested: Attested) -> Follower | None:
+    async def _from_seal(self, seal: Seal, attested: Attested) -> GateFollower | None:
         try:
             unkept, began = await self._repair.gather(seal.snapshot), time.monotonic()
             sealed = await asyncio.to_thread(
@@ -205,33 +205,35 @@ class GateProcess:
             log.warning("passing over the seal at position %d: %r", seal.position, error)
             return None
 
-    def _alone(self, attested: Attested, period: int, history: History, gate: Gate) -> Follower:
-        fold = Fold(self._name, attested, gate, history, period, *self._suspects.ranges)
-        return LoneFollower(fold, self._log, self._files, self._repair, self._suspects)
+    def _alone(self, attested: Attested, period: int, history: History, gate: Gate) -> GateFollower:
+        fold = GateFold(self._name, attested, gate, history, period, *self._suspects.ranges)
+        return SingleProcessFollower(fold, self._log, self._files, self._repair, self._suspects)
 
     async def _with_crew(
         self, shards: int, attested: Attested, seal: Seal | None, history: History, unkept: dict[str, bytes]
-    ) -> Follower:
-        crew = self._crew = Crew(self._site, shards)
+    ) -> GateFollower:
+        child_processes = self._child_processes = ChildProcesses(self._site, shards)
         manifest, period = (seal.snapshot, seal.number) if seal else (None, 0)
         try:
-            first = await crew.start(
-                Start(manifest, unkept, attested.epoch, attested.taken_over_at, attested.stepwise)
+            first = await child_processes.start(
+                ChildStart(manifest, unkept, attested.epoch, attested.taken_over_at, attested.stepwise)
             )
-            view = await asyncio.to_thread(View, first)
+            view = await asyncio.to_thread(GateView, first)
         except Exception as error:
-            await self._end_crew()
+            await self._end_child_processes()
             if seal and not isinstance(error, Unavailable | OSError):
                 raise
             self._set_back(str(error))
             await asyncio.sleep(WATCH_EVERY_S)
             raise _CannotStart from error
-        course = Course(self._name, attested, view, history, period, *self._suspects.ranges)
-        return Foreman(crew, course, self._log, self._files, self._repair, self._suspects)
+        progress = ApplyProgress(self._name, attested, view, history, period, *self._suspects.ranges)
+        return MultiProcessFollower(
+            child_processes, progress, self._log, self._files, self._repair, self._suspects
+        )
 
     # Following
 
-    async def _follow(self, follower: Follower) -> None:
+    async def _follow(self, follower: GateFollower) -> None:
         started = follower.fold
         self._follower, self._repair.history = follower, started.history
         pulse.beat()  # Its start is over, so an entry that it spins on earns its successor no more time.
@@ -245,33 +247,33 @@ class GateProcess:
         finally:
             self._follower = self._queries = None
             follower.sound = False
-            follower.bell.ring()
+            follower.notifier.notify()
 
-    async def _answer_once_current(self, follower: Follower, head: int) -> NoReturn:
+    async def _answer_once_current(self, follower: GateFollower, head: int) -> NoReturn:
         """By then it is past the start of its epoch, so a caller from an earlier epoch is told everything."""
         view = follower.fold.view
-        while not await follower.bell.wait(lambda: view.clock.index >= head, api.WAIT_S):
+        while not await follower.notifier.wait(lambda: view.clock.index >= head, api.WAIT_S):
             pass
-        reader = Reader(follower.fold.history, self._repair.content, self._index_files)
+        reader = HistoryReader(follower.fold.history, self._repair.content, self._index_files)
         self._queries = Queries(self._name, follower, reader)
         self._setback = None
         log.info("this gate is current, with %d other processes", len(follower.parts()))
         await reader.index.keep_up()
 
-    def _foresee_layout(self, view: View, entries: list[Entry]) -> None:
+    def _foresee_layout(self, view: GateView, entries: list[Entry]) -> None:
         if not view.version and self._layout.foresee(entries):
-            raise Restart(f"the first inventory calls for {self._layout.shards} shards")
+            raise StartOver(f"the first inventory calls for {self._layout.shards} shards")
 
-    async def _review_layout(self, follower: Follower) -> NoReturn:
+    async def _review_layout(self, follower: GateFollower) -> NoReturn:
         view = follower.fold.view
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
             reasons = reasons_itself(self._site.machine, view.roster.machines)
-            fleet = await follower.desk.live_series(), reasons
+            fleet = await follower.query_router.live_series(), reasons
             if self._queries and await self._layout.review(*fleet, view.clock.steady):
-                raise Restart(f"the fleet calls for {self._layout.shards} shards")
+                raise StartOver(f"the fleet calls for {self._layout.shards} shards")
 
-    async def _watch(self, follower: Follower) -> NoReturn:
+    async def _watch(self, follower: GateFollower) -> NoReturn:
         """Looks past a backlog, and past entries that cannot be read because their archive is down.
 
         A part that is not running is left to its watch, so that it is paged for if it hangs.
@@ -281,12 +283,12 @@ class GateProcess:
             await asyncio.sleep(WATCH_EVERY_S)
             latest = await self._attested()
             if latest.epoch != started.confirmer.epoch:
-                raise Restart(f"epoch {latest.epoch} has begun")
+                raise StartOver(f"epoch {latest.epoch} has begun")
             if latest.sealed > started.view.clock.index and latest.seals[-1].snapshot not in self._distrusted:
                 is_far = await is_far_behind(lambda: started.view.clock.index, latest.sealed, self._loading_s)
                 all_run = all(part.is_running for part in follower.parts())
                 if is_far and all_run and self._repair.holds(latest.seals[-1].snapshot):
-                    raise Restart(f"it is far behind the seal at position {latest.seals[-1].position}")
+                    raise StartOver(f"it is far behind the seal at position {latest.seals[-1].position}")
 
     async def _after_failure(self, failed: Failed, epoch: int) -> None:
         first, last = failed.indexes[0], failed.indexes[-1]
@@ -344,7 +346,7 @@ class GateProcess:
             running.parts(),
         )
 
-    async def _stance(self, _: None) -> api.Stance:
+    async def _stance(self, _: None) -> api.LayoutStatus:
         return self._layout.stance(is_current=self._queries is not None)
 
     def _troubles(self) -> list[Trouble]:
@@ -354,11 +356,18 @@ class GateProcess:
             troubles.append(Trouble("gate_diverges", summary))
         if self._setback and now - self._setback[0] > TROUBLE_AFTER_S:
             troubles.append(Trouble("gate_down", f"The gate of {self._name} is down: {self._setback[1]}"))
-        if sum(now - then < FALLS_WITHIN_S for then, _ in self._falls) >= FALLS_TO_PAGE:
-            _, last = self._falls[-1]
+        if (
+            sum(now - then < CHILD_FAILURES_WITHIN_S for then, _ in self._child_failures)
+            >= CHILD_FAILURES_TO_PAGE
+        ):
+            _, last = self._child_failures[-1]
             summary = f"The gate of {self._name} keeps starting over. The last time, {last.cause}"
             troubles.append(Trouble("gate_part_failing", summary))
-        if hangs := [fall.cause for then, fall in self._falls if fall.hang and now - then < TROUBLE_FOR_S]:
+        if hangs := [
+            child_failure.cause
+            for then, child_failure in self._child_failures
+            if child_failure.hang and now - then < TROUBLE_FOR_S
+        ]:
             troubles.append(Trouble("gate_silent", f"The gate of {self._name} starts over: {hangs[-1]}"))
         for part in self._follower.parts() if self._follower else ():
             if part.behind_s > TROUBLE_AFTER_S:

@@ -9,14 +9,14 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from galewatch.bell import Bell
 from galewatch.errors import Unavailable
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.server.confirmer import Diverged
-from galewatch.gate.server.fold import Candidate, Course
-from galewatch.log.ledger.attestations import Attestation, Seal, Vote
+from galewatch.gate.server.fold import ApplyProgress, Candidate
+from galewatch.log.ledger.attestations import Attestation, Seal, SealVote
+from galewatch.notifier import Notifier
 
 log = logging.getLogger(__name__)
 
@@ -26,21 +26,28 @@ RETRY_S = 1.0
 class Sealer:
     def __init__(
         self,
-        fold: Course,
+        fold: ApplyProgress,
         files: Files,
         repair: Repair,
-        bell: Bell,
+        notifier: Notifier,
         attest: Callable[[Attestation], Awaitable[None]],
     ) -> None:
-        """`bell` rings at each change to the fold. `attest` returns once the fold knows the outcome."""
-        self._fold, self._files, self._repair, self._bell, self._attest = fold, files, repair, bell, attest
+        """`notifier` notifies at each change to the fold. `attest` returns once the fold knows the
+        outcome."""
+        self._fold, self._files, self._repair, self._notifier, self._attest = (
+            fold,
+            files,
+            repair,
+            notifier,
+            attest,
+        )
         self._candidate: Candidate | None = None
         self._written: Seal | None = None
 
     def offer(self, candidate: Candidate) -> None:
         """It replaces any that waits."""
         self._candidate = candidate
-        self._bell.ring()
+        self._notifier.notify()
 
     def check(self) -> None:
         """Equal decisions do not prove equal state. Equal snapshots do."""
@@ -51,7 +58,7 @@ class Sealer:
     async def run(self) -> NoReturn:
         sequences = self._fold.history.sequences
         while True:
-            await self._bell.wait(
+            await self._notifier.wait(
                 lambda: self._candidate or any(r.has_full_chunk for r in sequences), RETRY_S
             )
             candidate, self._candidate = self._candidate, None
@@ -77,11 +84,11 @@ class Sealer:
         seal = self._written = replace(seal, snapshot=name)
         self.check()
         fold.confirmer.ask_for(seal.index)  # Then the marks hold every row, should this snapshot be lost.
-        self._bell.ring()
+        self._notifier.notify()
         while not self._candidate and fold.attested.sealed < seal.index:
-            if await self._bell.wait(lambda: fold.confirmer.confirmed >= seal.index, RETRY_S):
+            if await self._notifier.wait(lambda: fold.confirmer.confirmed >= seal.index, RETRY_S):
                 with contextlib.suppress(Unavailable):
-                    await self._attest(Vote(fold.confirmer.member, fold.confirmer.epoch, seal))
+                    await self._attest(SealVote(fold.confirmer.member, fold.confirmer.epoch, seal))
                     break
                 await asyncio.sleep(RETRY_S)
         await self._drop_before(seal.index)

@@ -1,1 +1,1 @@
-"""From evidence and votes to levels, for the targets of some partitions. It knows nothing of actions."""
+"""From evidence and votes to statuses, for the targets of some partitions. It knows nothing of actions."""

@@ -10,16 +10,16 @@ from itertools import filterfalse
 from galewatch.evidence.conditions.conditions import State
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.premises import Premises
-from galewatch.gate.levels import DrainCause, Persistence
+from galewatch.gate.need_status import DrainCause, Persistence
 from galewatch.policy.world import Need
 
 
 def other_causes(undo: Premises) -> tuple[DrainCause, ...]:
     """The rivals of the kind that this undoes, whose symptoms stand on its target."""
-    rivals = undo.seen.world.rivals.get(undo.action.undoes or "", ())
+    rivals = undo.observations.world.rivals.get(undo.action.undoes or "", ())
     others = (Need(kind, undo.need.target) for kind in rivals)
-    suspects = filterfalse(undo.seen.tables.plainly_lacks_symptom, others)
-    found = ((need.kind, _persistence(Premises(need, undo.seen, undo.time))) for need in suspects)
+    suspects = filterfalse(undo.observations.tables.plainly_lacks_symptom, others)
+    found = ((need.kind, _persistence(Premises(need, undo.observations, undo.time))) for need in suspects)
     return tuple(DrainCause(kind, persistence) for kind, persistence in found if persistence is not None)
 
 
@@ -35,12 +35,12 @@ def _persistence(drain: Premises) -> Persistence | None:
 def _persistence_of(census: Census, drain: Premises) -> Persistence | None:
     if (count := census.agreeing) >= census.enough:
         return Persistence.FIRES
-    seen, owing, resolved = drain.seen, 0, 0
-    tables = seen.tables.of_members(census.premise.condition)
+    observations, owing, resolved = drain.observations, 0, 0
+    tables = observations.tables.of_members(census.premise.condition)
     for series, instances in census.instances.items():
-        if any(table.owing.item(seen.tables.slots.item(series)) for table in tables):
+        if any(table.owing.item(observations.tables.slots.item(series)) for table in tables):
             owing += sum(one.state is State.UNKNOWN for one in instances)
-        elif seen.recovery_is_unproven(series, drain.time, census.premise.condition):
+        elif observations.recovery_is_unproven(series, drain.time, census.premise.condition):
             resolved += len(instances)
     if count + owing >= census.enough:
         return Persistence.OWES_A_RUN

@@ -1,12 +1,12 @@
-"""A shard's end of the dealer's link: it follows cues, and sends news to the arbiter. It does no IO."""
+"""A shard's end of the dealer's link: it follows commands, and sends news to the arbiter. It does no IO."""
 
 from collections.abc import Callable, Collection, Iterable
 
 from galewatch.evidence.frames.dealing import resolver_for
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.unlabelled import await_scopes
-from galewatch.gate import messages as cues
-from galewatch.gate.messages import NOTHING_FOUND, Findings, ShardCue
+from galewatch.gate import messages as commands
+from galewatch.gate.messages import NOTHING_FOUND, ShardCommand, ShardReply
 from galewatch.gate.news import News
 from galewatch.gate.shard import hindsight
 from galewatch.gate.shard.shard import Shard
@@ -25,70 +25,72 @@ class ShardEnd:
         self._fold_before: Callable[[int], None] = lambda _: None
 
     def take(self, samples: Samples) -> None:
-        """The rows that the next cues reach."""
+        """The rows that the next commands reach."""
         resolver = resolver_for(samples, self._slice) if samples.spans else None
-        self._fold_before = self.shard.seen.folding(samples, resolver)
+        self._fold_before = self.shard.observations.folding(samples, resolver)
 
-    def ask(self, cue: ShardCue) -> Findings:
+    def ask(self, command: ShardCommand) -> ShardReply:
         shard, clock, part = self.shard, self.clock, self._slice
-        match cue:
-            case cues.Reach():
-                self._fold_before(cue.position + 1)
-                clock.position, clock.time, clock.steady = cue.position, cue.time, cue.steady
-            case cues.Votes(report):
+        match command:
+            case commands.Reach():
+                self._fold_before(command.position + 1)
+                clock.position, clock.time, clock.steady = command.position, command.time, command.steady
+            case commands.Votes(report):
                 shard.hear(report, self._roster.workers[report.worker])
-            case cues.Attendance():
-                cue.copy_to(self._roster)
-            case cues.SendNews(with_levels):
-                self._send(shard.step() if with_levels else shard.news({}))
-            case cues.Patched(cut):
+            case commands.WorkerLiveness():
+                command.copy_to(self._roster)
+            case commands.SendNews(with_statuses):
+                self._send(shard.step() if with_statuses else shard.news({}))
+            case commands.ApplyPatch(cut):
                 look = shard.before_patch(cut.patch)
                 shard.follow(part.follow(cut, clock.time), look)
-            case cues.Seating():
-                cue.copy_to(self._roster)
+            case commands.PlacementChanged():
+                command.copy_to(self._roster)
                 shard.forget_voters()
-            case cues.Survey():
-                return Findings(surveys=[shard.seen.survey()])
-            case cues.Share(view):
+            case commands.SurveyFleet():
+                return ShardReply(surveys=[shard.observations.survey()])
+            case commands.ShareFleetView(view):
                 shard.share(view)
-            case cues.Requested(need):
+            case commands.Requested(need):
                 shard.requested(need)
-            case cues.NewPolicy(cut):
-                shard.seen.finish_verdicts()
+            case commands.NewPolicy(cut):
+                shard.observations.finish_verdicts()
                 shard.follow_policy(part.follow_policy(cut, clock.time))
-            case cues.Retell(needs):
+            case commands.Retell(needs):
                 shard.retell(needs)
-            case cues.AwaitRecoveries(since):
+            case commands.AwaitRecoveries(since):
                 shard.await_recoveries(since)
-            case cues.Retracted(retraction):
-                shard.seen.retract(retraction, clock.position)
-                shard.recheck_votes(shard.seen.own_series(retraction.series))
-            case cues.Undermined():
-                return hindsight.undermined(cue, shard, clock.time)
-            case cues.AwaitScopes():
-                await_scopes(shard.seen, clock.time)
+            case commands.ApplyRetraction(retraction):
+                shard.observations.retract(retraction, clock.position)
+                shard.recheck_votes(shard.observations.own_series(retraction.series))
+            case commands.Undermined():
+                return hindsight.undermined(command, shard, clock.time)
+            case commands.AwaitScopes():
+                await_scopes(shard.observations, clock.time)
             case _:
-                return self._after_a_failure(cue)
+                return self._after_a_failure(command)
         return NOTHING_FOUND
 
-    def _after_a_failure(self, cue: ShardCue) -> Findings:
+    def _after_a_failure(self, command: ShardCommand) -> ShardReply:
         shard, clock = self.shard, self.clock
-        match cue:
-            case cues.Salvage(position, rows):
-                return Findings(has_salvaged=shard.salvage(Samples.unpack(rows) if rows else None, position))
-            case cues.Halt(vetoed):
+        match command:
+            case commands.SalvageStatements(position, rows):
+                return ShardReply(
+                    has_salvaged=shard.salvage(Samples.unpack(rows) if rows else None, position)
+                )
+            case commands.Halt(vetoed):
                 shard.vetoed = vetoed
-            case cues.LookForRecoveries():
+            case commands.LookForRecoveries():
                 shard.look_for_recoveries(shard.vetoed or (), clock.position)
-            case cues.Idle():
+            case commands.HaltedRound():
                 shard.idle()
-            case cues.ForgetLevels():
-                shard.forget_levels()
-            case cues.Unwatched():
-                return hindsight.unwatched(cue, shard, clock.time)
-            case cues.ExamineAll():
+            case commands.ForgetStatuses():
+                shard.forget_statuses()
+            case commands.Unwatched():
+                return hindsight.unwatched(command, shard, clock.time)
+            case commands.ExamineAll():
                 shard.vetoed = None
                 shard.examine_all()
             case _:
-                raise AssertionError(f"a shard cannot follow {cue!r}")
+                raise AssertionError(f"a shard cannot follow {command!r}")
         return NOTHING_FOUND

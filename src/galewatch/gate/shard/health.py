@@ -18,7 +18,7 @@ from galewatch.policy.schema import Brake, Target
 from galewatch.policy.topology import Touched
 
 
-class Health:
+class PoolHealth:
     def __init__(self, rule: Brake, tables: Tables, own: Collection[int]) -> None:
         policy = tables.world.policy
         self._world, self._own, self._select = tables.world, own, compiled(rule.select)
@@ -103,6 +103,6 @@ class Health:
         self.unwell = dict(sorted((+unwell).items()))
 
 
-def health_by_rule(tables: Tables, own: Collection[int]) -> dict[str, Health]:
+def health_by_rule(tables: Tables, own: Collection[int]) -> dict[str, PoolHealth]:
     rules = tables.world.policy.rules.items()
-    return {name: Health(rule, tables, own) for name, rule in rules if isinstance(rule, Brake)}
+    return {name: PoolHealth(rule, tables, own) for name, rule in rules if isinstance(rule, Brake)}

@@ -8,21 +8,30 @@ from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Premises
 from galewatch.evidence.recoveries import has_recovered_since
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.messages import Findings, Undermined, Unwatched
+from galewatch.gate.messages import ShardReply, Undermined, Unwatched
 from galewatch.gate.shard.shard import Shard
 from galewatch.gate.shard.watches import is_recovery
 from galewatch.gate.state.controls import EndedVeto
 from galewatch.policy.world import Need
 
 
-def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
+def undermined(asked: Undermined, shard: Shard, time: float) -> ShardReply:
     """Finds each veto whose recovery is retracted, unless other samples show one. After a departure, no
     samples can."""
-    seen, world, retraction, findings = shard.seen, shard.seen.world, asked.retraction, Findings()
-    needs = {need for series in seen.own_series(retraction.series) for need in world.needs_reading(series)}
+    observations, world, retraction, findings = (
+        shard.observations,
+        shard.observations.world,
+        asked.retraction,
+        ShardReply(),
+    )
+    needs = {
+        need for series in observations.own_series(retraction.series) for need in world.needs_reading(series)
+    }
     for need in filter(shard.owns, sorted(needs & asked.ended.keys())):
-        found = Premises(need, seen, time)
-        series = {seen.numbers.fleet_number(one) for census in found.censuses for one in census.instances}
+        found = Premises(need, observations, time)
+        series = {
+            observations.numbers.fleet_number(one) for census in found.censuses for one in census.instances
+        }
         # An earlier retraction may have taken the recovery, and this one the run that stood in for it.
         taken_at = {at: other for at, other in asked.retractions.items() if series.intersection(other.series)}
         taken = list(taken_at.values())
@@ -42,7 +51,7 @@ def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
 
 def _has_another_recovery(whole: Premises, ended: EndedVeto, taken: list[Retraction], shard: Shard) -> bool:
     """An item is read on its own series, if it still has any."""
-    if (item := ended.veto.item) and whole.need.kind in shard.seen.world.sources:
+    if (item := ended.veto.item) and whole.need.kind in shard.observations.world.sources:
         watch = shard.watches.get(Need(whole.action.undoes or whole.need.kind, whole.need.target))
         items = Items(whole, watch.recalled.traces if watch else None)
         if item in items.traces and not items.has_left(item):
@@ -51,13 +60,13 @@ def _has_another_recovery(whole: Premises, ended: EndedVeto, taken: list[Retract
     return is_recovery(whole) or has_recovered_since(whole, ended.since, taken)
 
 
-def unwatched(asked: Unwatched, shard: Shard, time: float) -> Findings:
+def unwatched(asked: Unwatched, shard: Shard, time: float) -> ShardReply:
     """After a halt in which the gates could not look for recoveries."""
-    seen, findings = shard.seen, Findings()
+    observations, findings = shard.observations, ShardReply()
     for need, since in sorted(asked.since.items()):
-        if not (seen.world.knows(need) and shard.owns(need)):
+        if not (observations.world.knows(need) and shard.owns(need)):
             continue
-        found = Premises(need, seen, time)
+        found = Premises(need, observations, time)
         if has_recovered_since(found, since, asked.retractions):
             findings.recovered.append(need)
         elif found.symptoms():

@@ -22,7 +22,7 @@ class Place(NamedTuple):
     """If not, only its service's deploys have changed, or it has recovered."""
 
 
-class Lines:
+class RollbackQueues:
     """Each partition has two, and each of those has a ration."""
 
     def __init__(self, saved: Iterable[Place] = ()) -> None:

@@ -1,10 +1,10 @@
-"""The needs of a shard's targets: their votes, and which of their levels have changed at each step.
+"""The needs of a shard's targets: their votes, and which of their statuses have changed at each step.
 
-Events and votes only mark needs as due. Levels are worked out at steps, so the result does not depend on how
-many entries arrive together.
+Events and votes only mark needs as due. Statuses are worked out at steps, so the result does not depend on
+how many entries arrive together.
 
 Invariant: a healthy target has no watch and no timer. The premises of its undos hold all the while, and only
-the arbiter knows if there is anything to undo. So an undo's level is told whenever its evidence changes, or
+the arbiter knows if there is anything to undo. So an undo's status is told whenever its evidence changes, or
 that of the action which it undoes, and is then forgotten here. The arbiter keeps those that matter.
 The exception is a need with items, whose watch stays to remember those that have fired.
 """
@@ -19,11 +19,11 @@ from galewatch.evidence.conditions.conditions import UNKNOWN
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
-from galewatch.gate.levels import QUIET, Level, Persistence
-from galewatch.gate.shard.item_levels import NOTHING, Recalled
-from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
-from galewatch.gate.shard.watches import Watch, is_recovery, lacks_a_run
-from galewatch.gate.support import Tally, Vote
+from galewatch.gate.need_status import QUIET, NeedStatus, Persistence
+from galewatch.gate.shard.item_statuses import NOTHING, Recalled
+from galewatch.gate.shard.polls import Dismissal, EligibleVoters, Poll
+from galewatch.gate.shard.watches import NeedWatch, is_recovery, lacks_a_run
+from galewatch.gate.support import ReplicaVote, VoteTally
 from galewatch.gate.timers import NEVER, Timers, soonest
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.world import Need
@@ -42,31 +42,31 @@ TURN_WITHIN_S = 300.0
 TIMELY_S = 1.0
 """A sample that is no older than this when it comes speaks of the present."""
 
-_PRESENT = Level(has_gone=False)
+_PRESENT = NeedStatus(has_gone=False)
 
 
-def _next_look_for_a_run(watch: Watch, time: float) -> float:
+def _next_look_for_a_run(watch: NeedWatch, time: float) -> float:
     """A bad run takes as long as a healthy one, so this misses none."""
     return time + min(max(RUN_EVERY_S, (time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
 
 
-def _awaits_a_newcomer(found: Premises, watch: Watch) -> bool:
+def _awaits_a_newcomer(found: Premises, watch: NeedWatch) -> bool:
     """Whether an outcome may turn on a new instance's first samples, which change no state."""
-    level = watch.told
-    if level.items:
-        left = (one for one in level.items.values() if one.left_at < NEVER and not one.is_past)
+    status = watch.told
+    if status.items:
+        left = (one for one in status.items.values() if one.left_at < NEVER and not one.is_past)
         return found.action.aimed_at == "instance" and any(
             not one.successors or any(it.shows is UNKNOWN for it in one.successors) for one in left
         )
     judged_by = watch.absent_since + found.action.timeout_s + found.action.settling_s
-    is_unheard = level.shows is UNKNOWN and all(one.total for one in found.censuses)
+    is_unheard = status.shows is UNKNOWN and all(one.total for one in found.censuses)
     return is_unheard and found.time <= judged_by < NEVER
 
 
-class Surroundings(Protocol):
+class ShardContext(Protocol):
     """What it reads of its shard."""
 
-    seen: Observations
+    observations: Observations
     dismissals: dict[Need, Dismissal]
     asked: set[Need]
     usually_holding: set[str]
@@ -78,18 +78,18 @@ class Surroundings(Protocol):
     @property
     def sessions(self) -> dict[str, str]: ...
 
-    def electorate(self, need: Need) -> Electorate: ...
+    def eligible_voters(self, need: Need) -> EligibleVoters: ...
 
 
-class Needs:
-    def __init__(self, shard: Surroundings, watches: dict[Need, Watch]) -> None:
+class ShardNeeds:
+    def __init__(self, shard: ShardContext, watches: dict[Need, NeedWatch]) -> None:
         self._shard, self.watches, self.timers = shard, watches, Timers(watches)
         self.due: set[Need] = set()
         """Needs whose evidence must be read again."""
         self._voted: set[Need] = set()
         """Needs whose votes must be counted again in this step."""
         self._retold: set[Need] = set()
-        """Needs whose levels go to the arbiter in this step, whether or not they seem to have changed."""
+        """Needs whose statuses go to the arbiter in this step, whether or not they seem to have changed."""
 
     # Inputs
 
@@ -100,12 +100,12 @@ class Needs:
         """
         self.due.add(need)
         watch, shard = self.watches.get(need), self._shard
-        told = watch.told if watch else self._usual_level(need)
+        told = watch.told if watch else self._usual_status(need)
         is_news = not told.has_gone and (watch is None or watch.went_at == told.went_at)
-        if is_news and is_recovery(found := Premises(need, shard.seen, shard.time)):
-            watch, ts = self._watch(need), shard.seen.newest(series)
+        if is_news and is_recovery(found := Premises(need, shard.observations, shard.time)):
+            watch, ts = self._watch(need), shard.observations.newest(series)
             # An alert is called resolved only while it still is, however long ago that began.
-            if ts >= shard.time - TIMELY_S or shard.seen.recovery_is_unproven(series, shard.time):
+            if ts >= shard.time - TIMELY_S or shard.observations.recovery_is_unproven(series, shard.time):
                 watch.went(found, position)
             else:
                 watch.went(found, position, ts)
@@ -116,7 +116,7 @@ class Needs:
         watch = self.watches.get(need)
         if watch is None or watch.absent_since == NEVER:
             return False
-        return watch.has_awaited_run(Premises(need, self._shard.seen, self._shard.time))
+        return watch.has_awaited_run(Premises(need, self._shard.observations, self._shard.time))
 
     def confirm_recovery(self, need: Need, position: int) -> None:
         watch = self.watches[need]
@@ -134,23 +134,23 @@ class Needs:
         else:
             self.due.add(need)
 
-    def _turn(self, need: Need, watch: Watch, earliest: float) -> float:
+    def _turn(self, need: Need, watch: NeedWatch, earliest: float) -> float:
         if watch.turn_at == NEVER:
             time, partition = self._shard.time, partition_of("service", need.target)
             ration = "redeploys" if watch.may_be_reverted else "repeats"
-            wait_s = self._shard.seen.rations.book(partition, ration, time, TURN_WITHIN_S)
+            wait_s = self._shard.observations.rations.book(partition, ration, time, TURN_WITHIN_S)
             watch.turn_at = max(earliest, time + wait_s)
         return watch.turn_at
 
     def requested(self, need: Need) -> None:
         self.due.add(need)
-        if self._shard.seen.world.knows(need):
+        if self._shard.observations.world.knows(need):
             self._note_support(need, self._watch(need))
 
-    def _note_support(self, need: Need, watch: Watch) -> None:
+    def _note_support(self, need: Need, watch: NeedWatch) -> None:
         """Only the arbiter knows of rollbacks. But there is none that nobody was for, so the services of an
         outage that no deploy caused need not hold up the few that may have been rolled back."""
-        is_rollback = self._shard.seen.world.policy.actions[need.kind].reverts_deploy_within_s
+        is_rollback = self._shard.observations.world.policy.actions[need.kind].reverts_deploy_within_s
         if is_rollback and not watch.may_be_reverted:
             if watch.turn_at < NEVER:
                 self.due.add(need)
@@ -163,7 +163,7 @@ class Needs:
         """Whether nothing that the arbiter has been told of it would have to be taken back."""
         if (watch := self.watches.get(need)) and not (watch.told.is_quiet and watch.absent_since == NEVER):
             return False
-        return need.kind not in self._shard.seen.world.undos
+        return need.kind not in self._shard.observations.world.undos
 
     def await_recovery(self, need: Need, since: float) -> None:
         """For a symptom that was present at this time, of which the evidence may have no memory."""
@@ -182,13 +182,13 @@ class Needs:
         A target that has left is forgotten at once, since a new one may have its name by the round's end.
         """
         self.due.add(need)
-        if not self._shard.seen.world.knows(need):
+        if not self._shard.observations.world.knows(need):
             self.drop(need)
             self._retold.add(need)
         elif (watch := self.watches[need]).told.symptoms is None:
             watch.patched_at = position
 
-    def vote(self, need: Need, vote: Vote, dated_from: float) -> None:
+    def vote(self, need: Need, vote: ReplicaVote, dated_from: float) -> None:
         """`dated_from` is how new the samples were that its replica waited for."""
         watch = self._watch(need)
         watch.poll.votes.pop(vote.replica, None)
@@ -211,33 +211,37 @@ class Needs:
 
     # The step
 
-    def step(self, position: int) -> tuple[dict[Need, Level], dict[Need, Tally | None]]:
-        """The levels and tallies that the arbiter should hear of, as in `News`."""
+    def step(self, position: int) -> tuple[dict[Need, NeedStatus], dict[Need, VoteTally | None]]:
+        """The statuses and tallies that the arbiter should hear of, as in `News`."""
         due, voted = self.due, self._voted
         if self.timers.next_at <= self._shard.time:
             due.update(filterfalse(self._sleeps_on, list(self.timers.due(self._shard.time))))
         if not (due or voted):
             return {}, {}
-        undos = self._shard.seen.world.undos
+        undos = self._shard.observations.world.undos
         due.update([Need(undos[kind], target) for kind, target in due if kind in undos])
-        if waiting := self._shard.seen.world.waiting_undos:
+        if waiting := self._shard.observations.world.waiting_undos:
             due.update([Need(undo, target) for kind, target in due for undo in waiting.get(kind, ())])
         self.due, self._voted = set(), set()
-        levels, tallies, time = {}, {}, self._shard.time
+        statuses, tallies, time = {}, {}, self._shard.time
         for need in sorted(due | voted):
             told = watch.told if (watch := self.watches.get(need)) else QUIET
-            # The arbiter may have dropped an undo's level, and may have voided one that has repeats.
+            # The arbiter may have dropped an undo's status, and may have voided one that has repeats.
             is_kept = told.symptoms and not (told.repeats or self._is_undo(need) or need in self._retold)
             if watch and is_kept and need not in due:
                 if self._recount(need, watch, time):
                     tallies[need] = watch.told.tally
-            elif level := self._review(need, position, time, need in due):
-                if is_kept and level.symptoms == told.symptoms and replace(told, tally=level.tally) == level:
-                    tallies[need] = level.tally
+            elif status := self._review(need, position, time, need in due):
+                if (
+                    is_kept
+                    and status.symptoms == told.symptoms
+                    and replace(told, tally=status.tally) == status
+                ):
+                    tallies[need] = status.tally
                 else:
-                    levels[need] = level
+                    statuses[need] = status
         self._retold.clear()
-        return levels, tallies
+        return statuses, tallies
 
     def _sleeps_on(self, need: Need) -> bool:
         """If its timer was only to look for a healthy run, and that has not come: sets the next."""
@@ -247,37 +251,37 @@ class Needs:
             return False
         if need in shard.dismissals or watch.recalled.traces or watch.turn_at < NEVER:
             return False
-        if sleeps := lacks_a_run(need, shard.seen, watch.absent_since):
+        if sleeps := lacks_a_run(need, shard.observations, watch.absent_since):
             self._wake(need, watch, time, min(watch.looks_at, _next_look_for_a_run(watch, time)))
         return sleeps
 
-    def _review(self, need: Need, position: int, time: float, reads: bool) -> Level | None:
+    def _review(self, need: Need, position: int, time: float, reads: bool) -> NeedStatus | None:
         shard = self._shard
-        if not shard.seen.world.knows(need):
+        if not shard.observations.world.knows(need):
             self.drop(need)
             return QUIET
         watch = self._watch(need)
         told, poll = watch.told, watch.poll
-        found = Premises(need, shard.seen, time) if reads else None
+        found = Premises(need, shard.observations, time) if reads else None
         if found and found.notices:
             watch.turn_at = watch.turn_at if watch.turn_at > time else NEVER
-            backlog.hurry_if_failing(need, shard.seen)
-        level = watch.read(found, position, self._recalled(found)) if found else told
+            backlog.hurry_if_failing(need, shard.observations)
+        status = watch.read(found, position, self._recalled(found)) if found else told
         if need in shard.dismissals and (
-            level.has_gone or level.went_at != told.went_at or level.is_of_another_version(told)
+            status.has_gone or status.went_at != told.went_at or status.is_of_another_version(told)
         ):
             del shard.dismissals[need]
-        tally, counts_at = self._count(need, poll, level, time, reads)
-        if tally is not level.tally:
-            level = replace(level, tally=tally)
-        watch.told = QUIET if (is_quiet := level.is_quiet) else level
+        tally, counts_at = self._count(need, poll, status, time, reads)
+        if tally is not status.tally:
+            status = replace(status, tally=tally)
+        watch.told = QUIET if (is_quiet := status.is_quiet) else status
         reads_at = min(watch.looks_at, self._next_reading(found, watch) if found else NEVER)
         if is_quiet:
             watch.turn_at = NEVER
         reads_at = min(reads_at, watch.turn_at)
-        if found and level.items:
-            reads_at = min(reads_at, self._next_search(level, watch))
-        is_usual = not level.has_gone if need.kind in shard.usually_holding else is_quiet
+        if found and status.items:
+            reads_at = min(reads_at, self._next_search(status, watch))
+        is_usual = not status.has_gone if need.kind in shard.usually_holding else is_quiet
         if (
             is_usual
             and min(counts_at, reads_at, watch.absent_since) == NEVER
@@ -287,11 +291,11 @@ class Needs:
             self._forget(need)
         else:
             self._wake(need, watch, time, min(counts_at, reads_at))
-        # The arbiter may have dropped an undo's level, when there was nothing to undo.
+        # The arbiter may have dropped an undo's status, when there was nothing to undo.
         may_be_dropped = reads and not is_quiet and self._is_undo(need)
-        return level if level != told or may_be_dropped or need in self._retold else None
+        return status if status != told or may_be_dropped or need in self._retold else None
 
-    def _recount(self, need: Need, watch: Watch, time: float) -> bool:
+    def _recount(self, need: Need, watch: NeedWatch, time: float) -> bool:
         """For premises that hold, when only the votes have changed. Returns whether the tally has."""
         tally, counts_at = self._count(need, watch.poll, told := watch.told, time, False)
         self._wake(need, watch, time, min(counts_at, watch.looks_at, watch.turn_at))
@@ -305,66 +309,66 @@ class Needs:
         return watch.recalled if watch else NOTHING
 
     def _count(
-        self, need: Need, poll: Poll, level: Level, time: float, reads: bool
-    ) -> tuple[Tally | None, float]:
-        """The tally for the level, and when time alone could change it."""
+        self, need: Need, poll: Poll, status: NeedStatus, time: float, reads: bool
+    ) -> tuple[VoteTally | None, float]:
+        """The tally for the status, and when time alone could change it."""
         shard, dismissal = self._shard, self._shard.dismissals.get(need)
         if not (poll.votes or dismissal or poll.mood != "waiting"):
             return None, NEVER
         before = poll.round, poll.mood
         if reads:  # So it is after a timer and after a patch, which alone can make a vote lapse.
-            poll.drop_lapsed(shard.seen.world.deciders(need), time)
-        began = level.symptoms.began if level.symptoms else None
-        tally, now = poll.count(dismissal, began, shard.sessions, partial(shard.electorate, need), time)
+            poll.drop_lapsed(shard.observations.world.deciders(need), time)
+        began = status.symptoms.began if status.symptoms else None
+        tally, now = poll.count(dismissal, began, shard.sessions, partial(shard.eligible_voters, need), time)
         if now is None and dismissal:
             del shard.dismissals[need]
         elif now and now is not dismissal:
             shard.dismissals[need] = now
         if (poll.round, poll.mood) != before:
             shard.asked.add(need)
-        return tally if level.symptoms else None, min(poll.changes_at, now.review_at if now else NEVER)
+        return tally if status.symptoms else None, min(poll.changes_at, now.review_at if now else NEVER)
 
-    def _next_reading(self, found: Premises, watch: Watch) -> float:
-        """When the level could change with no word from the evidence."""
-        level = watch.told
-        if level.repeats:
+    def _next_reading(self, found: Premises, watch: NeedWatch) -> float:
+        """When the status could change with no word from the evidence."""
+        status = watch.told
+        if status.repeats:
             soon = found.time + RUN_EVERY_S
             return self._turn(found.need, watch, soon) if found.notices else soon
-        if level.may_be_old or level.unproven_since < NEVER:  # A newcomer's first samples change no state.
-            waited_s = found.time - min(found.time, level.failing_since, level.unproven_since)
+        if status.may_be_old or status.unproven_since < NEVER:  # A newcomer's first samples change no state.
+            waited_s = found.time - min(found.time, status.failing_since, status.unproven_since)
             return found.time + min(max(RUN_EVERY_S, waited_s / 30), RUN_EVERY_S_MAX)
         if _awaits_a_newcomer(found, watch):
             return found.time + RUN_EVERY_S
         if watch.absent_since < NEVER:
             return _next_look_for_a_run(watch, found.time)
-        is_unproven = level.other_causes and any(
-            cause.persistence is Persistence.UNPROVEN for cause in level.other_causes
+        is_unproven = status.other_causes and any(
+            cause.persistence is Persistence.UNPROVEN for cause in status.other_causes
         )
-        if is_unproven or level.unsettled_since < NEVER:
+        if is_unproven or status.unsettled_since < NEVER:
             return found.time + RUN_EVERY_S_MAX
-        if level.is_blind and found.need.kind in found.seen.world.undos:
+        if status.is_blind and found.need.kind in found.observations.world.undos:
             return found.time + BLIND_EVERY_S
-        if not (level.has_gone or level.symptoms or level.is_blind) and found.awaits_proof():
+        if not (status.has_gone or status.symptoms or status.is_blind) and found.awaits_proof():
             return found.time + PROOF_EVERY_S
         return NEVER
 
-    def _next_search(self, level: Level, watch: Watch) -> float:
+    def _next_search(self, status: NeedStatus, watch: NeedWatch) -> float:
         """When to look for the items that have gone silent. The longer they are away, the more rarely."""
         time = self._shard.time
-        away_s = [time - one.blind_since for one in level.items.values() if one.blind_since < NEVER]
+        away_s = [time - one.blind_since for one in status.items.values() if one.blind_since < NEVER]
         away_s += [time - left_at for left_at in watch.recalled.left_at.values()]
         return time + min(max(RUN_EVERY_S, min(away_s) / 30), VANISHED_EVERY_S_MAX) if away_s else NEVER
 
-    def _wake(self, need: Need, watch: Watch, now: float, time: float) -> None:
+    def _wake(self, need: Need, watch: NeedWatch, now: float, time: float) -> None:
         """A timer that is still to come is early enough. Moving it each time would only fill the heap."""
         was = watch.wake_at
         if (was <= now or time < was) and (wake_at := soonest(now, time)) != was:
             watch.wake_at = wake_at
             self.timers.changed(need, was)
 
-    def _watch(self, need: Need) -> Watch:
+    def _watch(self, need: Need) -> NeedWatch:
         if (watch := self.watches.get(need)) is None:
-            watch = self.watches[need] = Watch(self._usual_level(need), Poll())
+            watch = self.watches[need] = NeedWatch(self._usual_status(need), Poll())
         return watch
 
     def drop(self, need: Need) -> None:
@@ -378,8 +382,8 @@ class Needs:
             self._shard.asked.add(need)
 
     def _is_undo(self, need: Need) -> bool:
-        return self._shard.seen.world.policy.actions[need.kind].undoes is not None
+        return self._shard.observations.world.policy.actions[need.kind].undoes is not None
 
-    def _usual_level(self, need: Need) -> Level:
+    def _usual_status(self, need: Need) -> NeedStatus:
         """Of a need with no watch. What an undo waits for, that conditions are clear, is usually so."""
         return _PRESENT if need.kind in self._shard.usually_holding else QUIET

@@ -29,8 +29,8 @@ from galewatch.gate.support import (
     NOES_TO_DISMISS,
     VOTE_LASTS_S,
     Mood,
-    Tally,
-    Vote,
+    ReplicaVote,
+    VoteTally,
     ayes_to_overturn,
     culprit_among,
     is_seconded,
@@ -52,7 +52,7 @@ class Dismissal(msgspec.Struct, frozen=True, gc=False):
     """Never, while the review is under way."""
 
 
-class Electorate(NamedTuple):
+class EligibleVoters(NamedTuple):
     """Who may vote on a need, with a second group's replicas counted in."""
 
     seats: int
@@ -61,7 +61,7 @@ class Electorate(NamedTuple):
 
 
 class Poll(msgspec.Struct, omit_defaults=True, gc=False):
-    votes: dict[str, Vote] = {}
+    votes: dict[str, ReplicaVote] = {}
     """By replica."""
     round: int = 0
     """A replica whose answer is from an earlier round reasons again."""
@@ -88,9 +88,9 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         dismissal: Dismissal | None,
         began: int | None,
         sessions: dict[str, str],
-        electorate: Callable[[], Electorate],
+        eligible_voters: Callable[[], EligibleVoters],
         time: float,
-    ) -> tuple[Tally | None, Dismissal | None]:
+    ) -> tuple[VoteTally | None, Dismissal | None]:
         """Moves to the mood and round that the votes call for. Returns their tally, unless they are merely
         too few, and the dismissal as it now stands.
 
@@ -106,46 +106,52 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
             return None, None
         named = sum(vote.cause is not None for vote in noes) if noes else 0
         if dismissal:
-            needed = self._needed_to_overturn(ayes, noes, electorate(), time)
+            needed = self._needed_to_overturn(ayes, noes, eligible_voters(), time)
         else:
-            needed = min(AYES_AGAINST_A_CAUSE, electorate().alive) if named else 2
-        tally = Tally(ayes, noes, needed, is_dismissed=False)
+            needed = min(AYES_AGAINST_A_CAUSE, eligible_voters().alive) if named else 2
+        tally = VoteTally(ayes, noes, needed, is_dismissed=False)
         if tally.carries(ayes):
             self.mood = "settled"
             return tally, dismissal
-        if named and (culprit := culprit_among(ayes, noes, electorate().alive)):
+        if named and (culprit := culprit_among(ayes, noes, eligible_voters().alive)):
             self.mood = "settled"
-            return Tally(ayes, noes, needed, False, culprit), None
+            return VoteTally(ayes, noes, needed, False, culprit), None
         if began is not None and (dismissal.review_at == NEVER if dismissal else len(ayes) + len(noes) > 1):
-            dismissal = self._close_round(tally, dismissal, electorate(), time, closes_at)
+            dismissal = self._close_round(tally, dismissal, eligible_voters(), time, closes_at)
         if dismissal and dismissal.review_at < NEVER:
             self.mood = "dismissed"
-            return Tally(ayes, noes, needed, is_dismissed=True), dismissal
+            return VoteTally(ayes, noes, needed, is_dismissed=True), dismissal
         agree = not noes or (named == len(noes) and not ayes)
         self.mood = "waiting" if agree and not dismissal else "split"
         return tally if self.mood == "split" else None, dismissal
 
     def _needed_to_overturn(
-        self, ayes: tuple[Vote, ...], noes: tuple[Vote, ...], electorate: Electorate, time: float
+        self,
+        ayes: tuple[ReplicaVote, ...],
+        noes: tuple[ReplicaVote, ...],
+        eligible_voters: EligibleVoters,
+        time: float,
     ) -> int:
         """Zones that give no answer in time count as dead, as they did for the dismissal."""
-        needed, zones = ayes_to_overturn(*electorate[:2]), len({zone_of(vote.replica) for vote in ayes})
+        needed, zones = ayes_to_overturn(*eligible_voters[:2]), len({zone_of(vote.replica) for vote in ayes})
         if noes or zones <= ZONES // 2 or len(ayes) >= needed:
             return needed
         if time < (closes_at := max(vote.began for vote in ayes) + REVIEW_PATIENCE_S):
             self.closes_at = closes_at
             return needed
-        return min(needed, zones * electorate.seats // ZONES)
+        return min(needed, zones * eligible_voters.seats // ZONES)
 
-    def _sides(self, began: int, sessions: dict[str, str], time: float) -> tuple[tuple[Vote, ...], ...]:
+    def _sides(
+        self, began: int, sessions: dict[str, str], time: float
+    ) -> tuple[tuple[ReplicaVote, ...], ...]:
         """A replica that has not heard of the target's last action is answering an older question."""
         # `after` falls when a target's past is forgotten, so the one to go by is the most recently known.
         if len(afters := set(map(_AFTER, self.votes.values()))) > 1:
             _, after = max((max(vote.reasoned_at, vote.after), vote.after) for vote in self.votes.values())
         else:
             after = afters.pop() if afters else 0
-        ayes: list[Vote] = []
-        noes: list[Vote] = []
+        ayes: list[ReplicaVote] = []
+        noes: list[ReplicaVote] = []
         for vote in self.votes.values():
             if (
                 vote.after == after
@@ -159,11 +165,16 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         return tuple(ayes), tuple(noes)
 
     def _close_round(
-        self, tally: Tally, earlier: Dismissal | None, electorate: Electorate, time: float, closes_at: float
+        self,
+        tally: VoteTally,
+        earlier: Dismissal | None,
+        eligible_voters: EligibleVoters,
+        time: float,
+        closes_at: float,
     ) -> Dismissal | None:
         """For votes that do not carry: dismisses the need, begins the next round, or waits for more."""
         answered = [vote for vote in tally.ayes + tally.noes if vote.round >= self.round]
-        expected = electorate.alive if earlier else electorate.owners_alive
+        expected = eligible_voters.alive if earlier else eligible_voters.owners_alive
         are_all_in = len(answered) >= expected and is_seconded(answered)
         noes = sum(not vote.act for vote in answered)
         is_outvoted = noes >= NOES_TO_DISMISS and noes > len(tally.ayes)

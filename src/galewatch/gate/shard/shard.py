@@ -26,21 +26,21 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.evidence.stored.numbers import SAME
 from galewatch.evidence.stored.observed import Observed
-from galewatch.gate.lasting import Table
-from galewatch.gate.levels import QUIET, Level, needs_touched
-from galewatch.gate.news import HostsHeard, News, Silence
+from galewatch.gate.need_status import QUIET, NeedStatus, needs_touched
+from galewatch.gate.news import HostsHeard, News, SilenceNews
 from galewatch.gate.records import Proposal, Report, Withdrawal
-from galewatch.gate.shard import ailments
+from galewatch.gate.shard import symptom_checks
 from galewatch.gate.shard.health import health_by_rule
 from galewatch.gate.shard.leavers import FailingInstance, failing_instances
-from galewatch.gate.shard.line import Lines, Place
-from galewatch.gate.shard.needs import Needs
-from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
+from galewatch.gate.shard.line import Place, RollbackQueues
+from galewatch.gate.shard.needs import ShardNeeds
+from galewatch.gate.shard.polls import Dismissal, EligibleVoters, Poll
 from galewatch.gate.shard.state import Common, ShardState, partition_of_need
-from galewatch.gate.shard.watches import Watch, is_recovery
+from galewatch.gate.shard.watches import NeedWatch, is_recovery
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.roster import Roster, Worker, replica_name
-from galewatch.gate.support import Vote
+from galewatch.gate.state.roster import Roster, RosterWorker, replica_name
+from galewatch.gate.state_diff import TrackedDict
+from galewatch.gate.support import ReplicaVote
 from galewatch.gate.timers import NEVER
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
@@ -101,14 +101,14 @@ class Shard:
     ) -> None:
         """`saved` has what is common and its `own` partitions, and no others."""
         self._clock, self._roster, self._slice, self.own = clock, roster, part, frozenset(own)
-        self.seen = Observations(
+        self.observations = Observations(
             part.world, self, numbers=SAME if part.is_whole else part, stands_alone=False
         )
         state = ShardState.joined(map(self._restore, saved))
         self._common = state.common or Common()
         self.dismissals: dict[Need, Dismissal]
-        self.dismissals = self._dismissals = Table(state.dismissals, 0, set())
-        self._lines = Lines(state.lines.values())
+        self.dismissals = self._dismissals = TrackedDict(state.dismissals, 0, set())
+        self._lines = RollbackQueues(state.lines.values())
         self._departures: dict[Need, list[Item]] = {}
         """As in `News`, until the end of the round."""
         self.asked = set(state.watches)
@@ -117,15 +117,15 @@ class Shard:
         """How many voting workers have each group, for the groups that have been asked about."""
         self._is_patching = False
         self.vetoed: dict[Need, float | None] | None = None
-        """Set only while it is halted, and so works out no levels. For each need under a veto: from when a
+        """Set only while it is halted, and so works out no statuses. For each need under a veto: from when a
         healthy run ends that, if one does."""
         self._take_policy(part.world)
-        self._health = health_by_rule(self.seen.tables, self.own)
-        self._needs = Needs(self, state.watches)
+        self._health = health_by_rule(self.observations.tables, self.own)
+        self._needs = ShardNeeds(self, state.watches)
         self.examine(state.due)
 
     def _restore(self, part: ShardState) -> ShardState:
-        self.seen.restore(part.observed)
+        self.observations.restore(part.observed)
         return part
 
     def _take_policy(self, world: World) -> None:
@@ -170,7 +170,7 @@ class Shard:
         return self._common.sessions
 
     @property
-    def watches(self) -> dict[Need, Watch]:
+    def watches(self) -> dict[Need, NeedWatch]:
         return self._needs.watches
 
     def poll(self, need: Need) -> Poll:
@@ -180,9 +180,9 @@ class Shard:
     def wakes_at(self) -> float:
         return self._needs.timers.next_at
 
-    def electorate(self, need: Need) -> Electorate:
-        alive = list(map(self._voters_of, self.seen.world.deciders(need)))
-        return Electorate(ZONES * len(alive), sum(alive), alive[0])
+    def eligible_voters(self, need: Need) -> EligibleVoters:
+        alive = list(map(self._voters_of, self.observations.world.deciders(need)))
+        return EligibleVoters(ZONES * len(alive), sum(alive), alive[0])
 
     def _voters_of(self, group: str) -> int:
         if (count := self._voters.get(group)) is None:
@@ -196,7 +196,9 @@ class Shard:
 
     def owns(self, need: Need) -> bool:
         """Its slice also has the hosts and tenants of other shards, with their facts."""
-        return len(self.own) == PARTITIONS or partition_of_need(need, self.seen.world.policy) in self.own
+        return (
+            len(self.own) == PARTITIONS or partition_of_need(need, self.observations.world.policy) in self.own
+        )
 
     # Evidence
 
@@ -204,23 +206,23 @@ class Shard:
         if self.vetoed is not None:
             self._moved_while_halted(series, position)
             return
-        seen, world, needs = self.seen, self.seen.world, self._needs
+        observations, world, needs = self.observations, self.observations.world, self._needs
         if (
             not (readers := self._readers[signal := world.signal_of(series)])
             and signal != world.deploy_signal
         ):
             return
-        tables, state, is_news = seen.tables.by_signal.get(signal or ""), "clear", False
+        tables, state, is_news = observations.tables.by_signal.get(signal or ""), "clear", False
         if tables:
-            state = "firing" if seen.fires(series) else "clear"
+            state = "firing" if observations.fires(series) else "clear"
         elif signal == world.deploy_signal:
-            is_news = not is_mere_repeat(seen.histories.by_series.get(series, ()))
+            is_news = not is_mere_repeat(observations.histories.by_series.get(series, ()))
             if self._may_doubt_others:
-                self.examine(redeploys.needs_doubted(series, seen))
+                self.examine(redeploys.needs_doubted(series, observations))
         for kind, action, awaited in readers:
             need = Need(kind, target := world.subject_name(series, action.target))
             is_clearing_in_line = tables and awaited == "firing" != state and self._lines.is_failing(need)
-            if is_clearing_in_line and not self._is_patching and not backlog.is_failing(need, seen):
+            if is_clearing_in_line and not self._is_patching and not backlog.is_failing(need, observations):
                 self._lines.recover(need)
                 if needs.may_wait(need):
                     continue
@@ -234,10 +236,10 @@ class Shard:
             elif (
                 action.reverts_deploy_within_s
                 and needs.may_wait(need)
-                and backlog.follows_a_deploy(need, seen)
+                and backlog.follows_a_deploy(need, observations)
             ):
                 self._lines.add(Place(position, need, is_failing=bool(tables)))
-            elif action.reverts_deploy_within_s and seen.deploys.is_noting_a_repeat:
+            elif action.reverts_deploy_within_s and observations.deploys.is_noting_a_repeat:
                 needs.repeated(need)
             elif tables and (state != awaited or (state == "firing" and len(tables) > 1)):
                 # `state` is of all the signal's conditions, so one may have cleared while another fires.
@@ -248,7 +250,7 @@ class Shard:
     def _moved_while_halted(self, series: int, position: int) -> None:
         """Only a recovery that ends a veto or a dismissal is looked for: it may be over by the `resume`."""
         if not self._is_patching:
-            self.look_for_recoveries(self.seen.world.needs_reading(series), position)
+            self.look_for_recoveries(self.observations.world.needs_reading(series), position)
 
     def look_for_recoveries(self, needs: Iterable[Need], position: int) -> None:
         """While it is halted."""
@@ -256,7 +258,7 @@ class Shard:
             since = self.vetoed.get(need) if self.vetoed else None
             if since is None and need not in self.dismissals:
                 continue
-            found = Premises(need, self.seen, self.time)
+            found = Premises(need, self.observations, self.time)
             if not found.notices and is_recovery(found):
                 self.dismissals.pop(need, None)
                 if since is not None and is_recovery(found, since):
@@ -267,7 +269,7 @@ class Shard:
         As after a patch, the needs that they bear on are only looked at in the next step."""
         self._is_patching = True
         resolver = resolver_for(samples, self._slice) if samples else None
-        had_any = self.seen.salvage(resolver, position, self._clock.time)
+        had_any = self.observations.salvage(resolver, position, self._clock.time)
         self._is_patching = False
         return had_any
 
@@ -281,14 +283,14 @@ class Shard:
             self._needs.requested(need)
 
     def retell(self, needs: Iterable[Need]) -> None:
-        """Tells their levels in this step, even those that seem not to have changed."""
+        """Tells their statuses in this step, even those that seem not to have changed."""
         for need in filter(self.owns, needs):
             self._needs.retell(need)
 
     def share(self, view: FleetView) -> None:
         """Takes the merged surveys of all shards. An undo's votes may be waiting for a sign of life."""
-        self.seen.share(view, self._clock.time)
-        undos = self.seen.world.undos.values()
+        self.observations.share(view, self._clock.time)
+        undos = self.observations.world.undos.values()
         self.examine(
             need
             for need, watch in self.watches.items()
@@ -302,47 +304,47 @@ class Shard:
     def await_recoveries(self, vetoed: dict[Need, float]) -> None:
         """Tells when a whole healthy run from these times on has come, though no symptom was seen before.
 
-        It takes every veto, after the levels were lost.
+        It takes every veto, after the statuses were lost.
         """
-        for need in filter(self.owns, sorted(filter(self.seen.world.knows, vetoed))):
+        for need in filter(self.owns, sorted(filter(self.observations.world.knows, vetoed))):
             self._needs.await_recovery(need, vetoed[need])
 
-    def forget_levels(self) -> None:
+    def forget_statuses(self) -> None:
         """With the votes. `examine_all` and `retell` work them out again, but could not find the items."""
         self.asked.update(self.watches)
         kept = {
-            need: Watch(QUIET, Poll(), recalled=one.recalled, leavers_heard=one.leavers_heard)
+            need: NeedWatch(QUIET, Poll(), recalled=one.recalled, leavers_heard=one.leavers_heard)
             for need, one in self.watches.items()
             if one.recalled.traces or one.leavers_heard > QUIET.leavers_heard
         }
-        self._needs = Needs(self, kept)
+        self._needs = ShardNeeds(self, kept)
 
     def examine_all(self) -> None:
-        """Whatever the evidence shows to be unwell. An undo's level takes `retell`."""
+        """Whatever the evidence shows to be unwell. An undo's status takes `retell`."""
         self.examine([*self.dismissals, *self.watches])
-        for series in self.seen.notable():
-            self.examine(self.seen.world.needs_reading(series))
-        topology = self.seen.world.topology
+        for series in self.observations.notable():
+            self.examine(self.observations.world.needs_reading(series))
+        topology = self.observations.world.topology
         self._examine_rollouts(slot for slot, one in topology.rollouts.items() if one.stalled)
         self._examine_scrapes([*topology.version_by_label, *topology.unconfirmed])
 
-        for series in (timelines := self.seen.histories.by_series):
-            if Level(notices=timelines.peek(series)).ailing_since < NEVER:
-                self.examine(self.seen.world.needs_reading(series))
+        for series in (timelines := self.observations.histories.by_series):
+            if NeedStatus(notices=timelines.peek(series)).ailing_since < NEVER:
+                self.examine(self.observations.world.needs_reading(series))
 
     def _examine_rollouts(self, services: Iterable[int]) -> None:
-        world = self.seen.world
+        world = self.observations.world
         self.examine(
             need for slot in services for need in world.needs_on("service", world.catalog.services[slot])
         )
 
     def _examine_scrapes(self, services: Iterable[int]) -> None:
-        topology = self.seen.world.topology
+        topology = self.observations.world.topology
         self._examine_rollouts(one for one in services if scrapes.has_unheard_instances(topology, one))
 
     # Votes
 
-    def hear(self, report: Report, worker: Worker) -> None:
+    def hear(self, report: Report, worker: RosterWorker) -> None:
         """The dealer has taken out any cause that the fleet does not have."""
         for gone in report.withdrawals:
             if gone.need in self._needs.watches and (replica := self._replica(gone, worker)):
@@ -357,7 +359,7 @@ class Shard:
                     # vote, but it is still the replica's newest answer.
                     self._needs.withdraw(said.need, replica)
                     continue
-                vote = Vote(
+                vote = ReplicaVote(
                     replica,
                     report.worker,
                     report.session,
@@ -377,14 +379,14 @@ class Shard:
 
     def _cause_of(self, said: Proposal) -> Culprit | None:
         """Only a no to a rollback can name one. The dealer has checked that the inventory has it."""
-        is_rollback = self.seen.world.policy.actions[said.need.kind].reverts_deploy_within_s
+        is_rollback = self.observations.world.policy.actions[said.need.kind].reverts_deploy_within_s
         return said.cause if is_rollback and not said.act else None
 
-    def _replica(self, said: Proposal | Withdrawal, worker: Worker) -> str | None:
+    def _replica(self, said: Proposal | Withdrawal, worker: RosterWorker) -> str | None:
         """None unless this worker runs a replica that has a seat on the need."""
-        if not self.seen.world.knows(said.need):
+        if not self.observations.world.knows(said.need):
             return None
-        deciders = self.seen.world.deciders(said.need)
+        deciders = self.observations.world.deciders(said.need)
         if said.second and said.second not in deciders[1:]:
             return None
         group = said.second or deciders[0]
@@ -394,11 +396,11 @@ class Shard:
 
     def follow_policy(self, world: World) -> None:
         """Votes on the kinds of action that it changes are void, even those still on their way."""
-        changed, position = world.changed_kinds(self.seen.world), self._clock.position
+        changed, position = world.changed_kinds(self.observations.world), self._clock.position
         self._drop_kinds_without_heirs(world)
         self._take_policy(world)
-        self.seen.follow_policy(world, position)
-        self._health = health_by_rule(self.seen.tables, self.own)
+        self.observations.follow_policy(world, position)
+        self._health = health_by_rule(self.observations.tables, self.own)
         self._common.edited_at = {
             k: position if k in changed else self._common.edited_at.get(k, 0) for k in world.policy.actions
         }
@@ -410,20 +412,20 @@ class Shard:
 
     def _drop_kinds_without_heirs(self, world: World) -> None:
         """A kind that has gone, or is now about another sort of target, may be another shard's."""
-        old, new = self.seen.world.policy.actions, world.policy.actions
+        old, new = self.observations.world.policy.actions, world.policy.actions
         gone = {kind for kind in old if kind not in new or new[kind].target != old[kind].target}
         for need in [need for need in {*self.watches, *self.dismissals} if need.kind in gone]:
             self._needs.drop(need)
         self._needs.due = {need for need in self._needs.due if need.kind in old and need.kind not in gone}
-        self._lines = Lines(one for one in self._lines.places.values() if one.need.kind not in gone)
+        self._lines = RollbackQueues(one for one in self._lines.places.values() if one.need.kind not in gone)
 
     def before_patch(self, patch: Patch) -> LastLook:
         """For `follow`. It changes nothing, since the patch may yet be refused."""
-        world, look = self.seen.world, LastLook()
+        world, look = self.observations.world, LastLook()
         if self.vetoed is not None:  # A halted shard keeps no watches that would show which needs fail.
-            look.failing.extend(failing_instances(patch, self.owns, self.seen))
+            look.failing.extend(failing_instances(patch, self.owns, self.observations))
         elif self.watches:
-            look.failing.extend(failing_instances(patch, self.watches.__contains__, self.seen))
+            look.failing.extend(failing_instances(patch, self.watches.__contains__, self.observations))
         if not self.watches:
             return look
         services = *(one.id for one in patch.services), *(one.service for one in patch.updates)
@@ -437,11 +439,13 @@ class Shard:
         ]
         for need in filter(self.watches.__contains__, needs.union(leaving)):
             if need.kind in world.taking_out:
-                look.last_heard[need] = ailments.last_heard(Premises(need, self.seen, self.time))
+                look.last_heard[need] = symptom_checks.last_heard(
+                    Premises(need, self.observations, self.time)
+                )
         return look
 
     def _needs_reading_instances(self, service: str) -> set[Need]:
-        world = self.seen.world
+        world = self.observations.world
         needs = set(world.needs_on("service", service))
         for signal in world.policy.signals if self._reads_across else ():
             for series in world.series_about(signal, "service", service):
@@ -450,12 +454,12 @@ class Shard:
 
     def follow(self, touched: Touched, look: LastLook) -> None:
         """A need with no watch stays as it was, unless the evidence says that its series moved."""
-        world, position = self.seen.world, self._clock.position
+        world, position = self.observations.world, self._clock.position
         for need in look.recovered:
             self._needs.confirm_recovery(need, position)
         self._note_leavers(touched, look)
         self._is_patching = True
-        self.seen.follow(touched, position, self._clock.time)
+        self.observations.follow(touched, position, self._clock.time)
         for health in self._health.values():
             health.follow(touched)
         self._is_patching = False
@@ -488,7 +492,11 @@ class Shard:
 
     def _note_who_joined(self, touched: Touched) -> None:
         """An instance that leaves is judged on those that joined after its action was decided."""
-        world, in_fleet, time = self.seen.world, self.seen.fleet_instances, float(self._clock.time)
+        world, in_fleet, time = (
+            self.observations.world,
+            self.observations.fleet_instances,
+            float(self._clock.time),
+        )
         for kind in (kind for kind, one in world.policy.actions.items() if one.aimed_at == "instance"):
             for move in touched.moves:
                 if (watch := self.watches.get(Need(kind, move.service))) and watch.recalled.traces:
@@ -498,7 +506,7 @@ class Shard:
 
     def recheck_votes(self, series: Iterable[int]) -> None:
         """Some of their evidence has been retracted. No vote on it counts until its worker has heard so."""
-        world = self.seen.world
+        world = self.observations.world
         for need in (need for one in series if world.present[one] for need in world.needs_reading(one)):
             self.examine([need])  # One that seemed healthy may owe a run again.
             if watch := self.watches.get(need):
@@ -509,17 +517,17 @@ class Shard:
     def idle(self) -> None:
         """In place of `step`, while it is halted."""
         self._common.time = float(self._clock.time)
-        self.seen.expire(self.time, self._clock.position)
+        self.observations.expire(self.time, self._clock.position)
         self._count_health()  # Or the changes would pile up for as long as it is halted.
 
     def refold(self) -> None:
-        """In place of `step`, in a reopening. It works out no level, but hurries the same verdicts."""
-        self.seen.expire(self._clock.time, self._clock.position)
+        """In place of `step`, in a reopening. It works out no status, but hurries the same verdicts."""
+        self.observations.expire(self._clock.time, self._clock.position)
         if self._lines.places:
-            self.examine(self._lines.take(self.seen.rations, self._clock.time))
+            self.examine(self._lines.take(self.observations.rations, self._clock.time))
         due, self._needs.due = self._needs.due, set()
-        for need in sorted(filter(self.seen.world.knows, due)):
-            backlog.hurry_if_failing(need, self.seen)
+        for need in sorted(filter(self.observations.world.knows, due)):
+            backlog.hurry_if_failing(need, self.observations)
 
     def _count_health(self) -> dict[str, tuple[int, int]]:
         return {name: health.count(self.time) for name, health in self._health.items()}
@@ -531,13 +539,13 @@ class Shard:
         self.idle()
         time, position = self.time, self._clock.position
         if self._lines.places:
-            self.examine(self._lines.take(self.seen.rations, time))
+            self.examine(self._lines.take(self.observations.rations, time))
         if (sessions := self._roster.sessions(self._clock)) != common.sessions:
             common.sessions = sessions
             self.forget_voters()
             self._needs.count_again()
-        levels, tallies = self._needs.step(position)
-        news = self.news(levels)
+        statuses, tallies = self._needs.step(position)
+        news = self.news(statuses)
         news.tallies = tallies
         news.health = self._count_health()
         news.unwell = {name: health.unwell for name, health in self._health.items() if health.has_pools}
@@ -550,11 +558,13 @@ class Shard:
     def _recoveries(self) -> News:
         """All that it tells while it is halted."""
         watches = sorted(self.watches.items())
-        return self.news({need: Level(went_at=one.went_at, went_ts=one.went_ts) for need, one in watches})
+        return self.news(
+            {need: NeedStatus(went_at=one.went_at, went_ts=one.went_ts) for need, one in watches}
+        )
 
-    def news(self, levels: dict[Need, Level]) -> News:
-        """These levels, with the dismissals and polls that have changed since the last news."""
-        news, table = News(self._clock.position, levels), self._dismissals
+    def news(self, statuses: dict[Need, NeedStatus]) -> News:
+        """These statuses, with the dismissals and polls that have changed since the last news."""
+        news, table = News(self._clock.position, statuses), self._dismissals
         if table.before:
             news.dismissals = {need: table.get(need) for need in sorted(table.before)}
             table.before.clear()
@@ -569,29 +579,33 @@ class Shard:
 
     def _hosts_heard(self) -> HostsHeard:
         """A host that will have fallen silent by the next look counts as silent now."""
-        world = self.seen.world
+        world = self.observations.world
         ahead_s = min(HOSTS_EVERY_S, world.policy.unknown_after_s / 10)
-        is_heard, is_silent = silence.hosts_heard(self.seen.tables, self.time + ahead_s)
+        is_heard, is_silent = silence.hosts_heard(self.observations.tables, self.time + ahead_s)
         silent = np.flatnonzero(is_silent)
         names = dict(zip(silent.tolist(), world.named("host", silent), strict=True))
         return HostsHeard(np.packbits(is_heard, bitorder="little").tobytes(), names)
 
-    def _silence(self) -> Silence:
-        seen, time = self.seen, self.time
-        crowded = [subject_of(series, seen) for series in seen.crowded(time)]
+    def _silence(self) -> SilenceNews:
+        observations, time = self.observations, self.time
+        crowded = [subject_of(series, observations) for series in observations.crowded(time)]
         outlived = [
-            subject_of(series, seen)
-            for series in seen.outlived_facts(time)
-            for need in filter(self.owns, seen.world.needs_reading(series))
-            if Premises(need, seen, time).symptoms()
+            subject_of(series, observations)
+            for series in observations.outlived_facts(time)
+            for need in filter(self.owns, observations.world.needs_reading(series))
+            if Premises(need, observations, time).symptoms()
         ]
-        counts = seen.silence(time)
-        return Silence(
+        counts = observations.silence(time)
+        return SilenceNews(
             counts,
-            sorted(set(losses(seen, time))),
+            sorted(set(losses(observations, time))),
             sorted(set(crowded)),
             sorted(set(outlived)),
-            two_clusters=seen.clusters.targets_in_doubt(self.owns),
-            behind=sorted({subject_of(series, seen) for series in silence.behind(seen.tables, time)}),
-            unheard=sorted({subject_of(series, seen) for series in silence.unheard(seen.tables, time)}),
+            two_clusters=observations.clusters.targets_in_doubt(self.owns),
+            behind=sorted(
+                {subject_of(series, observations) for series in silence.behind(observations.tables, time)}
+            ),
+            unheard=sorted(
+                {subject_of(series, observations) for series in silence.unheard(observations.tables, time)}
+            ),
         )

@@ -9,7 +9,7 @@ from galewatch.evidence.rations import COMMON
 from galewatch.evidence.stored.observed import Observed
 from galewatch.gate.shard.line import Place
 from galewatch.gate.shard.polls import Dismissal
-from galewatch.gate.shard.watches import Watch
+from galewatch.gate.shard.watches import NeedWatch
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need
@@ -31,7 +31,7 @@ class ShardState(msgspec.Struct):
 
     observed: Observed = msgspec.field(default_factory=Observed)
     dismissals: dict[Need, Dismissal] = {}
-    watches: dict[Need, Watch] = {}
+    watches: dict[Need, NeedWatch] = {}
     due: dict[Need, None] = {}
     lines: dict[Need, Place] = {}
     common: Common | None = None

@@ -1,4 +1,4 @@
-"""What a partition remembers of one need, and how it reads the need's level from the evidence.
+"""What a partition remembers of one need, and how it reads the need's status from the evidence.
 
 A veto or a dismissal lasts until the symptom has *gone*, and only an event can show that:
 
@@ -24,8 +24,8 @@ from galewatch.evidence.deploys.releases import without_proofs
 from galewatch.evidence.items import Items
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, explaining_fact
-from galewatch.gate.levels import QUIET, Level
-from galewatch.gate.shard import ailments, item_levels
+from galewatch.gate.need_status import QUIET, NeedStatus
+from galewatch.gate.shard import item_statuses, symptom_checks
 from galewatch.gate.shard.drain_causes import other_causes
 from galewatch.gate.shard.polls import Poll
 from galewatch.gate.timers import NEVER
@@ -39,7 +39,7 @@ def is_recovery(found: Premises, since: float | None = None) -> bool:
     """A target with no instances shows no symptom, and no health either. Nor does a deploy's reset."""
     if _is_plainly_present(found):
         return False
-    policy = found.seen.world.policy
+    policy = found.observations.world.policy
     premises = symptom.premises_of(found.action, policy)
     may_be_reset = any(policy.conditions[premise.condition].reset_by_deploy for premise in premises)
     if since is None and may_be_reset and not found.notices:  # A deploy does end a rollback's episode.
@@ -53,7 +53,12 @@ def _is_plainly_present(found: Premises) -> bool:
 
     That takes no census. A narrow target's is made anew for each event, and may be of thousands of pods.
     """
-    seen, world, of, target = found.seen, found.seen.world, found.action.target, found.need.target
+    observations, world, of, target = (
+        found.observations,
+        found.observations.world,
+        found.action.target,
+        found.need.target,
+    )
     signal = world.policy.conditions[found.action.when[0].condition].signal
     if len(found.action.when) == 1 and world.policy.signals[signal].of in ("host", "tenant"):
         return False  # A census of its one series costs no more.
@@ -61,23 +66,23 @@ def _is_plainly_present(found: Premises) -> bool:
         return False
     return all(
         any(
-            seen.reading(series, premise.condition).state in (premise.state, State.UNKNOWN)
+            observations.reading(series, premise.condition).state in (premise.state, State.UNKNOWN)
             for series in world.series_about(world.policy.conditions[premise.condition].signal, of, target)
         )
         for premise in symptom.premises_of(found.action, world.policy)
     )
 
 
-def lacks_a_run(need: Need, seen: Observations, since: float) -> bool:
+def lacks_a_run(need: Need, observations: Observations, since: float) -> bool:
     """Whether each premise of the symptom has an instance with no whole run from then on, so that
     `is_recovery` cannot be true. It asks only one series of each."""
-    policy = seen.world.policy
+    policy = observations.world.policy
     action = policy.actions[need.kind]
     for premise in symptom.premises_of(action, policy):
-        series = seen.world.series_about(
+        series = observations.world.series_about(
             policy.conditions[premise.condition].signal, action.target, need.target
         )
-        pods = seen.pods(series[-1], premise.condition) if series else ()
+        pods = observations.pods(series[-1], premise.condition) if series else ()
         if not [pod for pod in pods if pod.counts and pod.dated < since]:
             return False
     return True
@@ -94,25 +99,27 @@ def _is_only_unsettled(found: Premises) -> bool:
 
 def _is_reporting(census: Census, found: Premises) -> bool:
     """A series does not count if a variant of it fell silent while firing: the others say nothing of that."""
-    seen, condition = found.seen, census.premise.condition
-    slots = seen.tables.slots_of([one for one in census.instances if not seen.reading(one, condition).lost])
-    each = np.array([table.sampled(slots, LONG_AGO) for table in seen.tables.of_members(condition)])
+    observations, condition = found.observations, census.premise.condition
+    slots = observations.tables.slots_of(
+        [one for one in census.instances if not observations.reading(one, condition).lost]
+    )
+    each = np.array([table.sampled(slots, LONG_AGO) for table in observations.tables.of_members(condition)])
     newest = np.where(each > -np.inf, each, each.max(axis=0)).min(axis=0)  # Of the members that were heard.
-    return bool((newest + seen.world.policy.unknown_after_s >= found.time).any())
+    return bool((newest + observations.world.policy.unknown_after_s >= found.time).any())
 
 
-def _with_no_failing_deploy(level: Level) -> Level:
+def _with_no_failing_deploy(status: NeedStatus) -> NeedStatus:
     """For a rollback that does not select its service. Nobody is paged because it was not taken."""
-    *older, newest = level.notices
+    *older, newest = status.notices
     notices = *older, replace(newest, unready_since=NEVER, cut_short_since=NEVER)
     return replace(
-        level, notices=notices, failing_since=NEVER, unproven_since=NEVER, is_stalled=False, down_since=NEVER
+        status, notices=notices, failing_since=NEVER, unproven_since=NEVER, is_stalled=False, down_since=NEVER
     )
 
 
-class Watch(msgspec.Struct, omit_defaults=True, gc=False):
-    told: Level
-    """The level that the arbiter has."""
+class NeedWatch(msgspec.Struct, omit_defaults=True, gc=False):
+    told: NeedStatus
+    """The status that the arbiter has."""
     poll: Poll
     went_at: int = 0
     """The position of the last event that showed the symptom gone."""
@@ -131,14 +138,14 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """The log time since which its symptom has fired."""
     looks_at: float = NEVER
     """When it is next read for the sake of an outcome. It is kept until then."""
-    recalled: item_levels.Recalled = item_levels.NOTHING
+    recalled: item_statuses.Recalled = item_statuses.NOTHING
     """For a kind with items. The watch is kept while it has any."""
     turn_at: float = NEVER
     """For a rollback: when it is next read for the sake of repeated notices."""
     may_be_reverted: bool = False
     """For a rollback: a replica or a person has been for it, so a repeated notice may be a redeploy."""
     leavers_heard: float = -math.inf
-    """As in `Level`."""
+    """As in `NeedStatus`."""
 
     def went(self, found: Premises, position: int, ts: float = NEVER) -> None:
         """The evidence shows at this position that the symptom has gone."""
@@ -153,29 +160,29 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             self.absent_since = NEVER
             self.went(found, position)
 
-    def read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
-        """The level, less the votes. `recalled` is its own, or for an undo that of its action's watch."""
-        level = self._read(found, position, recalled)
-        return level if found.is_selected or not level.notices else _with_no_failing_deploy(level)
+    def read(self, found: Premises, position: int, recalled: item_statuses.Recalled) -> NeedStatus:
+        """The status, less the votes. `recalled` is its own, or for an undo that of its action's watch."""
+        status = self._read(found, position, recalled)
+        return status if found.is_selected or not status.notices else _with_no_failing_deploy(status)
 
-    def _read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
+    def _read(self, found: Premises, position: int, recalled: item_statuses.Recalled) -> NeedStatus:
         is_settled = self.told.is_quiet and self.absent_since == NEVER
         if is_settled and self._is_plainly_well(found):
             self.failing_since = self.looks_at = NEVER
-            return Level(
+            return NeedStatus(
                 went_at=self.went_at,
                 went_ts=self.went_ts,
                 notices=without_proofs(found.notices),
                 is_stalled=found.is_stalled(),
                 down_since=self._down_since(found),
             )
-        items, self.recalled = QUIET.items, item_levels.NOTHING
-        if found.need.kind in found.seen.world.sources:
+        items, self.recalled = QUIET.items, item_statuses.NOTHING
+        if found.need.kind in found.observations.world.sources:
             parts = Items(found, recalled.traces)
             if not found.action.undoes:
                 recalled = self.recalled = recalled.after(parts, found.time)
-            items = item_levels.item_levels(found, parts, recalled, self.told.items, position)
-        symptoms = item_levels.earliest(items) if items else found.symptoms()
+            items = item_statuses.item_statuses(found, parts, recalled, self.told.items, position)
+        symptoms = item_statuses.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
         seems_gone = symptoms is None and symptom.has_gone(found, had_come=not self.told.has_gone)
@@ -189,33 +196,35 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             self.absent_since = found.time
         if items and any(one.shows is State.UNKNOWN and not one.has_gone for one in items.values()):
             self.went_at = self.told.went_at  # The health of the rest must end no veto of that item.
-        because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
+        because, stated_at = explaining_fact(found.need, found.observations) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
         failing_since, unproven_since = self._failure(found) if is_rollback else (NEVER, NEVER)
         shows = State.CLEAR
         if items:
-            shows = item_levels.worst(items)
+            shows = item_statuses.worst(items)
         elif not (found.action.undoes or (has_gone and len(found.censuses) == 1)):
-            shows = State.FIRING if symptoms and not is_rollback else ailments.shown(found, has_gone)
+            shows = State.FIRING if symptoms and not is_rollback else symptom_checks.shown(found, has_gone)
         is_unknown = not (symptoms or has_gone) and found.is_blind()
         is_unsettled = is_unknown and not is_rollback and _is_only_unsettled(found)
-        is_unproven = found.need.kind not in found.seen.world.lasting and (
+        is_unproven = found.need.kind not in found.observations.world.lasting and (
             self.absent_since < NEVER or not (symptoms or has_gone)
         )
-        return Level(
+        return NeedStatus(
             symptoms=symptoms,
             has_gone=has_gone,
             went_at=self.went_at,
             went_ts=self.went_ts,
             is_blind=is_unknown and not is_unsettled,
-            last_heard=ailments.last_heard(found) if is_unknown and not is_unsettled else QUIET.last_heard,
+            last_heard=symptom_checks.last_heard(found)
+            if is_unknown and not is_unsettled
+            else QUIET.last_heard,
             leavers_heard=self._leavers_heard(found) if is_unproven else QUIET.leavers_heard,
             unsettled_since=min(self.told.unsettled_since, found.time) if is_unsettled else NEVER,
             other_causes=other_causes(found) if symptoms else (),
             look_alike=because,
             changed_at=max(stated_at, self.patched_at) if symptoms else 0,
             notices=without_proofs(found.notices),
-            repeats=tuple(item_levels.repeats(items) if items else redeploys.repeats(found))
+            repeats=tuple(item_statuses.repeats(items) if items else redeploys.repeats(found))
             if symptoms
             else (),
             repeats_in_episode=redeploys.repeats_in_episode(found) if symptoms and not items else (),
@@ -232,35 +241,35 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
 
     def _leavers_heard(self, found: Premises) -> float:
         """A later sample from an instance that has stayed shows just as well that the host was up."""
-        if self.leavers_heard > -math.inf and (heard := ailments.last_heard(found)) < NEVER:
+        if self.leavers_heard > -math.inf and (heard := symptom_checks.last_heard(found)) < NEVER:
             return max(heard, self.leavers_heard)
         return self.leavers_heard
 
     def _is_plainly_well(self, found: Premises) -> bool:
         """For a rollback, as after most deploys. That takes no census to tell."""
-        world, premise = found.seen.world, found.action.when[0]
+        world, premise = found.observations.world, found.action.when[0]
         if not found.notices or premise.state != "firing":
             return False
         series = world.series_about(
             world.policy.conditions[premise.condition].signal, "service", found.need.target
         )
         if len(series) > NARROW_SERIES_MAX:
-            return not found.seen.firing(series)
+            return not found.observations.firing(series)
         if len(found.action.when) > 1 or found.need.kind in world.sources or self.looks_at < NEVER:
             return False
-        table_name = found.seen.tables.read_by(found.action, premise.condition)
-        return bool(series) and found.seen.are_clear(series, table_name)
+        table_name = found.observations.tables.read_by(found.action, premise.condition)
+        return bool(series) and found.observations.are_clear(series, table_name)
 
     def _look(self, found: Premises, shows: State) -> float:
-        """Plans the next look, and returns the level's `ailed_ts`."""
+        """Plans the next look, and returns the status's `ailed_ts`."""
         time, ailed_ts = found.time, -math.inf
         if shows is State.FIRING and self.fired_at == NEVER:
-            self.fired_at, self.looks_at = time, ailments.next_look(found, time, time)
+            self.fired_at, self.looks_at = time, symptom_checks.next_look(found, time, time)
         elif shows is State.FIRING:
             if time < self.looks_at:
                 return self.told.ailed_ts
-            ailed_ts = ailments.ailed_ts(found)
-            self.looks_at = ailments.next_look(found, self.fired_at, ailed_ts)
+            ailed_ts = symptom_checks.ailed_ts(found)
+            self.looks_at = symptom_checks.next_look(found, self.fired_at, ailed_ts)
         elif self.told.shows is not State.CLEAR:
             # It may fall silent before its action is judged, and only a need that has a watch hears of that.
             self.fired_at, self.looks_at = NEVER, time + found.action.timeout_s + found.action.settling_s
@@ -274,7 +283,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         return since if since < NEVER and scrapes.is_mostly_down(found) else NEVER
 
     def _failure(self, found: Premises) -> tuple[float, float]:
-        """Returns the level's `failing_since` and `unproven_since`."""
+        """Returns the status's `failing_since` and `unproven_since`."""
         newest, told = found.notices[-1], self.told
         if not (told.notices and told.notices[-1].version == newest.version):
             self.failing_since = NEVER

@@ -22,7 +22,7 @@ def number_of(action: str) -> int:
     return int(number) if number.isascii() and number.isdigit() and len(number) < 19 else 0
 
 
-class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
+class ActionRecord(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     id: str
     number: int
     """Of its decision."""

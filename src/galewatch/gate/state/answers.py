@@ -18,11 +18,11 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import records
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.memory import Answer, DealerState, Receipt
+from galewatch.gate.state.memory import DealerState, OrderAnswer, Receipt
 from galewatch.log.ledger import dormant
 from galewatch.log.ledger.ledger import BATCHES_REMEMBERED, out_of_turn
 from galewatch.log.ledger.orders import content_hash
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 
 ANSWERS_MAX = 8192
 RECEIPTS_MAX = 40_000
@@ -30,11 +30,11 @@ PATCH_RECEIPTS_MAX = 262_144
 """Patches have a table of their own, or a stream of them would soon push out every order's receipt."""
 PATCH_RECEIPTS_DROPPED_AT_ONCE = 256
 """To find its oldest key, a dictionary walks over all that it has dropped since it last grew."""
-PRODUCERS_MAX = Settings.producers_max
+PRODUCERS_MAX = LogSettings.producers_max
 MESSAGE_CHARACTERS_MAX = 2000
 
 
-class Answers:
+class OrderAnswers:
     """For the arbiter's orders."""
 
     def __init__(self, clock: Clock, receipts: dict[str, Receipt]) -> None:
@@ -42,7 +42,7 @@ class Answers:
         self.has_obeyed = False
         """Whether the last order was new, and was accepted."""
 
-    def once(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
+    def once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
         """Calls `obey` unless this is a repeat. It must change nothing if it raises `InvalidInput`."""
         self.has_obeyed = False
         try:
@@ -50,7 +50,7 @@ class Answers:
         except Refusal as error:
             return refusal(error)
 
-    def _answer(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
+    def _answer(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
         if not (order.key or (isinstance(order, records.Change) and order.producer is not None)):
             return self._obeyed(order, obey)
         receipts, is_patch = self._receipts, isinstance(order, records.Change)
@@ -79,23 +79,23 @@ class Answers:
                 del receipts[oldest]
         return answer
 
-    def _obeyed(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
+    def _obeyed(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
         try:
-            answer = replace(obey() or Answer(), position=self._clock.position)
+            answer = replace(obey() or OrderAnswer(), position=self._clock.position)
         except InvalidInput as error:
             return refusal(error)
         self.has_obeyed = not answer.error
         return answer
 
 
-class PatchAnswers(Answers):
+class PatchAnswers(OrderAnswers):
     """For the dealer's patches, of which a producer's must come in the order of their numbers."""
 
     def __init__(self, state: DealerState) -> None:
         super().__init__(state.clock, state.patch_receipts)
         self._state = state
 
-    def _obeyed(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
+    def _obeyed(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
         if not isinstance(order, records.Change) or (producer := order.producer) is None:
             return super()._obeyed(order, obey)
         numbers = self._state.last_numbers
@@ -139,7 +139,7 @@ def _name_and_content(order: records.Order) -> tuple[str, int] | None:
     return None
 
 
-def _name_is_taken(order: records.Order, first: Answer) -> Refusal:
+def _name_is_taken(order: records.Order, first: OrderAnswer) -> Refusal:
     if isinstance(order, records.Change):
         return Refusal("conflict", f"batch {order.seq} of producer {order.producer!r} had other content")
     return Refusal(
@@ -185,6 +185,6 @@ def _as_once_kept(order: records.Order) -> list[records.Order]:
     return []
 
 
-def refusal(error: InvalidInput) -> Answer:
+def refusal(error: InvalidInput) -> OrderAnswer:
     code, prefix = (error.code, error.prefix) if isinstance(error, Refusal) else ("invalid", None)
-    return Answer(error=code, message=str(error)[:MESSAGE_CHARACTERS_MAX], prefix=prefix)
+    return OrderAnswer(error=code, message=str(error)[:MESSAGE_CHARACTERS_MAX], prefix=prefix)

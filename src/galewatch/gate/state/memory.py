@@ -19,7 +19,7 @@ K = TypeVar("K")
 V = TypeVar("V")
 
 
-class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class OrderAnswer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """What became of an operator's record."""
 
     decision: int | None = None
@@ -53,7 +53,7 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """See `answers.py`."""
 
     content: int
-    answer: Answer
+    answer: OrderAnswer
 
 
 class Retracted(msgspec.Struct, frozen=True):

@@ -47,7 +47,7 @@ SAME_ALARM_S = 60.0
 incident of its own waits no longer than this to be told."""
 
 
-class Router(Protocol):
+class PageRouter(Protocol):
     def generation(self) -> int: ...
     def is_from_before_a_copy(self, generation: int) -> bool: ...
     def settings(self) -> dict[str, str]: ...
@@ -57,14 +57,14 @@ class Router(Protocol):
     def target_in(self, key: str) -> str: ...
 
 
-class Notice(msgspec.Struct, frozen=True):
+class ActionNotice(msgspec.Struct, frozen=True):
     action: str
     summary: str
     labels: Labels
     owed: tuple[str, ...]
 
 
-class Cause(NamedTuple):
+class PageRequest(NamedTuple):
     key: str
     summary: str
     details: dict[str, str]
@@ -81,7 +81,7 @@ class Given(NamedTuple):
 
     after: int
     """The number of the newest page at that time. So a page with a higher one has told of it."""
-    cause: Cause
+    cause: PageRequest
 
 
 class PageState(msgspec.Struct):
@@ -90,10 +90,10 @@ class PageState(msgspec.Struct):
     listed: dict[str, Page] = {}
     sources: dict[str, list[str]] = {}
     """The keys that each gives. A list is replaced, never changed."""
-    news: dict[str, Cause] = {}
+    news: dict[str, PageRequest] = {}
     """For a standing page, its newest cause that nobody has been told of."""
     raised: int = 0
-    notices: dict[int, Notice] = {}
+    notices: dict[int, ActionNotice] = {}
     """By the number of the decision, the oldest first."""
     given: dict[str, tuple[Given, ...]] = {}
     """By source. Those that 0.8.0 left standing are missing."""
@@ -141,12 +141,12 @@ def _is_overflow(key: str) -> bool:
 
 def _unrecorded(key: str, source: str) -> Given:
     target = _target_in(source)
-    return Given(0, Cause(key, f"The page '{key}' still stands for {target}", {"target": target}))
+    return Given(0, PageRequest(key, f"The page '{key}' still stands for {target}", {"target": target}))
 
 
-def _overflowing(cause: Cause) -> Cause:
+def _overflowing(cause: PageRequest) -> PageRequest:
     summary = f"Over {STANDING_MAX:,} pages stand, so more like this one share a page: {cause.summary}"
-    return Cause(_overflow_key(cause.key), summary, cause.details, stands_for=cause.key)
+    return PageRequest(_overflow_key(cause.key), summary, cause.details, stands_for=cause.key)
 
 
 def _joining_an_incident(
@@ -162,13 +162,13 @@ def _joining_an_incident(
     return replace(page, incidents=others | {name: episode} if episode else others)
 
 
-def _again_after_s(page: Page, news: Cause) -> float:
+def _again_after_s(page: Page, news: PageRequest) -> float:
     longest = SAME_ALARM_S if news.is_own_incident else AGAIN_LAST_S
     return min(AGAIN_FIRST_S * 6.0 ** min(page.repeats, 8), longest)
 
 
 class Pages:
-    def __init__(self, state: PageState, clock: Clock, router: Router) -> None:
+    def __init__(self, state: PageState, clock: Clock, router: PageRouter) -> None:
         self._state, self._clock, self._router = state, clock, router
         self.changed = False
         self._leftovers = Leftovers(state.leftovers, clock)
@@ -186,7 +186,7 @@ class Pages:
                 if key not in self._standing:
                     self._overflowed[_overflow_key(key)].add(key)
 
-    def notify(self, cause: Cause) -> None:
+    def notify(self, cause: PageRequest) -> None:
         """Raises a page, whether or not its key stands."""
         key, overflow_key = cause.key, _overflow_key(cause.key)
         if key in self._standing or len(self._standing) < STANDING_MAX:
@@ -201,12 +201,12 @@ class Pages:
         else:
             self._raise(shared)
 
-    def warn(self, cause: Cause) -> None:
+    def warn(self, cause: PageRequest) -> None:
         """Raises a page, unless its key stands."""
         if cause.key not in self._standing:
             self.notify(cause)
 
-    def give(self, source: str, causes: list[Cause], adds: bool = False) -> None:
+    def give(self, source: str, causes: list[PageRequest], adds: bool = False) -> None:
         """Replaces all that a source has to say, or adds to it."""
         if not causes and source not in self._state.sources:
             return
@@ -228,7 +228,7 @@ class Pages:
         if said:
             state.given[source] = tuple(said.values())
 
-    def _join(self, source: str, cause: Cause) -> Given:
+    def _join(self, source: str, cause: PageRequest) -> Given:
         key, after = cause.key, self._state.raised
         self._givers[key].add(source)
         its_own = (self._router.of_page(one, source) for one in [key])
@@ -240,7 +240,7 @@ class Pages:
             self.notify(cause)
         return Given(after, cause)
 
-    def _add_news(self, cause: Cause) -> None:
+    def _add_news(self, cause: PageRequest) -> None:
         """It is told no later than the news that it replaces would have been."""
         waiting = self._state.news.get(cause.key, cause)
         self._state.news[cause.key] = cause._replace(
@@ -463,7 +463,7 @@ class Pages:
             self._put(key, self._state.listed[key])  # A leftover may have lost its cause.
             self._check_labels(self._given(key)[-1].cause)
 
-    def _check_labels(self, cause: Cause) -> None:
+    def _check_labels(self, cause: PageRequest) -> None:
         """Alertmanager or a webhook may route by a page's labels. It is raised again once they fit nobody."""
         page = self._state.listed[cause.key]
         if not page.receivers or _is_overflow(page.key):
@@ -483,9 +483,9 @@ class Pages:
                 found.append(Given(after, cause if key == page_key else _overflowing(cause)))
         page = self._state.listed[page_key]
         found.sort(key=lambda one: one.after)
-        return found or [Given(0, Cause(page_key, page.summary, page.details))]
+        return found or [Given(0, PageRequest(page_key, page.summary, page.details))]
 
-    def _worded(self, cause: Cause) -> tuple[str, dict[str, str]]:
+    def _worded(self, cause: PageRequest) -> tuple[str, dict[str, str]]:
         """A summary and details that speak for all of its page's sources."""
         keys = self._overflowed.get(cause.key, [cause.key])
         if len(sources := {source for key in keys for source in self._givers.get(key, ())}) <= 1:
@@ -493,7 +493,7 @@ class Pages:
         targets = ", ".join(heapq.nsmallest(TARGETS_NAMED_MAX, map(_target_in, sources)))
         return f"{cause.summary} (and {len(sources) - 1} more)", cause.details | {"targets": targets}
 
-    def _raise(self, cause: Cause, repeats: int = 0) -> None:
+    def _raise(self, cause: PageRequest, repeats: int = 0) -> None:
         state, clock, key, (summary, details) = self._state, self._clock, cause.key, self._worded(cause)
         generation, number = self._new_episode()
         state.news.pop(key, None)

@@ -52,7 +52,7 @@ def zone_of(replica: str) -> int:
     return int(replica.rpartition("/r")[2]) - 1
 
 
-class Worker(msgspec.Struct):
+class RosterWorker(msgspec.Struct):
     machine: Machine
     session: str | None = None
     seq: int = 0
@@ -95,7 +95,7 @@ class Worker(msgspec.Struct):
 
 
 class Roster(msgspec.Struct):
-    workers: dict[str, Worker] = {}
+    workers: dict[str, RosterWorker] = {}
     loads: dict[str, int] = {}
     """Each group's, as last reported. 0 until it has been."""
     moved_steady: float = -math.inf
@@ -108,9 +108,9 @@ class Roster(msgspec.Struct):
     def machines(self) -> list[Machine]:
         return [worker.machine for worker in self.workers.values() if not worker.number]
 
-    def crew(self, machine: str) -> list[Worker]:
+    def crew(self, machine: str) -> list[RosterWorker]:
         """A machine's workers, in order."""
-        crew: list[Worker] = []
+        crew: list[RosterWorker] = []
         while worker := self.workers.get(worker_name(machine, len(crew))):
             crew.append(worker)
         return crew
@@ -135,7 +135,7 @@ class Roster(msgspec.Struct):
         for machine in enlist.machines:
             if machine.name not in self.workers or self.workers[machine.name].machine != machine:
                 self._dismiss(machine.name)
-                self.workers[machine.name] = Worker(machine, heard_steady=heard_steady)
+                self.workers[machine.name] = RosterWorker(machine, heard_steady=heard_steady)
 
     def replace_all(self, machines: list[Machine], clock: Clock) -> None:
         self.workers.clear()
@@ -156,7 +156,7 @@ class Roster(msgspec.Struct):
         self._dismiss(machine.name, size)
         self.placements += 1
         for number in range(len(self.crew(machine.name)), size):
-            new = Worker(machine, heard_steady=clock.steady, number=number)
+            new = RosterWorker(machine, heard_steady=clock.steady, number=number)
             self.workers[worker_name(machine.name, number)] = new
         if groups:
             self.place(groups, clock)
@@ -181,7 +181,7 @@ class Roster(msgspec.Struct):
                 min(placed, key=len)[group] = None
             self.placements += 1
 
-    def hear(self, report: Report, clock: Clock) -> Worker | None:
+    def hear(self, report: Report, clock: Clock) -> RosterWorker | None:
         """The report's worker, unless the report is a repeat or comes from a session that has ended."""
         worker = self.workers.get(report.worker)
         if worker is None or worker.session != report.session or report.seq <= worker.seq:
@@ -193,7 +193,7 @@ class Roster(msgspec.Struct):
             worker.weigh(report.loads)
         return worker
 
-    def in_session(self, name: str, session: str) -> Worker | None:
+    def in_session(self, name: str, session: str) -> RosterWorker | None:
         worker = self.workers.get(name)
         return worker if worker and worker.session == session else None
 
@@ -257,7 +257,7 @@ class Roster(msgspec.Struct):
         )
 
 
-def _able(workers: list[Worker], clock: Clock) -> list[Worker]:
+def _able(workers: list[RosterWorker], clock: Clock) -> list[RosterWorker]:
     """A log member has the whole fleet's events to fold, so it reasons only if nobody else can. Its first
     process feeds any others, and so comes last of all.
 
@@ -279,7 +279,9 @@ def _is_lopsided(carried: Collection[int], heaviest: int) -> bool:
     return max(carried) > max(fair * IMBALANCE_MAX, fair + heaviest)
 
 
-def _is_in_order(workers: list[Worker], able: list[Worker], group_count: int, are_weighed: bool) -> bool:
+def _is_in_order(
+    workers: list[RosterWorker], able: list[RosterWorker], group_count: int, are_weighed: bool
+) -> bool:
     """Whether a zone's able workers have all the groups between them, and a fair share each. Until all groups
     `are_weighed`, whoever reported first would seem to carry everything, so only their number counts."""
     counts = [len(worker.groups) for worker in able]
@@ -293,7 +295,7 @@ def _is_in_order(workers: list[Worker], able: list[Worker], group_count: int, ar
     return not (has_idle or _is_lopsided(carried, usual + max(worker.peak_load for worker in able)))
 
 
-def _balance(workers: list[Worker], weights: dict[str, int]) -> list[dict[str, None]]:
+def _balance(workers: list[RosterWorker], weights: dict[str, int]) -> list[dict[str, None]]:
     """Each worker's groups."""
     placed = [{group: None for group in worker.groups if group in weights} for worker in workers]
     carried = [sum(map(weights.__getitem__, groups)) for groups in placed]

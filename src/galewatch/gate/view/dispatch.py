@@ -19,9 +19,9 @@ from msgspec.structs import replace
 
 from galewatch.gate.output import Output
 from galewatch.gate.records import role_of
-from galewatch.gate.state.actions import Act
-from galewatch.gate.view.view import View
-from galewatch.gate.work import Edit, Pages, PagesWanted, Work, WorkWanted
+from galewatch.gate.state.actions import ActionRecord
+from galewatch.gate.view.view import GateView
+from galewatch.gate.work import ExecutorPages, ExecutorWork, PagesWanted, ReceiverEdit, WorkWanted
 
 NOTICES_LISTED_MAX = 1000
 ACT_CHANGES_KEPT, ACT_CHANGES_KEPT_S = 20_000, 60.0
@@ -33,9 +33,9 @@ _RESERVES = ""
 
 
 class Dispatcher:
-    def __init__(self, view: View) -> None:
+    def __init__(self, view: GateView) -> None:
         self._view = view
-        self._changes: deque[tuple[int, float, str, Act]] = deque()
+        self._changes: deque[tuple[int, float, str, ActionRecord]] = deque()
         """Each after its entry's index and steady time, and its group."""
         self._placement, self._workers = view.roster.placements, view.roster.workers
         self._changes_from = self._paged_index = self.newest_index = view.clock.index
@@ -65,7 +65,7 @@ class Dispatcher:
         if output.acts or lasted or output.ordered or self._changes_from == index:
             self.newest_index = index
 
-    def _newly_lasted(self, changed: Iterable[Act]) -> list[Act]:
+    def _newly_lasted(self, changed: Iterable[ActionRecord]) -> list[ActionRecord]:
         """The actions of which the reserves must now hear."""
         due_at, time, lasted = self._due_at, self._view.clock.time, []
         for act in changed:
@@ -80,7 +80,7 @@ class Dispatcher:
                 lasted.append(self._view.live[action])
         return lasted
 
-    def work(self, wanted: WorkWanted) -> Work:
+    def work(self, wanted: WorkWanted) -> ExecutorWork:
         view, workers, after = self._view, self._view.roster.workers, wanted.after
         is_reserve, held = self._is_reserve(wanted.machine), set(wanted.held)
         groups = [_RESERVES] if is_reserve else self._groups_of(wanted.machine)
@@ -97,7 +97,7 @@ class Dispatcher:
                     acts[act.id] = view.live[act.id]
             elif group in groups or act.id in held:
                 acts.setdefault(act.id, act)  # The newest change comes first, and may be the action's end.
-        return Work(
+        return ExecutorWork(
             index=view.clock.index,
             position=view.clock.position,
             whole=whole,
@@ -110,7 +110,7 @@ class Dispatcher:
             time=view.clock.time,
         )
 
-    def pages(self, wanted: PagesWanted) -> Pages:
+    def pages(self, wanted: PagesWanted) -> ExecutorPages:
         has_pager = bool(self._view.memory.controls.setting("pager"))
         groups, is_reserve = self._groups_of(wanted.machine), self._is_reserve(wanted.machine)
         controls, waiting = self._view.memory.controls, self._view.memory.pages.notices.values()
@@ -119,7 +119,7 @@ class Dispatcher:
             for name in controls.settings
             if role_of(name) == "receiver" and (is_reserve or (groups and self._group_of(name) in groups))
         }
-        pages = Pages(
+        pages = ExecutorPages(
             self._view.clock.index, [], [], has_pager, is_reserve, notices, controls.setting("console")
         )
         state, keys = self._view.memory.pages, set(wanted.keys)
@@ -142,7 +142,7 @@ class Dispatcher:
 
         for name, setting in controls.settings.items():
             if setting.value and role_of(name) in ("pager", "receiver"):
-                pages.edits[name] = Edit(state.edits.get(name, 0), setting.value)
+                pages.edits[name] = ReceiverEdit(state.edits.get(name, 0), setting.value)
         for id_, one in state.leftovers.by_id.items():
             if is_own(one.key) and not may_be_originals(one.opened_in):
                 pages.leftovers[id_] = one

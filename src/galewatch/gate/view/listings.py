@@ -8,7 +8,7 @@ import msgspec
 from galewatch.gate.state.page import Page
 from galewatch.gate.state.pages import targets_of
 from galewatch.gate.view.prospects import covers
-from galewatch.gate.view.view import View
+from galewatch.gate.view.view import GateView
 from galewatch.policy.schema import Target
 from galewatch.policy.world import target_key
 from galewatch.wire.methods import Method
@@ -19,7 +19,7 @@ OF_INVENTORY = "rack", "host", "tenant", "service"
 """These list a rack's or a service's hosts, and a host's or a tenant's services."""
 
 
-class Wanted(msgspec.Struct, frozen=True):
+class ListingRequest(msgspec.Struct, frozen=True):
     index: int
     name: ListName
     id: str
@@ -52,14 +52,14 @@ class Selector(msgspec.Struct, frozen=True):
 
 
 COUNT_MATCHES: Method[Selector, int] = Method("count_matches", Selector, int)
-LIST: Method[Wanted, Listing] = Method("list", Wanted, Listing)
+LIST: Method[ListingRequest, Listing] = Method("list", ListingRequest, Listing)
 PAGE: Method[tuple[int, str], Page | None] = Method("page", tuple[int, str], Page | None)
 """Takes an index of the log, and a key."""
 RACKS: Method[int, list[str]] = Method("racks", int, list[str])
 """A gate answers this once it has reached an index of the log."""
 
 
-def listed(view: View, wanted: Wanted) -> Listing:
+def listed(view: GateView, wanted: ListingRequest) -> Listing:
     """For the lists that need neither the inventory nor the evidence."""
     if wanted.name == "page":
         targets = targets_of(view.memory.pages, wanted.id)
@@ -77,12 +77,15 @@ def listed(view: View, wanted: Wanted) -> Listing:
     return Listing(len(needs), rows)
 
 
-def with_standings(view: View, hosts: Listing) -> Listing:
+def with_standings(view: GateView, hosts: Listing) -> Listing:
     """Notes what is in force on each host, and who holds it."""
     rows, holds = [], list(view.memory.controls.all_holds)
     for row in hosts.rows:
-        forces = view.standings[target_key("host", row.target)].forces()
-        notes = [row.note, *(f"{kind} is in force" for kind, force in forces if not force.shadow)]
+        active_effects = view.standings[target_key("host", row.target)].active_effects()
+        notes = [
+            row.note,
+            *(f"{kind} is in force" for kind, active_effect in active_effects if not active_effect.shadow),
+        ]
         notes += [
             f"held by {hold.author}" for hold in holds if covers(hold, "host", row.target, row.labels or {})
         ]

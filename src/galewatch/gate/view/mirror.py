@@ -6,7 +6,7 @@ from typing import Any, TypedDict, get_args
 import msgspec
 from msgspec.msgpack import Decoder
 
-from galewatch.gate.state.actions import Act
+from galewatch.gate.state.actions import ActionRecord
 
 
 class StepRows(msgspec.Struct, gc=False):
@@ -15,7 +15,7 @@ class StepRows(msgspec.Struct, gc=False):
     removed: dict[str, msgspec.Raw] = {}
     put: dict[str, msgspec.Raw] = {}
     decisions: list[bytes] = []
-    ended: list[Act] = []
+    ended: list[ActionRecord] = []
     judged: list[tuple[int, str]] = []
 
 

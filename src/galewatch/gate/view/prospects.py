@@ -9,7 +9,7 @@ from galewatch.gate.api import Explanation, Prospect
 from galewatch.gate.arbiter.effects import OTHER_CAUSE, hold_on_other_undo
 from galewatch.gate.records import Hold
 from galewatch.gate.state.coverage import Coverage, Labels
-from galewatch.gate.view.view import View
+from galewatch.gate.view.view import GateView
 from galewatch.matchers import compiled
 from galewatch.policy.items import HOST, WHOLE, labels_in
 from galewatch.policy.schema import Action, Target
@@ -22,13 +22,13 @@ _LACKS = {
 }
 
 
-def hosts_in_turn(view: View, service: str) -> set[str]:
+def hosts_in_turn(view: GateView, service: str) -> set[str]:
     """Those of the instances that are next to be acted on. A hold on such a host keeps the action back."""
     turns = map(labels_in, view.standings[target_key("service", service)].turns.values())
     return {item[HOST] for item in turns if HOST in item}
 
 
-def explain(view: View, target: str, portrait: Portrait, hosts: Sequence[Portrait] = ()) -> Explanation:
+def explain(view: GateView, target: str, portrait: Portrait, hosts: Sequence[Portrait] = ()) -> Explanation:
     """`hosts` are those in turn. A portrait's shard may have a newer policy, with other kinds."""
     labels = {(one.of, one.labels["id"]): one.labels for one in (portrait, *hosts)}
     controls = view.memory.controls
@@ -51,37 +51,44 @@ def covers(hold: Hold, of: Target, target: str, labels: Labels) -> bool:
     return compiled(hold.select).match(labels) if hold.select else hold.target == target
 
 
-def _taken(view: View, need: Need) -> Prospect | None:
+def _taken(view: GateView, need: Need) -> Prospect | None:
     state = view.standings[view.kinds.key_of(need)]
     heeds_shadows = view.standings.is_shadow(need)
     if (act := state.unfinished) and act.kind == need.kind:
         stands = f"is {act.state}" if act.approve_by is None else "awaits approval"
         return Prospect("unfinished", f"{act.id} {stands}")
-    for kind, force in state.forces():
-        if kind == need.kind and kind in view.kinds.undos and (heeds_shadows or not force.shadow):
-            return Prospect("in_force", f"{force.action}{', a shadow,' * force.shadow} has not been undone")
-    for trial in state.trials:
-        if trial.kind == need.kind and trial.outcome is None and (heeds_shadows or not trial.shadow):
+    for kind, active_effect in state.active_effects():
+        if kind == need.kind and kind in view.kinds.undos and (heeds_shadows or not active_effect.shadow):
+            return Prospect(
+                "in_force",
+                f"{active_effect.action}{', a shadow,' * active_effect.shadow} has not been undone",
+            )
+    for outcome_check in state.outcome_checks:
+        if (
+            outcome_check.kind == need.kind
+            and outcome_check.outcome is None
+            and (heeds_shadows or not outcome_check.shadow)
+        ):
             left_s = math.ceil(
-                view.clock.left_s(trial.ended, view.kinds.policy.actions[need.kind].settling_s)
+                view.clock.left_s(outcome_check.ended, view.kinds.policy.actions[need.kind].settling_s)
             )
             stands = f"has {left_s} s left to settle" if left_s > 0 else "awaits a sample to be judged by"
-            return Prospect("settling", f"the action of decision {trial.number} {stands}")
+            return Prospect("settling", f"the action of decision {outcome_check.number} {stands}")
     return None
 
 
-def _on_its_ladder(view: View, need: Need, standing: Standing) -> Prospect | None:
+def _on_its_ladder(view: GateView, need: Need, standing: Standing) -> Prospect | None:
     kind, heeds_shadows = need.kind, view.standings.is_shadow(need)
     state = view.standings[view.kinds.key_of(need)]
-    trials = [one for one in state.trials if heeds_shadows or not one.shadow]
+    outcome_checks = [one for one in state.outcome_checks if heeds_shadows or not one.shadow]
     turn, earlier = standing.turns.get(kind), list(view.kinds.policy.steps_before(kind))
-    for one in reversed(trials):
+    for one in reversed(outcome_checks):
         if one.kind == kind and kind + one.item in standing.tried and (not turn or turn.item == one.item):
             how = "as a shadow" if one.shadow else f"with the outcome {one.outcome}"
             return Prospect("tried", f"decision {one.number} took it in this episode, {how}")
     if not earlier or kind in standing.admitted:
         return None
-    for one in trials:
+    for one in outcome_checks:
         if one.kind in earlier and not one.shadow and (halt := view.standings.halt(state, one)):
             return Prospect("waiting", f"its ladder has halted, since {halt}")
         if one.kind in earlier and one.outcome == "unknown" and not one.shadow:
@@ -104,7 +111,7 @@ def _not_shown(action: Action, portrait: Portrait, outnumbered: Sequence[str]) -
     return Prospect("unknown" if may_be_needed else "not_needed", reason)
 
 
-def _awaited(view: View, need: Need, portrait: Portrait, coverage: Coverage) -> Prospect:
+def _awaited(view: GateView, need: Need, portrait: Portrait, coverage: Coverage) -> Prospect:
     kind, action, controls = need.kind, view.kinds.policy.actions[need.kind], view.memory.controls
     standing, evidence = view.standings.standing_for(need), portrait.needs[kind]
     if not evidence.is_selected:

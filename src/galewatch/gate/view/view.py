@@ -11,13 +11,13 @@ from collections import OrderedDict
 import msgspec
 
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.api import Question
+from galewatch.gate.api import CaseQuestion
 from galewatch.gate.arbiter.targets import Standings, TargetState
-from galewatch.gate.output import BudgetUse, Heading, Outcome, Output, Step
+from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
 from galewatch.gate.state.answers import ANSWERS_MAX
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.state.memory import Answer, remember
+from galewatch.gate.state.memory import OrderAnswer, remember
 from galewatch.gate.state.pages import PageState
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.view.mirror import Mirror, decode_rows
@@ -25,7 +25,7 @@ from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import Need, Needs
 
 _decode_heading = msgspec.json.Decoder(Heading).decode
-_UNASKED = Question(Need("", ""))
+_UNASKED = CaseQuestion(Need("", ""))
 
 
 class _Memory(msgspec.Struct):
@@ -43,8 +43,8 @@ class _State(msgspec.Struct):
     targets: dict[str, TargetState]
 
 
-class View:
-    def __init__(self, first: Outcome) -> None:
+class GateView:
+    def __init__(self, first: PassOutcome) -> None:
         memory, targets = msgspec.msgpack.decode(first.whole, type=tuple[_Memory, dict[str, TargetState]])
         self.memory: _Memory = memory
         self.targets: dict[str, TargetState] = targets
@@ -53,29 +53,29 @@ class View:
         """The clock knows no recent entries, and the roster no loads."""
         self.live = {act.id: act for state in self.targets.values() if (act := state.unfinished)}
         """The unfinished actions, by id."""
-        self.questions: dict[Need, Question] = {}
+        self.questions: dict[Need, CaseQuestion] = {}
         """Those that say anything."""
         self.blockers: dict[Need, str] = {}
         """The rule that now blocks each blocked need."""
-        self.answers: dict[int, Answer] = OrderedDict()  # A plain one is slow to find its oldest.
+        self.answers: dict[int, OrderAnswer] = OrderedDict()  # A plain one is slow to find its oldest.
         """The latest, by position, for the gateways that are waiting."""
         self.budgets: dict[str, list[BudgetUse]] = {}
         """By rack, or under the empty name for the fleet."""
         self.groups: list[str] = []
         self.take(first)
 
-    def take(self, outcome: Outcome) -> Output:
-        bulletin, clock = outcome.bulletin, self.clock
+    def take(self, outcome: PassOutcome) -> Output:
+        end_of_pass, clock = outcome.end_of_pass, self.clock
         clock.index, clock.position, (clock.time, clock.steady) = (
-            bulletin.log_index,
-            bulletin.position,
-            bulletin.now,
+            end_of_pass.log_index,
+            end_of_pass.position,
+            end_of_pass.now,
         )
-        self.round_index, self.has_waiting = bulletin.round_index, bulletin.has_waiting
-        self.version = bulletin.version
+        self.round_index, self.has_waiting = end_of_pass.round_index, end_of_pass.has_waiting
+        self.version = end_of_pass.version
         self.digest, self.counts = outcome.digest, outcome.counts
-        if bulletin.groups is not None:
-            self.groups = bulletin.groups
+        if end_of_pass.groups is not None:
+            self.groups = end_of_pass.groups
         if outcome.policy:
             self.kinds = Needs(outcome.policy, {of: {} for of in TARGETS})
             self.standings = Standings(self.targets, self.kinds, self.memory.controls)
@@ -97,11 +97,11 @@ class View:
             targets=set(outcome.retitled),
             needs={*outcome.slots, *outcome.polls, *self._replanned(outcome)},
             steps=outcome.steps,
-            edits=bulletin.edits,
-            packed_edits=bulletin.packed_edits,
-            survey=bulletin.survey,
-            retractions=bulletin.retractions,
-            closed_catalogs=bulletin.closed_catalogs,
+            edits=end_of_pass.edits,
+            packed_edits=end_of_pass.packed_edits,
+            survey=end_of_pass.survey,
+            retractions=end_of_pass.retractions,
+            closed_catalogs=end_of_pass.closed_catalogs,
             paged=outcome.paged,
             ordered=outcome.ordered,
         )
@@ -111,7 +111,7 @@ class View:
             self._pose(need, outcome)
         return output
 
-    def _follow(self, step: Step, output: Output) -> None:
+    def _follow(self, step: StateStep, output: Output) -> None:
         rows = decode_rows(step.rows)
         for state in self._mirror.follow(rows).get("arbiter.targets", {}).values():
             if (act := state.unfinished) and act != self.live.get(act.id):
@@ -122,16 +122,16 @@ class View:
         output.judged += rows.judged
         output.decided += [(_decode_heading(line), line, step.index) for line in rows.decisions]
 
-    def _replanned(self, outcome: Outcome) -> list[Need]:
+    def _replanned(self, outcome: PassOutcome) -> list[Need]:
         asked = self.questions
         return [
             need for need, its in outcome.rollbacks.items() if need in asked and its != asked[need].rollback
         ]
 
-    def _pose(self, need: Need, outcome: Outcome) -> None:
+    def _pose(self, need: Need, outcome: PassOutcome) -> None:
         old = self.questions.pop(need, _UNASKED)
         is_open, parked = outcome.slots.get(need) or (old.open, old.parked)
         poll = outcome.polls.get(need) or (old.round, old.mood)
         if is_open or parked or poll != (_UNASKED.round, _UNASKED.mood):
             rollback = outcome.rollbacks.get(need, old.rollback) if is_open else None
-            self.questions[need] = Question(need, is_open, *poll, parked, rollback)
+            self.questions[need] = CaseQuestion(need, is_open, *poll, parked, rollback)

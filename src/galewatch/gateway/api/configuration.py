@@ -18,7 +18,7 @@ from galewatch.cluster.config import Port
 from galewatch.discovery import api as discovery
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.state.memory import Answer
+from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.trial import SMALL_PATCH_BYTES
 from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.orders import (
@@ -197,11 +197,11 @@ async def patch_inventory(request: web.Request) -> web.Response:
 
 async def _order_change(
     request: web.Request, change: records.Change, fault: InvalidInput | None, patience_s: float
-) -> Answer:
+) -> OrderAnswer:
     authorize(request, "operate")  # Again, by the copy that the basis speaks of.
     backend, resend = request.app[BACKEND], bool(change.producer or change.key)
     intake, sender = request.app[INTAKE], (change.author, request.remote, change.producer)
-    with intake.haste.request(sender) as is_hurried:
+    with intake.serial_senders.request(sender) as is_hurried:
         basis = backend.tokens.basis
         if not is_hurried:
             await intake.pace.departure()
@@ -222,12 +222,12 @@ async def accept_loss(request: web.Request) -> web.Response:
         request,
         author,
         f"accept the loss {given.loss or 'that is held back'}",
-        lambda key: _ask_follower_to_accept(backend, discovery.Acceptance(author, key, given.loss)),
+        lambda key: _ask_follower_to_accept(backend, discovery.LossAcceptance(author, key, given.loss)),
     )
     return json_response(Accepted(removed))
 
 
-async def _ask_follower_to_accept(backend: Backend, wanted: discovery.Acceptance) -> str:
+async def _ask_follower_to_accept(backend: Backend, wanted: discovery.LossAcceptance) -> str:
     settings = await settings_at_head(backend)
     follower = settings.controls.follower
     for machine in settings.machines:
@@ -287,7 +287,7 @@ async def _apply(
     return _applied(configure, await obey(request, replace(configure, key=key), SLOW_S, basis))
 
 
-def _applied(configure: records.Configure, answer: Answer) -> web.Response:
+def _applied(configure: records.Configure, answer: OrderAnswer) -> web.Response:
     if answer.unchanged:  # The receipts of 0.6.0 have no version.
         return json_response(Applied(answer.version or configure.replaces, changed=False))
     return json_response(Applied(configure.replaces + 1, changed=True))

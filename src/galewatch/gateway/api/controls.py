@@ -18,7 +18,7 @@ from aiohttp import web
 from msgspec import Meta
 from msgspec.structs import replace
 
-from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
+from galewatch.actuators.api import KEEP_CREDENTIALS, CredentialsRequest
 from galewatch.client.client import GENERATION_HEADER
 from galewatch.cluster.config import ZONES, Machine, Port, token_digest
 from galewatch.errors import FORBIDDEN, NOT_FOUND, InvalidInput, Refusal, Unavailable
@@ -194,7 +194,7 @@ class ControlsView(msgspec.Struct):
     """The machine that follows the inventory's source."""
 
     @classmethod
-    def of(cls, known: api.Settings) -> "ControlsView":
+    def of(cls, known: api.ClusterSettings) -> "ControlsView":
         controls, modes = known.controls, {}
         for kind in known.policy.actions:
             mode, order = controls.mode(kind), controls.modes.get(kind)
@@ -206,7 +206,7 @@ class ControlsView(msgspec.Struct):
         return cls(bool(controls.actuators), stops[-1] if stops else None, stops, holds, modes, follower)
 
 
-async def settings_at_head(backend: Backend) -> api.Settings:
+async def settings_at_head(backend: Backend) -> api.ClusterSettings:
     """The gateway's own copy may be a moment old. This one is linearizable."""
     await backend.names.reach_settings(await backend.head_index())
     return backend.settings
@@ -409,7 +409,7 @@ async def post_setting(request: web.Request) -> web.Response:
     return json_response(SettingView(order.value, order.author, order.reason))
 
 
-async def _hand_out(backend: Backend, machines: list[Machine], taken: Credentials) -> None:
+async def _hand_out(backend: Backend, machines: list[Machine], taken: CredentialsRequest) -> None:
     """Most members must have the file before the log names it. Any other machine fetches it from them."""
     here = [backend.site.machine]
     with contextlib.closing(Fanout(backend.site, Port.EXECUTOR)) as executors:

@@ -69,7 +69,7 @@ async def get_decisions(request: web.Request) -> web.Response:
         read = replace(read, after=max(read.after, total))
 
 
-def _read_in(request: web.Request) -> api.Read:
+def _read_in(request: web.Request) -> api.ReadDecisions:
     query = request.query
     if (order := query.get("order", "oldest")) not in ("oldest", "newest"):
         raise InvalidInput("order must be oldest or newest")
@@ -78,7 +78,7 @@ def _read_in(request: web.Request) -> api.Read:
         raise InvalidInput(f"give {'before' if 'before' in query else 'order=newest'} or wait, and not both")
     if wanted and wanted.judgement and query_number(request, "wait", 0.0, 0, WAIT_S_MAX):
         raise InvalidInput(f"one cannot wait for {wanted.judgement}: actions are not judged in commit order")
-    return api.Read(
+    return api.ReadDecisions(
         0,
         query_number(request, "after", 0, 0),
         query_limit(request, 1000, DECISIONS_LIMIT_MAX),
@@ -116,7 +116,7 @@ def _time(request: web.Request, name: str) -> float:
         raise InvalidInput(f"{name}: {text!r} is not {forms}") from None
 
 
-async def read_page(backend: Backend, read: api.Read) -> tuple[list[bytes], int]:
+async def read_page(backend: Backend, read: api.ReadDecisions) -> tuple[list[bytes], int]:
     """Reads until the page is full. Also says how many decisions there were at the gate's first answer."""
     first = await backend.decisions.read(replace(read, limit=min(read.limit, FIRST_READ_MAX)))
     lines, looked_to, size = list(first.lines), first.looked_to, sum(map(len, first.lines))
@@ -152,7 +152,9 @@ async def get_outcomes(request: web.Request) -> web.Response:
 
 
 async def read_decision(backend: Backend, number: int) -> bytes:
-    found = await backend.gates.ask_any(api.DECISIONS, api.Read(await backend.head_index(), number - 1, 1))
+    found = await backend.gates.ask_any(
+        api.DECISIONS, api.ReadDecisions(await backend.head_index(), number - 1, 1)
+    )
     if not found.lines:
         raise web.HTTPNotFound(text=f"there is no decision {number}: the latest is {found.total}")
     return found.lines[0]

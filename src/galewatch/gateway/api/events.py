@@ -43,7 +43,7 @@ from galewatch.gateway.http.http import (
 from galewatch.gateway.intake.columns import Columns, numbers_of
 from galewatch.gateway.intake.fast_clocks import warn_if_ahead
 from galewatch.gateway.intake.intake import BODY_BYTES_MAX
-from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
+from galewatch.log.entries import BatchRefused, BatchStored, Entry, FrameBatch, Kind
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.log.ledger.ledger import bar, members_in
 
@@ -67,7 +67,7 @@ async def post_events(request: web.Request) -> web.Response:
     intake.crowding.arrived(producer, began, arrived_at := time.monotonic())
     bits, digest = NUMBER_BITS.get(media_type_of(request)), xxhash.xxh3_64_intdigest(body) if producer else 0
 
-    async def store(columns: Columns | None) -> Stored:
+    async def store(columns: Columns | None) -> BatchStored:
         authorize(request, "send")  # Again, by the copy that the basis speaks of.
         basis, index = backend.basis, backend.names.index
         if backend.configured:
@@ -91,26 +91,26 @@ async def post_events(request: web.Request) -> web.Response:
             raise
         if not len(rows.series):
             raise InvalidInput("the body holds no event")
-        batch = Batch(len(rows.series), producer, seq, digest)
+        batch = FrameBatch(len(rows.series), producer, seq, digest)
         try:
             stored = await intake.store_rows(sender, rows, batch, len(body), basis)
         except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
             if not (stored := await first_answer(basis)):
                 raise
         await warn_if_ahead(backend, rows)
-        return Stored(stored.first, batch.count - count_copies(rows.kinships))
+        return BatchStored(stored.first, batch.count - count_copies(rows.kinships))
 
-    async def first_answer(basis: Basis) -> Stored | None:
+    async def first_answer(basis: Basis) -> BatchStored | None:
         """For a batch that earlier names may have let in. None means that no copy is stored, or will be."""
         if producer is None:
             return None
         bars = [bar(producer, seq, digest)]
         (verdict,) = (await backend.log.append(Kind.EVENTS, b"", bars, resend=True, basis=basis)).verdicts
-        if isinstance(verdict, Refused) and (
+        if isinstance(verdict, BatchRefused) and (
             verdict.code == "too_old" or MAY_BE_FORGOTTEN in verdict.message
         ):
             raise Refusal(verdict.code, verdict.message)
-        return verdict if isinstance(verdict, Stored) and verdict.count else None
+        return verdict if isinstance(verdict, BatchStored) and verdict.count else None
 
     with intake.room_for(sender, len(body)):
         columns, is_current = Columns(body, bits) if bits else None, False

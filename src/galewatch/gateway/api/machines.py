@@ -184,11 +184,13 @@ async def keep_roster(backend: Backend) -> NoReturn:
             met = await supervisors.ask(placed, supervisor_api.STATUS, None)
             unmet = [one for one in workers if one.name not in met]
             if not written.index or retired or (machines, unmet) != (written.machines, written.unmet):
-                await asyncio.to_thread(roster.write, site, roster.Roster(index, machines, unmet, retired))
+                await asyncio.to_thread(
+                    roster.write, site, roster.RosterFile(index, machines, unmet, retired)
+                )
                 written = roster.read(site)
 
 
-async def _retired_by_others(site: Site, supervisors: Fanout, own: roster.Roster) -> list[Machine]:
+async def _retired_by_others(site: Site, supervisors: Fanout, own: roster.RosterFile) -> list[Machine]:
     """Retired entries that this machine's roster lacks, as after a start with an empty data folder.
 
     Without them, an old bundle's address for a worker that has moved would pass for a proxy's, and win.

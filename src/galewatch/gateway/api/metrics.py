@@ -111,7 +111,7 @@ class Meters(Collector):
         stop = min(status.decisions, self._counted_to + DECISIONS_PER_SCRAPE_MAX)
         while self._counted_to < stop:
             found = await backend.gates.ask(
-                api.DECISIONS, api.Read(0, self._counted_to, stop - self._counted_to)
+                api.DECISIONS, api.ReadDecisions(0, self._counted_to, stop - self._counted_to)
             )
             if not found.lines:
                 return
@@ -212,7 +212,7 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
         yield _counter("deltas_rejected", "Beliefs offered by a peer and refused.", replicas.deltas_rejected)
 
 
-def _of_cluster(seen: api.Overview, settings: api.Settings) -> Iterator[Metric]:
+def _of_cluster(seen: api.Overview, settings: api.ClusterSettings) -> Iterator[Metric]:
     counts, controls = Counts.of(seen), settings.controls
     yield _gauge("stopped", "Whether the stop switch is on.", controls.stop is not None)
     yield _gauge("holds", "Holds and vetoes in force.", len(controls.all_holds))

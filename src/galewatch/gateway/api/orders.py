@@ -19,7 +19,7 @@ from aiohttp import web
 from galewatch.client.client import GENERATION_HEADER
 from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import records
-from galewatch.gate.state.memory import Answer
+from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gateway.http.http import BACKEND, MESSAGE_CHARACTERS_MAX, head_of, while_authorized
 from galewatch.log.ledger.basis import Basis
 
@@ -47,7 +47,7 @@ def key_with_content(request: web.Request, body: bytes, given: str = "") -> str:
 
 async def obey(
     request: web.Request, order: records.GateOrder, patience_s: float = 2, basis: Basis | None = None
-) -> Answer:
+) -> OrderAnswer:
     """Logs an order that has its key, and gives the gate's answer."""
     if not _only_restrains(order):
         if error := _from_another_history(request, order):
@@ -60,7 +60,7 @@ async def obey(
     return answer
 
 
-async def refuse(request: web.Request, order: records.GateOrder, error: InvalidInput) -> Answer:
+async def refuse(request: web.Request, order: records.GateOrder, error: InvalidInput) -> OrderAnswer:
     """Raises the error, as every later copy will. If a copy came before, it gives that one's answer
     instead."""
     return await _log(request, refused(order, error))
@@ -68,10 +68,10 @@ async def refuse(request: web.Request, order: records.GateOrder, error: InvalidI
 
 async def _log(
     request: web.Request, record: records.Record, patience_s: float = 2, basis: Basis | None = None
-) -> Answer:
+) -> OrderAnswer:
     """`basis` is what the record rests on, apart from its token."""
 
-    def append(tokens: Basis) -> Awaitable[Answer]:
+    def append(tokens: Basis) -> Awaitable[OrderAnswer]:
         both = msgspec.structs.replace(basis or tokens, tokens_index=tokens.tokens_index)
         return request.app[BACKEND].order(record, resend=True, patience_s=patience_s, basis=both)
 

@@ -115,7 +115,7 @@ async def get_overview(request: web.Request) -> web.Response:
     return json_response(
         OverviewView(
             version=backend.settings.version,
-            decisions=(await backend.gates.ask_any(api.DECISIONS, api.Read(index, 2**62, 1))).total,
+            decisions=(await backend.gates.ask_any(api.DECISIONS, api.ReadDecisions(index, 2**62, 1))).total,
             cannot_decide=_why_undecided(seen.workers, backend.settings.controls),
             controls=ControlsView.of(backend.settings),
             machines=[_machine(one, outages.get(one.name), warnings.get(one.name)) for one in seen.workers],

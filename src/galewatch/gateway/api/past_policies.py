@@ -4,7 +4,7 @@ from bisect import bisect_right
 from typing import Self
 
 from galewatch.errors import Expired
-from galewatch.gate.api import Settings
+from galewatch.gate.api import ClusterSettings
 from galewatch.gate.records import Configure, unpack_record
 from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.scan import entry_at
@@ -15,7 +15,7 @@ from galewatch.policy.schema import Policy
 class PastPolicies:
     """Keeps the last one that it read, which serves a walk through the log in order."""
 
-    def __init__(self, backend: Backend, settings: Settings) -> None:
+    def __init__(self, backend: Backend, settings: ClusterSettings) -> None:
         self._backend, self._settings = backend, settings
         self._last: dict[int, Policy | None] = {}
 

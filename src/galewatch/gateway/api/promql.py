@@ -39,7 +39,7 @@ SENDER = -1
 """For the intake's shares, in which all queries count as one sender."""
 
 
-class Turn:
+class QueryTurn:
     """When this member should send one signal's query. No IO, and `now` is monotonic."""
 
     def __init__(self, now: float) -> None:
@@ -88,11 +88,11 @@ class SlowScrapes:
         return gap_s if gap_s >= query.unknown_after_s else 0.0
 
 
-class Queries:
+class PromqlPoller:
     def __init__(self, backend: Backend, intake: Intake) -> None:
         self._backend, self._intake = backend, intake
         self._caller = Caller(timeout_s=PATIENCE_S, bytes_max=ANSWER_BYTES_MAX)
-        self._signals: dict[str, tuple[Turn, SlowScrapes]] = {}
+        self._signals: dict[str, tuple[QueryTurn, SlowScrapes]] = {}
         self._asking: dict[str, asyncio.Task[None]] = {}
 
     async def run(self) -> NoReturn:
@@ -108,7 +108,9 @@ class Queries:
     async def _start_due(self, tasks: asyncio.TaskGroup) -> None:
         backend, queries, clock = self._backend, queries_of(self._backend), asyncio.get_running_loop().time
         self._asking = {name: task for name, task in self._asking.items() if not task.done()}
-        self._signals = {name: self._signals.get(name) or (Turn(clock()), SlowScrapes()) for name in queries}
+        self._signals = {
+            name: self._signals.get(name) or (QueryTurn(clock()), SlowScrapes()) for name in queries
+        }
         if not (queries and backend.site.machine.holds_log):
             return
         leader, own = (await backend.log.status()).leader, backend.site.machine.name
@@ -121,7 +123,7 @@ class Queries:
                 turn.asked_at = clock()
                 self._asking[name] = tasks.create_task(self._take_turn(name, queries[name], turn, slow))
 
-    async def _take_turn(self, name: str, query: Query, turn: Turn, slow: SlowScrapes) -> None:
+    async def _take_turn(self, name: str, query: Query, turn: QueryTurn, slow: SlowScrapes) -> None:
         try:
             failure = await self._ask_and_store(name, query, turn, slow)
         except (Unavailable, InvalidInput) as error:
@@ -134,7 +136,7 @@ class Queries:
             with contextlib.suppress(Unavailable, InvalidInput):  # The next failure tries again.
                 await self._backend.warn(f"query {name}", summary)
 
-    async def _ask_and_store(self, name: str, query: Query, turn: Turn, slow: SlowScrapes) -> str:
+    async def _ask_and_store(self, name: str, query: Query, turn: QueryTurn, slow: SlowScrapes) -> str:
         """Returns why the query failed, or "" if it did not."""
         backend, ts, follows, failure = self._backend, self._backend.log.clock.time(), turn.last_ts, ""
         try:

@@ -277,7 +277,7 @@ _headings = msgspec.json.Decoder(_Heading)
 
 async def _decisions_from(backend: Backend, position: int) -> AsyncIterator[bytes]:
     index = await backend.head_index()
-    after, high = 0, (await backend.gates.ask_any(api.DECISIONS, api.Read(index, 0, 1))).total
+    after, high = 0, (await backend.gates.ask_any(api.DECISIONS, api.ReadDecisions(index, 0, 1))).total
     while after < high:
         middle = (after + high) // 2
         if _headings.decode(await read_decision(backend, middle + 1)).position < position:
@@ -285,7 +285,7 @@ async def _decisions_from(backend: Backend, position: int) -> AsyncIterator[byte
         else:
             high = middle
     while lines := (
-        await backend.gates.ask_any(api.DECISIONS, api.Read(index, after, DECISIONS_PER_READ))
+        await backend.gates.ask_any(api.DECISIONS, api.ReadDecisions(index, after, DECISIONS_PER_READ))
     ).lines:
         after += len(lines)
         for line in lines:

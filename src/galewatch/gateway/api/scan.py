@@ -43,7 +43,7 @@ class Sought(NamedTuple):
         )
 
 
-class Found(NamedTuple):
+class ScanResult(NamedTuple):
     position: int
     time: float
     key: Key
@@ -64,7 +64,7 @@ class Found(NamedTuple):
 
 async def scan(
     backend: Backend, sought: Sought | list[Sought], start: int, end: int, within_s: float
-) -> AsyncGenerator[list[Found], None]:
+) -> AsyncGenerator[list[ScanResult], None]:
     """From `start` to `end` inclusive, in either direction, a step at a time, for at most `within_s`.
 
     The gateway's names must be as new as those positions.
@@ -127,7 +127,7 @@ class _Search:
         self._instances: dict[int, dict[_Named, list[_Named]]] = {}
         """Both by epoch."""
 
-    async def through(self, entries: list[Entry], within: range) -> list[Found]:
+    async def through(self, entries: list[Entry], within: range) -> list[ScanResult]:
         epochs: dict[int, tuple[Catalog, list[Frame]]] = {}
         for frame in [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS]:
             catalog = await self._names.catalog(frame.catalog_version)
@@ -135,7 +135,7 @@ class _Search:
         found = [one for epoch in epochs.values() for one in self._in_epoch(*epoch) if one.position in within]
         return sorted(found, key=lambda one: one.position)
 
-    def _in_epoch(self, catalog: Catalog, frames: list[Frame]) -> Iterator[Found]:
+    def _in_epoch(self, catalog: Catalog, frames: list[Frame]) -> Iterator[ScanResult]:
         """All frames are decoded together: most are small, and would cost more in calls than in rows."""
         columns = Frame.columns_of(frames)
         if (wanted := self._series.get(catalog.epoch_start)) is None:
@@ -156,7 +156,7 @@ class _Search:
                 variant = PLAIN if (column := variants(at)) is None else column.item(row) & ~MARKS
                 text, labels = detail.text if detail else None, frame.labels(row)
                 place = 0 if frame.labelled_at is None else frame.labelled_at.item(row)
-                yield Found(
+                yield ScanResult(
                     position, frame.entry.time, key, ts, value, text, source, variant, labels, place, instance
                 )
 

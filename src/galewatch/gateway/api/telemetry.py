@@ -22,7 +22,7 @@ from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportM
 
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.backend.backend import Backend
-from galewatch.gateway.backend.ups import Up
+from galewatch.gateway.backend.ups import SharedUp
 from galewatch.gateway.http.bodies import encoding_of, media_type_of, read_body
 from galewatch.gateway.http.http import (
     BACKEND,
@@ -42,7 +42,7 @@ from galewatch.ingest.otlp import decode_logs, decode_metrics
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import MESSAGES, VERSION_1, Unsupported, decode_remote_write
 from galewatch.ingest.series import UP, SeriesReader
-from galewatch.log.entries import Batch
+from galewatch.log.entries import FrameBatch
 
 PROTOBUF, JSON = "application/x-protobuf", "application/json"
 _ENCODINGS_OF_WRITES = "snappy", "x-snappy-framed", "zstd"
@@ -150,10 +150,10 @@ def reader_of(backend: Backend) -> SeriesReader:
     return _readers[backend]
 
 
-def _ups_in(collected: Collected) -> list[Up]:
+def _ups_in(collected: Collected) -> list[SharedUp]:
     rows = np.flatnonzero(collected.traits["flags"] & UP).tolist()
     return [
-        Up(labels, collected.ts.item(row), collected.value.item(row))
+        SharedUp(labels, collected.ts.item(row), collected.value.item(row))
         for row in rows
         if (labels := collected.series[row].labels_of_up)
     ]
@@ -199,7 +199,7 @@ async def store(backend: Backend, intake: Intake, sender: int, collected: Collec
     if collected.series:
         with intake.room_for(sender, collected.size):
             rows = collected.rows(backend.names.index, backend.names.directory)
-            stored = await intake.store_rows(sender, rows, Batch(len(collected.series)), collected.size)
+            stored = await intake.store_rows(sender, rows, FrameBatch(len(collected.series)), collected.size)
         collected.labelling.confirm(stored.first)
         await warn_if_ahead(backend, rows)
     for key, summary in collected.notices.items():

@@ -16,7 +16,7 @@ from galewatch.gate.records import Proposal, Report, unpack_record
 from galewatch.gate.state.clock import LAG_ENTRIES_MAX, LAG_S_MAX
 from galewatch.gateway.api.decisions import read_action, read_decision
 from galewatch.gateway.api.past_policies import PastPolicies
-from galewatch.gateway.api.scan import PARTS, Found, Sought, entry_at, read_labels, scan
+from galewatch.gateway.api.scan import PARTS, ScanResult, Sought, entry_at, read_labels, scan
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, query_number
 from galewatch.policy import windows
@@ -36,7 +36,7 @@ Series = tuple[Key, int]
 routes = web.RouteTableDef()
 
 
-class Check(msgspec.Struct):
+class DecisionCheck(msgspec.Struct):
     name: str
     passed: bool
     detail: str
@@ -97,39 +97,45 @@ async def _vote(backend: Backend, decision: Decision, voter: Voter) -> dict[str,
     }
 
 
-def _checks(decision: Decision, policy: Policy) -> list[Check]:
+def _checks(decision: Decision, policy: Policy) -> list[DecisionCheck]:
     """What the gate recorded when it closed the slot. The policy supplies only the wording."""
     checks, by_agent = [], decision.by == AGENT
     if decision.supporters or not by_agent:
         behind = decision.position - 1 - decision.prefix
         bound = f"within {LAG_ENTRIES_MAX} entries" if behind <= LAG_ENTRIES_MAX else f"under {LAG_S_MAX:g} s"
         entries = "1 entry" if behind == 1 else f"{behind:,} entries"
-        checks.append(Check("fresh", True, f"its prefix was {entries} behind, and so {bound}"))
+        checks.append(DecisionCheck("fresh", True, f"its prefix was {entries} behind, and so {bound}"))
     if decision.premises:
-        checks.append(Check("still true", True, "its premises held at the position where it was decided"))
+        checks.append(
+            DecisionCheck("still true", True, "its premises held at the position where it was decided")
+        )
     if decision.premises and not decision.rule:
-        checks.append(Check("supported", decision.outcome == "act", decision.reason))
+        checks.append(DecisionCheck("supported", decision.outcome == "act", decision.reason))
     declared = policy.actions.get(decision.kind)
     # An id with no era is from a release whose gate left look-alikes to the replicas.
     if by_agent and decision.action and decision.action.id.count("-") > 1 and declared and declared.unless:
         excuses = " or ".join(f'"{caution.because}"' for caution in declared.unless)
-        checks.append(Check("unless", True, f"nothing showed the look-alike {excuses}"))
+        checks.append(DecisionCheck("unless", True, f"nothing showed the look-alike {excuses}"))
     is_overridden = not by_agent and decision.reason.endswith("(hold-down overridden)")
     rules = rules_in_force(policy)  # With the caps that a policy gets without declaring them.
     for name in decision.rules_passed:
         rule = rules.get(name)
         if isinstance(rule, HoldDown) and is_overridden:
-            checks.append(Check(name, False, f"not checked, since {decision.by} overrode it"))
+            checks.append(DecisionCheck(name, False, f"not checked, since {decision.by} overrode it"))
         elif isinstance(rule, Window | Brake) and not by_agent:
             continue
         elif rule is None or bears_on(rule, decision.kind, rules.values()):
-            checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
+            checks.append(
+                DecisionCheck(name, True, _describe(rule) if rule else "a rule of an earlier policy")
+            )
     if decision.rule == "unless":
         detail = f"{decision.reason}. The policy declares this look-alike, and no vote can override it"
-        checks.append(Check("unless", False, detail))
+        checks.append(DecisionCheck("unless", False, detail))
     elif decision.rule:
         # The gate's name for a hold on one kind. An approval that expired leaves one too, and is no person.
-        checks.append(Check("hold" if decision.rule == "operator" else decision.rule, False, decision.reason))
+        checks.append(
+            DecisionCheck("hold" if decision.rule == "operator" else decision.rule, False, decision.reason)
+        )
     return checks
 
 
@@ -170,7 +176,7 @@ async def _evidence(
     signal = condition.signal if condition else None
     if "deploy" in premise:
         signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
-    index, samples = await backend.head_index(), dict[Series, list[Found]]()
+    index, samples = await backend.head_index(), dict[Series, list[ScanResult]]()
     first_kept = (await backend.log.status()).expired.position + 1
     is_expired = 0 < since < first_kept
     # Under today's policy, an edit may have given the kind another target, or the condition another signal.
@@ -198,7 +204,7 @@ async def _evidence(
         if not is_expired and (heard := {key for key, _ in samples}) <= set(present):
             samples |= {(key, PLAIN): [] for key in present if key not in heard}
 
-    def leads(found: Found) -> str | None:
+    def leads(found: ScanResult) -> str | None:
         if condition is None or policy.signals[condition.signal].window_s:  # The log has what was sent.
             return None
         return leads_to(condition, found.reading(policy.unknown_after_s))
@@ -253,10 +259,10 @@ async def _evidence(
 
 async def _collect(
     backend: Backend, sought: Sought, expected: int, start: int, end: int, most: int
-) -> dict[Series, list[Found]]:
+) -> dict[Series, list[ScanResult]]:
     """It stops early once the expected number of series have `most` samples each."""
     declared = backend.settings.policy.signals.get(sought.signal)
-    samples: dict[Series, list[Found]] = {}
+    samples: dict[Series, list[ScanResult]] = {}
     async with backend.log_readers, aclosing(scan(backend, sought, start, end, CONTEXT_S)) as steps:
         async for step in steps:
             for found in step:

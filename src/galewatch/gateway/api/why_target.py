@@ -73,7 +73,7 @@ async def _latest(
     backend: Backend, index: int, wanted: api.Filter, most: int, before: int = api.NEWEST
 ) -> list[Decision]:
     """The newest first."""
-    lines, _ = await read_page(backend, api.Read(index, 0, most, filter=wanted, before=before))
+    lines, _ = await read_page(backend, api.ReadDecisions(index, 0, most, filter=wanted, before=before))
     return [msgspec.json.decode(line, type=Decision) for line in lines]
 
 

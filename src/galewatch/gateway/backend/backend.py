@@ -10,7 +10,6 @@ from typing import NoReturn
 
 import msgspec
 
-from galewatch.bell import Bell
 from galewatch.cluster.config import ZONES, Port, Site
 from galewatch.errors import Refusal, Unavailable
 from galewatch.gate import api, records
@@ -18,7 +17,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gateway.backend.names import SLOW_S as SLOW_S
 from galewatch.gateway.backend.names import Names
 from galewatch.gateway.backend.polls import DecisionPolls
-from galewatch.gateway.backend.scrapers import Scrapers
+from galewatch.gateway.backend.scrapers import ScraperWarnings
 from galewatch.gateway.backend.settings import founding
 from galewatch.gateway.backend.siblings import Siblings
 from galewatch.gateway.backend.tokens import TokenCopy
@@ -26,6 +25,7 @@ from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
+from galewatch.notifier import Notifier
 from galewatch.policy.catalog import Key
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_accepted_policy
@@ -70,17 +70,17 @@ class Backend:
         self.decision_readers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
         self.tokens = TokenCopy(site, self.log)
         self.unmatched = Unmatched()
-        self.scrapers = Scrapers()
+        self.scrapers = ScraperWarnings()
         self.siblings = Siblings(site, self.supervisor, self.unmatched, self.scrapers)
         self._warned_at: dict[str, float] = {}
-        self._bell = Bell()
+        self._notifier = Notifier()
 
     @property
     def configured(self) -> bool:
         return self.names.settings is not None and self.names.settings.version > 0
 
     @property
-    def settings(self) -> api.Settings:
+    def settings(self) -> api.ClusterSettings:
         self.check_configured()
         assert self.names.settings
         return self.names.settings
@@ -177,11 +177,11 @@ class Backend:
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
             else:
-                self._bell.ring()
+                self._notifier.notify()
                 await next_beat(REFRESH_EVERY_S if self.configured else RETRY_S)
 
     async def until_ready(self) -> None:
-        while not await self._bell.wait(lambda: self.configured and self.tokens.is_loaded, SLOW_S):
+        while not await self._notifier.wait(lambda: self.configured and self.tokens.is_loaded, SLOW_S):
             pass
 
     async def found(self) -> None:
@@ -192,9 +192,9 @@ class Backend:
         with contextlib.suppress(OSError):
             each_s += (self.site.folder / "inventory.json").stat().st_size / FOUNDING_BYTES_PER_S
         turn_s = each_s * self.site.machine.zone
-        while not await self._bell.wait(lambda: self.names.settings, SLOW_S):
+        while not await self._notifier.wait(lambda: self.names.settings, SLOW_S):
             pass
-        while self.site.machine.holds_log and not await self._bell.wait(lambda: self.configured, turn_s):
+        while self.site.machine.holds_log and not await self._notifier.wait(lambda: self.configured, turn_s):
             turn_s = each_s * ZONES
             with contextlib.suppress(Unavailable, Refusal):
                 await self.gates.ask(api.REACH, await self.head_index())

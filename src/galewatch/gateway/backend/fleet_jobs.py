@@ -34,7 +34,7 @@ Items = dict[Target, dict[str, bytes]]
 """An inventory's hosts, tenants and services by id, each as MessagePack."""
 
 
-class Comparison(NamedTuple):
+class InventoryComparison(NamedTuple):
     version: int
     """Of the inventory in force."""
     wanted: Items
@@ -52,19 +52,19 @@ def list_inventory(packed_world: bytes) -> bytes:
     return msgspec.json.encode(World.unpack(packed_world).topology.inventory())
 
 
-def compare(packed_world: bytes, configure: records.Configure, text: bytes) -> Comparison:
+def compare(packed_world: bytes, configure: records.Configure, text: bytes) -> InventoryComparison:
     inventory, world = parse_inventory(text), World.unpack(packed_world)
     difference, version = Patch.between(world.topology.inventory(), inventory), world.version
     if difference == Patch():
-        return Comparison(version, {})
+        return InventoryComparison(version, {})
     try:
         difference.check_size(REPLACEMENT_TIMES_MAX)
         try_out(replace(configure, patch=(packed := records.pack_patch(difference))), world)
     except InvalidInput as error:
-        return Comparison(version, {}, fault=error)
+        return InventoryComparison(version, {}, fault=error)
     items = Patch(inventory.hosts, inventory.tenants, inventory.services).items()
     wanted = {of: {item.id: msgspec.msgpack.encode(item) for item in its} for of, its in items.items()}
-    return Comparison(version, wanted, packed)
+    return InventoryComparison(version, wanted, packed)
 
 
 async def run(job: Callable[Concatenate[bytes, P], T], world: bytes, *args: P.args, **kwargs: P.kwargs) -> T:

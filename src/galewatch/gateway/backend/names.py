@@ -42,9 +42,9 @@ CLOSED_KEPT = 2
 class Names:
     def __init__(self, gates: GateClient) -> None:
         self._gates = gates
-        self.settings: api.Settings | None = None
+        self.settings: api.ClusterSettings | None = None
         self.index, self.directory = SeriesIndex(Catalog(), {}), Directory()
-        self.cursor, self.generation = api.Cursor(), -1
+        self.cursor, self.generation = api.NewsCursor(), -1
         self.is_stuck = False
         """The leader has found the copy too old, a request has waited for the gates in vain, and none has
         told it anything since. Events then carry their names, which costs every reader dearly."""
@@ -86,7 +86,7 @@ class Names:
         latest = head.latest
         if latest.generation != self.generation:
             # After a restore, the same indexes may hold other entries.
-            self.cursor, self.generation = api.Cursor(), latest.generation
+            self.cursor, self.generation = api.NewsCursor(), latest.generation
             self._first_index, self._wanted_index, self._wanted_numbers = head.index, 0, 0
             self._closed.clear()
         return latest

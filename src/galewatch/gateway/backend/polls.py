@@ -11,9 +11,9 @@ from galewatch.gate.client import GateClient
 class DecisionPolls:
     def __init__(self, gates: GateClient) -> None:
         self._gates = gates
-        self._polls: dict[api.Read, asyncio.Task[api.Decisions]] = {}
+        self._polls: dict[api.ReadDecisions, asyncio.Task[api.Decisions]] = {}
 
-    async def read(self, read: api.Read) -> api.Decisions:
+    async def read(self, read: api.ReadDecisions) -> api.Decisions:
         """The gate's answer from `read.index` on. It may come empty before `read.wait_s` has passed."""
         key = msgspec.structs.replace(read, index=0)
         if (poll := self._polls.get(key)) is None:

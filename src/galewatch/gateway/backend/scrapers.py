@@ -32,7 +32,7 @@ class ScrapersView(msgspec.Struct, frozen=True):
     has_up: bool = False
 
 
-class Scrapers:
+class ScraperWarnings:
     def __init__(self) -> None:
         self._without_interval: dict[str, float] = {}
         self._with_targets: dict[str, float] = {}

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from galewatch.actuators import credentials
-from galewatch.actuators.api import Credentials
+from galewatch.actuators.api import CredentialsRequest
 from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
 from galewatch.actuators.receivers import setting as receiver
 from galewatch.cluster.config import Cluster, ReasonerSettings, Site
@@ -30,7 +30,7 @@ _ONCE_THE_DEFAULT = ReasonerSettings(error=0.05)
 """Up to 0.5.0, `cluster.json` had this where nobody had chosen a reasoner."""
 
 
-def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, Credentials | None]:
+def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, CredentialsRequest | None]:
     """The text to log, and any credentials that were taken out of it. `tag` goes into their file's name."""
     if role_of(name) in (
         "reasoner",

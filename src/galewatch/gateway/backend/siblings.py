@@ -15,9 +15,9 @@ import msgspec
 
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
-from galewatch.gateway.backend.scrapers import Scrapers, ScrapersView, together
+from galewatch.gateway.backend.scrapers import ScrapersView, ScraperWarnings, together
 from galewatch.gateway.backend.unmatched import Unmatched, UnmatchedView, joined
-from galewatch.gateway.backend.ups import Up, Ups
+from galewatch.gateway.backend.ups import SharedUp, Ups
 from galewatch.wire.machine import MachineClient
 from galewatch.wire.rpc import Link, Method, Server
 
@@ -34,33 +34,33 @@ Counts = dict[tuple[str, ...], float]
 _UNMATCHED = ("unmatched",)
 
 
-class Report(msgspec.Struct, frozen=True):
+class SiblingReport(msgspec.Struct, frozen=True):
     number: int
     started_at: float
     """By the machine's monotonic clock. It tells one run of a gateway from the next."""
     counts: Counts
     unmatched: UnmatchedView
-    ups: list[Up] = []
+    ups: list[SharedUp] = []
     starts_over: bool = False
     """It is this gateway's first, or the last one got no answer."""
     scrapers: ScrapersView = ScrapersView()
 
 
-REPORT: Method[Report, list[Up]] = Method("gateway.report", Report, list[Up])
+REPORT: Method[SiblingReport, list[SharedUp]] = Method("gateway.report", SiblingReport, list[SharedUp])
 UNMATCHED: Method[bool, UnmatchedView] = Method("gateway.unmatched", bool, UnmatchedView)
 SCRAPERS: Method[None, ScrapersView] = Method("gateway.scrapers", None, ScrapersView)
 METRICS: Method[None, bytes] = Method("gateway.metrics", None, bytes)
 
 
-class Tally:
+class SiblingCounts:
     """What the other gateways have counted since the first one started. No restart of theirs lowers it."""
 
     def __init__(self, started_at: float) -> None:
         self._started_at = started_at
-        self.newest: dict[int, Report] = {}
+        self.newest: dict[int, SiblingReport] = {}
         self.counts: Counts = {}
 
-    def add(self, report: Report) -> None:
+    def add(self, report: SiblingReport) -> None:
         last, self.newest[report.number] = self.newest.get(report.number), report
         if last is None and report.started_at < self._started_at:
             return  # An earlier first gateway has shown these counts already.
@@ -71,7 +71,7 @@ class Tally:
 
 class Siblings:
     def __init__(
-        self, site: Site, supervisor: MachineClient, unmatched: Unmatched, scrapers: Scrapers
+        self, site: Site, supervisor: MachineClient, unmatched: Unmatched, scrapers: ScraperWarnings
     ) -> None:
         self._scrapers = scrapers
         self._site, self._supervisor, self._unmatched = site, supervisor, unmatched
@@ -81,7 +81,7 @@ class Siblings:
         self._are_several = asyncio.Event()
         self._count = 0
         """That the supervisor was last told to run."""
-        self.tally, self.ups = Tally(self._started_at), Ups()
+        self.tally, self.ups = SiblingCounts(self._started_at), Ups()
         self.is_informed = asyncio.Event()
         """Set once another gateway has been told all that the first knows."""
         self._answered_at: float | None = None
@@ -123,7 +123,7 @@ class Siblings:
         server.on(METRICS, lambda _: scrape())
         await server.serve(Port.FIRST_GATEWAY)
 
-    async def _on_report(self, report: Report) -> list[Up]:
+    async def _on_report(self, report: SiblingReport) -> list[SharedUp]:
         self.tally.add(report)
         self._missed_reports[report.number] = 0
         if report.starts_over:
@@ -152,7 +152,9 @@ class Siblings:
             view, ours = self._unmatched.view(with_examples=True), self.ups.take(0, _UPS_AT_ONCE)
             counted = counts() | {_UNMATCHED: view.events}
             scrapers = self._scrapers.view(time.monotonic())
-            report = Report(self._site.number, self._started_at, counted, view, ours, starts_over, scrapers)
+            report = SiblingReport(
+                self._site.number, self._started_at, counted, view, ours, starts_over, scrapers
+            )
             try:
                 theirs, starts_over = await self._first.call(REPORT, report, _LONG_PATIENCE_S), False
             except Unavailable:

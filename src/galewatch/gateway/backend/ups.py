@@ -18,7 +18,7 @@ RETOLD_AFTER_S = 0.5
 _Key = tuple[tuple[str, str], ...]
 
 
-class Up(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class SharedUp(msgspec.Struct, frozen=True, array_like=True, gc=False):
     labels: dict[str, str]
     ts: float
     value: float = 1.0
@@ -29,10 +29,10 @@ class Ups:
     """A *listener* is a gateway's number. This gateway's own stands for its reader of series."""
 
     def __init__(self) -> None:
-        self._known: dict[_Key, Up] = {}
-        self._untold: dict[int, dict[_Key, Up]] = {}
+        self._known: dict[_Key, SharedUp] = {}
+        self._untold: dict[int, dict[_Key, SharedUp]] = {}
 
-    def hear(self, ups: list[Up], source: int) -> None:
+    def hear(self, ups: list[SharedUp], source: int) -> None:
         for up in ups:
             known = self._known.get(key := tuple(up.labels.items()))
             is_alike = known is not None and math.isnan(up.value) == math.isnan(known.value)
@@ -45,7 +45,7 @@ class Ups:
                     table.clear()
                 table[key] = up  # Last, so that a target's newest labels outlast its former ones.
 
-    def take(self, listener: int, most: int = TARGETS_MAX) -> list[Up]:
+    def take(self, listener: int, most: int = TARGETS_MAX) -> list[SharedUp]:
         """What it has not been told. A new listener is told everything."""
         if listener not in self._untold:
             self._untold[listener] = dict(self._known)

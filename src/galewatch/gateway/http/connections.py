@@ -1,7 +1,7 @@
 """Bounds what connections hold, with or without a token: descriptors, and bytes that nothing has read.
 
 The HTTP server limits each request, but not their sum, and waits an hour for one that never ends. So each
-connection passes through a `Connection` on its way there. A body that a route is reading is not counted
+connection passes through a `HttpConnection` on its way there. A body that a route is reading is not counted
 here: see `transfers.py`.
 """
 
@@ -43,18 +43,18 @@ class Connections:
         most: int,
         on_bytes: Callable[[int], None],
         unread_bytes_max: int = UNREAD_BYTES_MAX,
-        kind: "Callable[[Connections, asyncio.Protocol], Connection] | None" = None,
+        kind: "Callable[[Connections, asyncio.Protocol], HttpConnection] | None" = None,
     ) -> None:
         """`on_bytes` is told the size of all that arrives."""
         self._most, self.on_bytes, self._unread_bytes_max = most, on_bytes, unread_bytes_max
-        self._kind = kind or Connection
-        self._idle: dict[Connection, None] = {}
-        self._busy: dict[Connection, None] = {}
+        self._kind = kind or HttpConnection
+        self._idle: dict[HttpConnection, None] = {}
+        self._busy: dict[HttpConnection, None] = {}
         """Those whose request is with its route."""
-        self._storing: dict[Connection, None] = {}
+        self._storing: dict[HttpConnection, None] = {}
         """Busy with a change that has wholly arrived, and may take effect. In each, the oldest is first."""
-        self._holding: dict[Connection, int] = {}
-        self._tls_buffers: dict[Connection, int] = {}
+        self._holding: dict[HttpConnection, int] = {}
+        self._tls_buffers: dict[HttpConnection, int] = {}
         self.unread_bytes = self._tls_bytes = 0
         self.awaited_bytes = 0
         """The whole sizes of the requests that have begun to arrive on the express path."""
@@ -62,7 +62,7 @@ class Connections:
     def __len__(self) -> int:
         return len(self._idle) + len(self._busy) + len(self._storing)
 
-    def __contains__(self, connection: "Connection") -> bool:
+    def __contains__(self, connection: "HttpConnection") -> bool:
         return connection in self._idle or connection in self._busy or connection in self._storing
 
     async def listen(
@@ -88,7 +88,7 @@ class Connections:
             listener.setblocking(False)
             loop.add_reader(listener, accept, listener)
 
-    def add(self, connection: "Connection") -> None:
+    def add(self, connection: "HttpConnection") -> None:
         """A new one always gets in, since it may bring a stop."""
         if len(self) >= self._most:
             self._displace_one()
@@ -102,7 +102,7 @@ class Connections:
             crowd = self._storing
         next(iter(crowd)).cut_off()
 
-    def buffered(self, connection: "Connection", size: int) -> None:
+    def buffered(self, connection: "HttpConnection", size: int) -> None:
         """A request or answer of this size has passed through its TLS buffers, which hold it twice."""
         size = min(_TLS_BYTES_LEAST + 2 * size, _TLS_BYTES_MOST)
         if connection in self and (growth := size - self._tls_buffers.get(connection, 0)) > 0:
@@ -110,16 +110,16 @@ class Connections:
             while self._tls_bytes > TLS_BUFFER_BYTES_MAX:
                 self._displace_one()
 
-    def mark(self, connection: "Connection", *, busy: bool, storing: bool = False) -> None:
+    def mark(self, connection: "HttpConnection", *, busy: bool, storing: bool = False) -> None:
         if connection in self:
             self._leave_crowd(connection)
             (self._storing if storing else self._busy if busy else self._idle)[connection] = None
 
-    def _leave_crowd(self, connection: "Connection") -> None:
+    def _leave_crowd(self, connection: "HttpConnection") -> None:
         for crowd in self._idle, self._busy, self._storing:
             crowd.pop(connection, None)
 
-    def charge(self, connection: "Connection", size: int) -> int:
+    def charge(self, connection: "HttpConnection", size: int) -> int:
         """Adds to its unread bytes, and returns them. When there are too many, the largest holders go."""
         if connection not in self:
             return 0
@@ -134,13 +134,13 @@ class Connections:
                     largest.cut_off()
         return held
 
-    def remove(self, connection: "Connection") -> None:
+    def remove(self, connection: "HttpConnection") -> None:
         self._leave_crowd(connection)
         self.unread_bytes -= self._holding.pop(connection, 0)
         self._tls_bytes -= self._tls_buffers.pop(connection, 0)
 
 
-class Connection(asyncio.Protocol):
+class HttpConnection(asyncio.Protocol):
     def __init__(self, connections: Connections, http: asyncio.Protocol) -> None:
         self._connections, self._http = connections, http
         self._transport: asyncio.Transport | None = None
@@ -256,9 +256,9 @@ class Connection(asyncio.Protocol):
         return self._connections.charge(self, -size)
 
 
-def _connection_of(request: web.Request) -> Connection | None:
+def _connection_of(request: web.Request) -> HttpConnection | None:
     protocol = request.transport and request.transport.get_protocol()
-    return protocol if isinstance(protocol, Connection) else None
+    return protocol if isinstance(protocol, HttpConnection) else None
 
 
 def reading_body(request: web.Request) -> None:

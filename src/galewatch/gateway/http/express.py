@@ -22,7 +22,7 @@ from aiohttp.typedefs import Handler
 from multidict import CIMultiDict
 
 from galewatch.gateway.http.bodies import WHOLE
-from galewatch.gateway.http.connections import Connection, Connections
+from galewatch.gateway.http.connections import Connections, HttpConnection
 
 HEAD_BYTES_MAX, BODY_BYTES_MAX = 4096, 4 << 20
 UNSENT_BYTES_MAX = 16 << 10
@@ -44,7 +44,7 @@ _FRAMING = re.compile(
 )
 
 
-class Route(NamedTuple):
+class ExpressRoute(NamedTuple):
     handler: Handler
     """It raises nothing, and its answer is small."""
     is_numbered: bool
@@ -70,9 +70,13 @@ class _Arriving(NamedTuple):
     ends: int
 
 
-class ExpressConnection(Connection):
+class ExpressConnection(HttpConnection):
     def __init__(
-        self, app: web.Application, routes: Mapping[str, Route], held: Connections, http: asyncio.Protocol
+        self,
+        app: web.Application,
+        routes: Mapping[str, ExpressRoute],
+        held: Connections,
+        http: asyncio.Protocol,
     ) -> None:
         super().__init__(held, http)
         self._app, self._routes, self._remote = app, routes, None

@@ -9,7 +9,7 @@ import gc
 import time
 from typing import NoReturn
 
-from galewatch.bell import Bell
+from galewatch.notifier import Notifier
 
 BYTES_BETWEEN = 64 << 20
 SECONDS_BETWEEN_MAX = 60.0
@@ -21,17 +21,17 @@ REST_S_MAX = 10.0
 
 class Garbage:
     def __init__(self) -> None:
-        self._bytes, self._bell = 0, Bell()
+        self._bytes, self._notifier = 0, Notifier()
 
     def note(self, size: int) -> None:
         """So many bytes have arrived."""
         self._bytes += size
         if self._bytes >= BYTES_BETWEEN:
-            self._bell.ring()
+            self._notifier.notify()
 
     async def keep_collecting(self) -> NoReturn:
         while True:
-            await self._bell.wait(lambda: self._bytes >= BYTES_BETWEEN, SECONDS_BETWEEN_MAX)
+            await self._notifier.wait(lambda: self._bytes >= BYTES_BETWEEN, SECONDS_BETWEEN_MAX)
             self._bytes, began = 0, time.thread_time()
             gc.collect()
             await asyncio.sleep(min((time.thread_time() - began) / TIME_SHARE_MAX, REST_S_MAX))

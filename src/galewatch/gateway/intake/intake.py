@@ -17,20 +17,20 @@ from typing import NoReturn
 import msgspec
 from aiohttp import web
 
-from galewatch.bell import Bell
 from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frames.frame import Rows, pack_frame
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.intake.admission import Admission
 from galewatch.gateway.intake.crowding import Crowding
-from galewatch.gateway.intake.haste import Haste
-from galewatch.gateway.intake.novelty import Novelty
-from galewatch.gateway.intake.pace import Pace
-from galewatch.gateway.intake.shares import Shares
-from galewatch.gateway.intake.statements import Statements, service_without_version
+from galewatch.gateway.intake.new_pods import NewPodCounter
+from galewatch.gateway.intake.pace import IntakePace
+from galewatch.gateway.intake.serial_senders import SerialSenderDetector
+from galewatch.gateway.intake.shares import SenderShares
+from galewatch.gateway.intake.statements import StatementQueue, service_without_version
 from galewatch.ingest.collector import no_version
-from galewatch.log.entries import Batch, Kind, Refused, Stored
+from galewatch.log.entries import BatchRefused, BatchStored, FrameBatch, Kind
 from galewatch.log.ledger.basis import Basis, Outdated
+from galewatch.notifier import Notifier
 from galewatch.watchdog import pulse
 
 BODY_BYTES_MAX = 16 << 20
@@ -72,7 +72,7 @@ class _Failure(msgspec.Struct, frozen=True):
 class _Waiting(msgspec.Struct, frozen=True):
     sender: int
     rows: Rows
-    batch: Batch
+    batch: FrameBatch
     weight: int
     """What it costs the gate, in samples."""
     size: int
@@ -84,7 +84,7 @@ class _Waiting(msgspec.Struct, frozen=True):
     is_hurried: bool
     basis: Basis
     since: float
-    answer: asyncio.Future[Stored | Refused | _Failure]
+    answer: asyncio.Future[BatchStored | BatchRefused | _Failure]
 
     @property
     def footing(self) -> tuple[int, int, int, bool]:
@@ -106,11 +106,15 @@ class Intake:
         self._lanes = {(resend, bulky): _Lane(resend) for resend in (False, True) for bulky in (False, True)}
         """The leader holds back or declines a large frame, so what is bulky travels apart from the rest."""
         self._last_of_producer: dict[str, tuple[_Lane, _Waiting]] = {}
-        self._bell = Bell()
+        self._notifier = Notifier()
         self._held_bytes = 0
-        self.pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
-        self._statements, self._novelty = Statements(backend), Novelty()
-        self.crowding, self.haste = Crowding(), Haste(time.monotonic)
+        self.pace, self._shares, self._bulk_shares = (
+            IntakePace(backend, self._notifier),
+            SenderShares(),
+            SenderShares(),
+        )
+        self._statements, self._new_pods = StatementQueue(backend), NewPodCounter()
+        self.crowding, self.serial_senders = Crowding(), SerialSenderDetector(time.monotonic)
         self.admission = Admission()
         self.events_stored = 0
 
@@ -133,8 +137,8 @@ class Intake:
             self._held_bytes -= size + HELD_BYTES_EACH
 
     async def store_rows(
-        self, sender: int, rows: Rows, batch: Batch, size: int, basis: Basis | None = None
-    ) -> Stored:
+        self, sender: int, rows: Rows, batch: FrameBatch, size: int, basis: Basis | None = None
+    ) -> BatchStored:
         """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
         basis = basis or self._backend.basis
         if not rows.details:
@@ -164,22 +168,22 @@ class Intake:
         self,
         sender: int,
         rows: Rows,
-        batch: Batch,
+        batch: FrameBatch,
         weight: int,
         size: int,
         basis: Basis,
         is_rationed: bool = False,
-    ) -> Stored:
+    ) -> BatchStored:
         now, bulk = time.monotonic(), len(rows.packed_details) + len(rows.label_table)
         bulk += len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
         is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
-        new_pods = self._novelty.new_in(rows)
+        new_pods = self._new_pods.new_in(rows)
         weight += NEW_POD_WEIGHT * len(new_pods)
         is_light = self._shares.take(sender, weight, now)
         if len(new_pods) and not is_light and self._is_backed_up(now):
             self._refuse(sender, "too many samples name new pods that the inventory does not list")
         is_modest, answer = is_light and not is_bulky, asyncio.get_running_loop().create_future()
-        with self.haste.request(sender) as is_hurried:
+        with self.serial_senders.request(sender) as is_hurried:
             waiting = _Waiting(
                 sender,
                 rows,
@@ -196,14 +200,14 @@ class Intake:
             )
             with self._lane_for(waiting, is_bulky) as lane:
                 (lane.modest if is_light else lane.others).append(waiting)
-                self._bell.ring()
+                self._notifier.notify()
                 verdict = await waiting.answer
         if isinstance(verdict, _Failure):
             raise verdict.kind(verdict.message)
-        if isinstance(verdict, Refused):
+        if isinstance(verdict, BatchRefused):
             raise Refusal(verdict.code, verdict.message)
         self.events_stored += verdict.count
-        self._novelty.mark(new_pods)
+        self._new_pods.mark(new_pods)
         self._backend.unmatched.count_matched(self._backend.names.index.catalog, rows.series)
         self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
         self._backend.unmatched.suspect_packed(rows.packed_unmatched)
@@ -252,7 +256,7 @@ class Intake:
 
         not_before = 0.0
         while True:
-            if not await self._bell.wait(may_send, 60):
+            if not await self._notifier.wait(may_send, 60):
                 continue
             if (early_s := not_before - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
@@ -278,7 +282,7 @@ class Intake:
         return True
 
     async def _send(self, frame: list[_Waiting], events: int, lane: _Lane) -> None:
-        answers: Sequence[Stored | Refused | _Failure]
+        answers: Sequence[BatchStored | BatchRefused | _Failure]
         batches, index = [waiting.batch for waiting in frame], None
         basis = min((waiting.basis for waiting in frame), key=lambda basis: basis.names_index or 0)
         try:

@@ -16,11 +16,11 @@ import time
 from collections import deque
 from typing import NamedTuple, NoReturn
 
-from galewatch.bell import Bell
 from galewatch.cluster.config import ZONES, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.backend.backend import Backend, next_beat
+from galewatch.notifier import Notifier
 from galewatch.wire.rpc import Method
 
 WIDE_EVENTS = 300_000
@@ -41,7 +41,7 @@ FRAME_GAP_S = 0.001
 LAG_PROBE_EVERY_S = 0.25
 
 
-class Watch(NamedTuple):
+class WatchedFrames(NamedTuple):
     """Some frames that are in the log. All but `events` is about the last of them."""
 
     stored_at: float
@@ -51,13 +51,13 @@ class Watch(NamedTuple):
     """How many of this gateway's events were unfolded."""
 
 
-class Window:
+class InFlightWindow:
     """Facts and deploy notices count as the samples that a gate could have folded instead."""
 
     def __init__(self) -> None:
         self.shards = 1
         self._unfolded = 0
-        self._unwatched, self._watches = Watch(0.0, 0, 0, 0), list[Watch]()
+        self._unwatched, self._watches = WatchedFrames(0.0, 0, 0, 0), list[WatchedFrames]()
         self._pressed_at = -math.inf
         self._fitting = deque[tuple[float, int]]()
         """When frames were lately folded, and the window that would have taken `DELAY_S` at that rate."""
@@ -79,7 +79,9 @@ class Window:
             self._unfolded -= events
         else:
             last = self._unwatched
-            self._unwatched = Watch(now, max(last.log_index, index), last.events + events, self._unfolded)
+            self._unwatched = WatchedFrames(
+                now, max(last.log_index, index), last.events + events, self._unfolded
+            )
 
     @property
     def log_index(self) -> int:
@@ -89,12 +91,12 @@ class Window:
     def needs_watch(self) -> bool:
         return self._unwatched.events >= NARROW_EVENTS * self.shards // 2
 
-    def watch(self) -> Watch:
+    def watch(self) -> WatchedFrames:
         self._watches.append(watch := self._unwatched)
         self._unwatched = watch._replace(events=0)
         return watch
 
-    def folded(self, watch: Watch, now: float) -> None:
+    def folded(self, watch: WatchedFrames, now: float) -> None:
         self._watches.remove(watch)
         self._unfolded -= watch.events
         if (delay_s := now - watch.stored_at) > DELAY_S or watch.backlog >= self._width(now):
@@ -111,12 +113,12 @@ async def is_folded(backend: Backend, index: int, of_feeders: Method[int, None] 
     return time.monotonic() - asked_at < 0.9 * api.WAIT_S
 
 
-class Pace:
-    def __init__(self, backend: Backend, bell: Bell) -> None:
-        """It rings `bell` when a frame has ended, or there may be room for another."""
+class IntakePace:
+    def __init__(self, backend: Backend, notifier: Notifier) -> None:
+        """It notifies `notifier` when a frame has ended, or there may be room for another."""
         self._backend = backend
-        self._bell = bell
-        self.window = Window()
+        self._notifier = notifier
+        self.window = InFlightWindow()
         self.gateways = 1
         """On this machine."""
         self._departure: asyncio.Event | None = None
@@ -141,22 +143,22 @@ class Pace:
 
     def sent(self, events: int, index: int | None) -> None:
         self.window.sent(events, index, time.monotonic())
-        self._bell.ring()
+        self._notifier.notify()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_lag())
             while True:
-                if await self._bell.wait(lambda: self.window.needs_watch, 60):
+                if await self._notifier.wait(lambda: self.window.needs_watch, 60):
                     tasks.create_task(self._reopen(self.window.watch()))
                     await asyncio.sleep(WATCH_EVERY_S)
 
-    async def _reopen(self, watch: Watch) -> None:
+    async def _reopen(self, watch: WatchedFrames) -> None:
         for _ in range(ASKINGS_MAX):
             if await is_folded(self._backend, watch.log_index):
                 break
         self.window.folded(watch, time.monotonic())
-        self._bell.ring()
+        self._notifier.notify()
 
     async def _watch_lag(self) -> NoReturn:
         reached = 0

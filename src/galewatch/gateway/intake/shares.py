@@ -13,7 +13,7 @@ RESERVED_EVENTS = 50_000
 SENDERS_MAX = 20_000
 
 
-class Shares:
+class SenderShares:
     def __init__(self) -> None:
         self._period = 0
         self._taken, self._taken_before = Counter[int](), Counter[int]()

@@ -23,7 +23,7 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.evidence.frames.variants import ENDED, labels_of
 from galewatch.gateway.backend.backend import Backend
-from galewatch.gateway.intake.shares import RESERVED_EVENTS, Shares
+from galewatch.gateway.intake.shares import RESERVED_EVENTS, SenderShares
 from galewatch.log.ledger.basis import Outdated
 from galewatch.policy.schema import Signal
 
@@ -69,12 +69,12 @@ def service_without_version(rows: Rows, signals: Mapping[str, Signal]) -> str | 
     )
 
 
-class Statements:
+class StatementQueue:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._large = asyncio.Queue[tuple[float, dict[str, float], str | None]]()
         """When each was stored, its work and its key."""
-        self._shares = defaultdict[str, Shares](Shares)
+        self._shares = defaultdict[str, SenderShares](SenderShares)
         self._variants = defaultdict[int, int](int)
         """For each series of facts, a bit for each hash of labels that has come here."""
         self._versions: dict[int, int] = {}

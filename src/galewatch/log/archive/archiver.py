@@ -27,13 +27,13 @@ from galewatch.cluster.config import Site
 from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.log import ranges
 from galewatch.log.archive.archive import Archive, check_address
-from galewatch.log.archive.sightings import ARCHIVE, LOOK_EVERY_S, Lookout, Sighting, unpack
+from galewatch.log.archive.sightings import ARCHIVE, LOOK_EVERY_S, RewindDetector, Sighting, unpack
 from galewatch.log.archive_setting import ArchiveChange, Archives
 from galewatch.log.client import LogClient
 from galewatch.log.raft.member import Member
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import Disk, DiskFull
 from galewatch.log.storage.expired import expired_among
 from galewatch.trouble import Trouble
@@ -90,7 +90,7 @@ class Archiver:
         site: Site,
         member: Member,
         disk: Disk,
-        settings: Settings,
+        settings: LogSettings,
         propose: Callable[[bytes], None],
         root_device: int | None = None,
     ) -> None:
@@ -197,7 +197,7 @@ class Archiver:
                 raise
             duty.succeeded()
 
-        lookout: Lookout = Lookout(log, self._site.cluster.id, ARCHIVE, kept, keep)
+        lookout: RewindDetector = RewindDetector(log, self._site.cluster.id, ARCHIVE, kept, keep)
         while member.leads and archive is self.archive and member.members.generation == generation:
             await lookout.look()
 
@@ -222,7 +222,7 @@ class Archiver:
             await self._move_segments(archive)
         elif archives.current is not None and member.ready and member.census.whole:
             # Markers show that the first archive has been used before, so its place must be there.
-            if archives.current != first or archives.former or not member.store.shelf.archived:
+            if archives.current != first or archives.former or not member.store.sealed_segments.archived:
                 await self._moving.call(archive.create)
             await self._check(archive)
             self._record(ArchiveChange("created", archives.current, archives.position))
@@ -232,7 +232,7 @@ class Archiver:
         self._checked_at = self._loop.time()
 
     async def _move_segments(self, archive: Archive) -> None:
-        shelf, duty = self._member.store.shelf, self._moving
+        sealed_segments, duty = self._member.store.sealed_segments, self._moving
         old = self._old_segments()
         is_due = self._loop.time() - self._checked_at >= _ROUNDS_PER_CHECK * self._settings.archive_retry_s
         archives, generation = archive.archives, self._member.members.generation
@@ -255,11 +255,11 @@ class Archiver:
             may_have_moved = archive is not self.archive or not self._member.ready
             if (may_have_moved or not is_use_logged) and ranges.contains(deleted, local.first_index):
                 continue  # A move may have looked for it before it arrived, or may not insist on looking.
-            shelf.add(marker)
+            sealed_segments.add(marker)
             await duty.call(self._remove, local)
         # An archive that was emptied or swapped would otherwise be found out only by the next reader.
-        expected = ranges.difference(shelf.archived, deleted)
-        oldest = shelf.holding(expected[0][0]) if expected and archive.archives.gathered else None
+        expected = ranges.difference(sealed_segments.archived, deleted)
+        oldest = sealed_segments.holding(expected[0][0]) if expected and archive.archives.gathered else None
         if oldest is None:
             await duty.call(archive.look_for_sign)
         elif not await duty.call(archive.holds, oldest.object_name):
@@ -274,17 +274,23 @@ class Archiver:
         The backup may hold some of the latter, and then they are kept like any others.
         """
         store = self._member.store
-        forebears = self.forebears_with(store.shelf.segments[0]) if store.shelf.segments else []
+        forebears = (
+            self.forebears_with(store.sealed_segments.segments[0]) if store.sealed_segments.segments else []
+        )
         by_forebears = await duty.call(archive.deleted_by, forebears) if forebears else 0
         own_from = store.ledger.retention.own_from
-        first_own = store.shelf.holding(own_from)  # It begins with inherited entries, and yet is ours alone.
-        inherited = first_own.first_index - 1 if first_own else min(own_from - 1, store.shelf.last_index)
+        first_own = store.sealed_segments.holding(
+            own_from
+        )  # It begins with inherited entries, and yet is ours alone.
+        inherited = (
+            first_own.first_index - 1 if first_own else min(own_from - 1, store.sealed_segments.last_index)
+        )
         return ranges.span(1, max(store.expired.index, min(by_forebears, inherited)))
 
     async def _delete_expired(self, archive: Archive) -> None:
         member, duty = self._member, self._deleting
         # Until it is ready, its ledger may name an earlier archive or generation.
-        if not (through := member.store.shelf.expired) or not member.ready:
+        if not (through := member.store.sealed_segments.expired) or not member.ready:
             return
         own_from, generation = member.store.ledger.retention.own_from, member.members.generation
         markers = [one for one in expired_among(await duty.call(self._disk.names), through) if one.archived]
@@ -324,8 +330,8 @@ class Archiver:
     def _old_segments(self) -> list[Segment]:
         store = self._member.store
         if store.short_of_room:
-            return store.shelf.local[:-1]
-        old, attested = store.shelf.local[: -self._kept], store.ledger.attested
+            return store.sealed_segments.local[:-1]
+        old, attested = store.sealed_segments.local[: -self._kept], store.ledger.attested
         if not attested.confirmed:
             return old  # No gate has ever read this log.
         # A gate starts from the newest seal, or from the one before if it cannot get that.
@@ -349,7 +355,9 @@ class Archiver:
         await self._gathering.call(archive.copy_deletion_notes, [*member.members.forebears, generation])
         failures, told_at = [], self._loop.time()
         for index in [
-            one.first_index for one in store.shelf.segments if ranges.contains(left, one.first_index)
+            one.first_index
+            for one in store.sealed_segments.segments
+            if ranges.contains(left, one.first_index)
         ]:
             try:
                 done = await self._gather_segment(archive, index)
@@ -376,7 +384,7 @@ class Archiver:
         The logged progress is no proof. It may be days old, or have come with a backup.
         """
         store = self._member.store
-        for held in list(store.shelf.segments):
+        for held in list(store.sealed_segments.segments):
             is_there = held.archived and await self._gathering.call(archive.holds, held.object_name)
             is_settled = is_there or await self._gather_segment(archive, held.first_index)
             if archive is not self.archive or not (is_settled or held.last_index <= store.expired.index):
@@ -386,7 +394,7 @@ class Archiver:
     async def _gather_segment(self, archive: Archive, index: int) -> Ranges:
         """Returns its entries, or none if this member's copy has just gone. A peer then supplies another."""
         store = self._member.store
-        if index > store.expired.index and (held := store.shelf.holding(index)):
+        if index > store.expired.index and (held := store.sealed_segments.holding(index)):
             self._gathering_index = index
             try:
                 if not await self._gathering.call(self.was_deleted, archive, held):

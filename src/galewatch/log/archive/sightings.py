@@ -67,7 +67,7 @@ async def _time_at(log: LogClient, index: int) -> float:
     return entries[0].time
 
 
-class Lookout:
+class RewindDetector:
     def __init__(
         self,
         log: LogClient,

@@ -85,7 +85,7 @@ class MarkWithRows(Mark, frozen=True, tag="mark"):
     """A mark as the gates write it. The ledger reads only the fields above."""
 
     rows: bytes = b""
-    """What the steps in `digests` changed, unless an earlier mark has that: see `gate/lasting.py`."""
+    """What the steps in `digests` changed, unless an earlier mark has that: see `gate/state_diff.py`."""
 
 
 class Failure(_Statement, frozen=True):
@@ -95,7 +95,7 @@ class Failure(_Statement, frozen=True):
     """Earlier records were waiting for their round's end."""
 
 
-class Vote(_Statement, frozen=True):
+class SealVote(_Statement, frozen=True, tag="vote"):
     seal: Seal
 
 
@@ -109,7 +109,7 @@ class Waiting(_Statement, frozen=True):
     """The state at `confirmed` in that release's layout, once the member holds it and has loaded it."""
 
 
-Attestation = Mark | Failure | Vote | Waiting
+Attestation = Mark | Failure | SealVote | Waiting
 _decoder: msgspec.msgpack.Decoder[Attestation] = msgspec.msgpack.Decoder(Attestation)
 
 
@@ -218,7 +218,7 @@ class Attested(msgspec.Struct):
                 self._on_mark(statement)
             case Failure():
                 self._on_failure(statement)
-            case Vote():
+            case SealVote():
                 self._on_vote(statement)
 
     def expire(self, index: int) -> None:
@@ -260,7 +260,7 @@ class Attested(msgspec.Struct):
                 self.set_aside.append(failure.index)
             self._begin_epoch()
 
-    def _on_vote(self, vote: Vote) -> None:
+    def _on_vote(self, vote: SealVote) -> None:
         seal = vote.seal
         if not self._may_seal(seal):
             return

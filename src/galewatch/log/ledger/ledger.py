@@ -14,7 +14,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import MAY_BE_FORGOTTEN
 from galewatch.log import records
 from galewatch.log.archive_setting import Archives, change_in
-from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Retention, Stored
+from galewatch.log.entries import BatchRefused, BatchStored, Entry, FrameBatch, Head, Kind, Latest, Retention
 from galewatch.log.ledger import dormant, retention, tokens
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import latest_after
@@ -74,8 +74,8 @@ def members_in(entry: Entry) -> Members:
 # under that number, which stays free for other content.
 
 
-def bar(producer: str, seq: int, digest: int) -> Batch:
-    return Batch(0, producer, seq, digest)
+def bar(producer: str, seq: int, digest: int) -> FrameBatch:
+    return FrameBatch(0, producer, seq, digest)
 
 
 def _bars_start(history: bytes) -> int:
@@ -85,13 +85,17 @@ def _bars_start(history: bytes) -> int:
     return start
 
 
-def judge(history: bytes | None, batch: Batch, forgets: bool = False) -> Stored | Refused | None:
+def judge(
+    history: bytes | None, batch: FrameBatch, forgets: bool = False
+) -> BatchStored | BatchRefused | None:
     """The answer to a batch that must not be stored, or None if it is the producer's next."""
     history = history or _SEQ.pack(0)
     (last,), bars, own_digest = _SEQ.unpack_from(history), _bars_start(history), batch.digest & _DIGEST_MASK
     if batch.seq == last + 1:
         if any(digest == own_digest for _, _, digest in _BATCH.iter_unpack(history[bars:])):
-            return Refused("stale", f"batch {batch.seq} of producer {batch.producer!r} was refused before")
+            return BatchRefused(
+                "stale", f"batch {batch.seq} of producer {batch.producer!r} was refused before"
+            )
         return None
     offset = bars - (last - batch.seq + 1) * _BATCH.size
     if batch.seq > last or offset < _SEQ.size:
@@ -99,21 +103,23 @@ def judge(history: bytes | None, batch: Batch, forgets: bool = False) -> Stored 
     first, count, digest = _BATCH.unpack_from(history, offset)
     # The same body makes more rows under a policy in which more signals read its metrics.
     if digest != own_digest or (not digest and batch.count not in (0, count)):
-        return Refused("conflict", f"batch {batch.seq} of producer {batch.producer!r} had other content")
-    return Stored(first, count)
+        return BatchRefused("conflict", f"batch {batch.seq} of producer {batch.producer!r} had other content")
+    return BatchStored(first, count)
 
 
-def out_of_turn(producer: str, seq: int, last: int, forgets: bool) -> Refused:
+def out_of_turn(producer: str, seq: int, last: int, forgets: bool) -> BatchRefused:
     """For a number that is neither the producer's next, nor one whose answer is remembered.
 
     `forgets` says that the table of producers is full. Until it is, one that it lacks has stored nothing.
     """
     if not last:
         doubt = f": {MAY_BE_FORGOTTEN}" * forgets
-        return Refused("gap", f"producer {producer!r} is not known, so its next batch is 1, not {seq}{doubt}")
+        return BatchRefused(
+            "gap", f"producer {producer!r} is not known, so its next batch is 1, not {seq}{doubt}"
+        )
     if seq > last:
-        return Refused("gap", f"the next batch of producer {producer!r} is {last + 1}, not {seq}")
-    return Refused(
+        return BatchRefused("gap", f"the next batch of producer {producer!r} is {last + 1}, not {seq}")
+    return BatchRefused(
         "too_old", f"batch {seq} of producer {producer!r} is too old to check: its next is {last + 1}"
     )
 
@@ -125,7 +131,7 @@ def batches_in(history: bytes) -> Iterator[tuple[int, int, int]]:
         yield seq, first, digest
 
 
-def extend(history: bytes | None, batch: Batch, first: int) -> bytes:
+def extend(history: bytes | None, batch: FrameBatch, first: int) -> bytes:
     history = history or _SEQ.pack(0)
     bars, own = _bars_start(history), _BATCH.pack(first, batch.count, batch.digest & _DIGEST_MASK)
     stored = history[_SEQ.size : bars] if batch.seq > 1 else b""
@@ -134,7 +140,7 @@ def extend(history: bytes | None, batch: Batch, first: int) -> bytes:
     return _SEQ.pack(batch.seq) + (stored + own)[-BATCHES_REMEMBERED * _BATCH.size :]
 
 
-def numbered_batches(entry: Entry) -> Iterator[tuple[str, Batch, int]]:
+def numbered_batches(entry: Entry) -> Iterator[tuple[str, FrameBatch, int]]:
     """The producer and first position of each batch that `entry` stores or bars under a number."""
     skipped = set(entry.skipped)
     first = entry.first

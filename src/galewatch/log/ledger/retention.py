@@ -6,7 +6,7 @@ Two entries of kind `MARK` take part. Either may come late, and so each is judge
     Expire    "a segment ends with this entry"                        from a leader, which has read that entry
 
 Only a gate can tell a new setting from a repeat of an old one. So a record that names the setting merely
-suspends expiry, at its own position, until a `Keep` speaks for that position or a later one.
+suspends expiry, at its own position, until a `SetRetention` speaks for that position or a later one.
 
 Invariants:
 - The horizon only moves forward, and only under the setting that is in force at the entry that moves it.
@@ -28,7 +28,7 @@ GRACE_S = 3600.0
 """Nothing expires this soon in a new generation: a backup may have brought back a shorter setting."""
 
 
-class Keep(msgspec.Struct, frozen=True, array_like=True, tag="keep"):
+class SetRetention(msgspec.Struct, frozen=True, array_like=True, tag="keep"):
     seconds: int | None
     position: int
 
@@ -42,7 +42,7 @@ class _Setting(msgspec.Struct):
 
 
 _STATEMENTS_BEGIN = b"\x93\xa4keep", b"\x92\xa6expire"
-_statements: msgspec.msgpack.Decoder[Keep | Expire] = msgspec.msgpack.Decoder(Keep | Expire)
+_statements: msgspec.msgpack.Decoder[SetRetention | Expire] = msgspec.msgpack.Decoder(SetRetention | Expire)
 
 
 def seconds_in(setting: str) -> int:
@@ -68,7 +68,7 @@ def after(retention: Retention, attested: Attested, entry: Entry) -> Retention:
     match _said_in(entry):
         case _Setting(name) if name == SETTING:
             return replace(retention, seconds=None, changed_at=entry.first)
-        case Keep(seconds, position) if retention.changed_at <= position < entry.first:
+        case SetRetention(seconds, position) if retention.changed_at <= position < entry.first:
             return replace(retention, seconds=seconds)
         case Expire(end) if may_expire(retention, attested, end, entry.time, entry.steady):
             return replace(retention, horizon=end)
@@ -79,7 +79,7 @@ def in_new_generation(retention: Retention, first: Entry) -> Retention:
     return Retention(None, first.first, retention.horizon, first.index, first.steady + GRACE_S)
 
 
-def _said_in(entry: Entry) -> _Setting | Keep | Expire | None:
+def _said_in(entry: Entry) -> _Setting | SetRetention | Expire | None:
     try:
         if entry.kind is Kind.MARK and entry.payload.startswith(_STATEMENTS_BEGIN):
             return _statements.decode(entry.payload)

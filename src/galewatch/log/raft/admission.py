@@ -16,9 +16,9 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 
-from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.log.ledger.basis import Basis
-from galewatch.log.raft.state import State
+from galewatch.log.raft.state import MemberState
 from galewatch.log.requests import Declined
 from galewatch.log.storage.tail import weight
 
@@ -30,11 +30,11 @@ _GAP_S_MAX = 1.25
 """Less than a frame may wait, so that a lone sender is not declined for it."""
 
 
-class Write(msgspec.Struct, frozen=True):
+class PendingWrite(msgspec.Struct, frozen=True):
     request: int
     kind: Kind
     payload: bytes
-    batches: Sequence[Batch]
+    batches: Sequence[FrameBatch]
     basis: Basis | None
     came_at: float
     is_modest: bool
@@ -44,10 +44,10 @@ class Write(msgspec.Struct, frozen=True):
         return len(self.payload) > SMALL_FRAME_BYTES and self.kind == Kind.EVENTS and not self.is_modest
 
 
-class Admission:
-    def __init__(self, state: State) -> None:
+class LeaderAdmission:
+    def __init__(self, state: MemberState) -> None:
         self._state = state
-        self._waiting: list[Write] = []
+        self._waiting: list[PendingWrite] = []
         self._waiting_bytes = 0
         self._commits = deque[tuple[float, int]]()
         """When each recent one was, and its bytes."""
@@ -63,17 +63,17 @@ class Admission:
         queued = store.tail.weight_between(store.commit_index, store.tail.last.index)
         return not self._waiting and queued + size <= self._room
 
-    def note_taken(self, write: Write) -> None:
+    def note_taken(self, write: PendingWrite) -> None:
         if write.is_large_frame:
             self._last_large_index, self._last_large_at = self._state.store.tail.last.index, self._state.now
 
-    def add(self, write: Write) -> None:
+    def add(self, write: PendingWrite) -> None:
         if self._waiting_bytes >= self._state.settings.uncommitted_bytes_max:
             self._state.requests.answer(write.request, OVERLOADED)
         else:
             self._hold(write)
 
-    def _hold(self, write: Write) -> None:
+    def _hold(self, write: PendingWrite) -> None:
         self._waiting.append(write)
         self._waiting_bytes += len(write.payload)
 
@@ -86,7 +86,7 @@ class Admission:
             late_s = self._state.now - self._last_large_at - _QUEUED_S
             self._gap_until = self._state.now + min(late_s, _GAP_S_MAX)
 
-    def admitted(self) -> Iterator[Write]:
+    def admitted(self) -> Iterator[PendingWrite]:
         """The caller appends each before it takes the next."""
         if not self._waiting:
             return

@@ -12,8 +12,8 @@ from collections import deque
 from typing import NamedTuple
 
 from galewatch.log import ranges
-from galewatch.log.messages import Holdings, Stamp
-from galewatch.log.raft.state import State
+from galewatch.log.messages import HeldEntries, Stamp
+from galewatch.log.raft.state import MemberState
 from galewatch.log.ranges import Ranges
 
 _ROUNDS_FRESH = 3
@@ -21,12 +21,12 @@ _ROUNDS_FRESH = 3
 
 
 class _Heard(NamedTuple):
-    holdings: Holdings
+    holdings: HeldEntries
     at: float
 
 
-class Census:
-    def __init__(self, state: State, incarnation: int) -> None:
+class EntryCensus:
+    def __init__(self, state: MemberState, incarnation: int) -> None:
         self._state = state
         self._stamp = self._asked = Stamp(incarnation, 0)
         self._asked_about: Ranges = []
@@ -43,8 +43,10 @@ class Census:
         store = self._state.store
         # A peer may have deleted what this member has yet to learn has expired.
         expired = max([store.expired.index, *(one.holdings.expired for one in self._heard.values())])
-        sealed = ranges.span(expired + 1, max(store.tail.base_index, store.shelf.last_index))
-        return ranges.difference(sealed, ranges.union(store.shelf.on_disk, store.shelf.archived))
+        sealed = ranges.span(expired + 1, max(store.tail.base_index, store.sealed_segments.last_index))
+        return ranges.difference(
+            sealed, ranges.union(store.sealed_segments.on_disk, store.sealed_segments.archived)
+        )
 
     @property
     def obtainable(self) -> Ranges:
@@ -95,10 +97,10 @@ class Census:
         return [one.sender for one in self._fresh()]
 
     @property
-    def own_holdings(self) -> Holdings:
+    def own_holdings(self) -> HeldEntries:
         return self._holdings(None)
 
-    def fewest_copies(self, peers: list[Holdings] | None = None) -> int:
+    def fewest_copies(self, peers: list[HeldEntries] | None = None) -> int:
         """Of any committed entry that is not archived, on this disk and the peers', by default as last heard.
 
         The last few seconds' entries are left out, since the holdings may be older than they are.
@@ -119,11 +121,19 @@ class Census:
         )
 
     def tick(self) -> None:
-        state, shelf, round_s = self._state, self._state.store.shelf, self._state.settings.census_s
-        gap_s = round_s if self._told == (shelf.on_disk, shelf.archived) else state.settings.resend_s
+        state, sealed_segments, round_s = (
+            self._state,
+            self._state.store.sealed_segments,
+            self._state.settings.census_s,
+        )
+        gap_s = (
+            round_s
+            if self._told == (sealed_segments.on_disk, sealed_segments.archived)
+            else state.settings.resend_s
+        )
         if state.now - self._told_at < gap_s or not state.store.repaired:
             return
-        self._told, self._told_at = (shelf.on_disk, shelf.archived), state.now
+        self._told, self._told_at = (sealed_segments.on_disk, sealed_segments.archived), state.now
         self._commits.append((state.now, state.store.commit_index))
         while state.now - self._commits[1][0] > (_ROUNDS_FRESH + 1) * round_s:
             self._commits.popleft()
@@ -136,26 +146,28 @@ class Census:
         for name in dict.fromkeys([*state.peers, *(n for n, one in self._heard.items() if one.at >= since)]):
             state.send(name, self._holdings(self._last_stamp(name)))
 
-    def on_holdings(self, holdings: Holdings) -> None:
+    def on_holdings(self, holdings: HeldEntries) -> None:
         last = self._last_stamp(holdings.sender)
         if last is None or last.incarnation != holdings.stamp.incarnation:
             self._told = None  # One of us has just started, and should not wait for the next round.
         if last is None or not last.follows(holdings.stamp):
             self._heard[holdings.sender] = _Heard(holdings, self._state.now)
 
-    def _holdings(self, after: Stamp | None) -> Holdings:
+    def _holdings(self, after: Stamp | None) -> HeldEntries:
         state, store = self._state, self._state.store
-        unsealed = ranges.span(max(store.tail.base_index, store.shelf.last_index) + 1, store.durable_index)
-        on_disk = ranges.union(store.shelf.on_disk, unsealed)
+        unsealed = ranges.span(
+            max(store.tail.base_index, store.sealed_segments.last_index) + 1, store.durable_index
+        )
+        on_disk = ranges.union(store.sealed_segments.on_disk, unsealed)
         takes_writes = not store.short_of_room and not store.stalled(state.now)
-        return Holdings(
+        return HeldEntries(
             state.name,
             state.term,
             self._stamp,
             after,
             self._commits[0][1],
             on_disk,
-            store.shelf.archived,
+            store.sealed_segments.archived,
             takes_writes,
             store.expired.index,
         )
@@ -167,7 +179,7 @@ class Census:
         heard = self._heard.get(name)
         return ranges.union(heard.holdings.on_disk, heard.holdings.archived) if heard else []
 
-    def _fresh(self) -> list[Holdings]:
+    def _fresh(self) -> list[HeldEntries]:
         state = self._state
         since = state.now - _ROUNDS_FRESH * state.settings.census_s
         heard = (self._heard[name] for name in state.peers if name in self._heard)

@@ -14,9 +14,9 @@ election grows with the time that its own writes take, and doubles with each ter
 
 import math
 
-from galewatch.log.messages import Canvass, Vote
+from galewatch.log.messages import RequestVote, Vote
 from galewatch.log.raft.rejoin import Rejoin
-from galewatch.log.raft.state import State
+from galewatch.log.raft.state import MemberState
 
 _WRITES_PER_ELECTION = 6
 _WRITE_S_MAX = 1.0
@@ -25,7 +25,7 @@ _DOUBLINGS_MAX = 8
 
 
 class Election:
-    def __init__(self, state: State, rejoin: Rejoin) -> None:
+    def __init__(self, state: MemberState, rejoin: Rejoin) -> None:
         self._state = state
         self._rejoin = rejoin
         self._trial_votes: set[str] = set()
@@ -72,7 +72,7 @@ class Election:
         elif state.now >= self._deadline and self._may_stand():
             self._back_off()
             self._trial_votes = {state.name}
-            self._canvass(trial=True)
+            self._vote_request(trial=True)
             self._count_trial()
 
     def stand(self) -> None:
@@ -84,33 +84,33 @@ class Election:
             self._votes, self._stood_at = {state.name}, state.now
             self.restored = self._rejoin.restored
             self._back_off()
-            self._canvass(trial=False)
+            self._vote_request(trial=False)
 
-    def on_canvass(self, canvass: Canvass) -> None:
+    def on_vote_request(self, vote_request: RequestVote) -> None:
         state = self._state
         granted = (
-            canvass.term == state.term
-            and canvass.end >= state.store.tail.end
-            and self._rejoin.may_vote_for(canvass.end)
+            vote_request.term == state.term
+            and vote_request.end >= state.store.tail.end
+            and self._rejoin.may_vote_for(vote_request.end)
         )
-        if canvass.trial:
+        if vote_request.trial:
             # While its last vote is still on the way to its disk, that election has not had its chance.
             able = state.store.promises_saved and not state.store.stuck(state.now)
             granted = granted and able and not state.hears_leader
         else:
-            granted = granted and state.store.promises.vote in (None, canvass.sender)
+            granted = granted and state.store.promises.vote in (None, vote_request.sender)
             if granted:
-                state.store.promise(state.term, canvass.sender)
+                state.store.promise(state.term, vote_request.sender)
         if granted:
             self._back_off()
-            if canvass.sender < state.name:
+            if vote_request.sender < state.name:
                 self._trial_votes.clear()  # Of two trials at once, only one should go on.
         about_itself = state.clock.time(), self._rejoin.starts.witnessed, self._rejoin.restored
-        vote = Vote(state.name, state.term, canvass.trial, granted, *about_itself)
-        state.send(canvass.sender, vote)
+        vote = Vote(state.name, state.term, vote_request.trial, granted, *about_itself)
+        state.send(vote_request.sender, vote)
 
     def on_vote(self, vote: Vote) -> None:
-        if vote.granted and not vote.trial:  # Any other may answer a far older canvass.
+        if vote.granted and not vote.trial:  # Any other may answer a far older vote request.
             self._state.note_wall_clock(vote.sender, vote.wall, self._stood_at)
             self.restored |= vote.restored
         self.on_starts(vote.starts)
@@ -128,10 +128,10 @@ class Election:
         if self._state.is_majority(self._trial_votes):
             self.stand()
 
-    def _canvass(self, trial: bool) -> None:
+    def _vote_request(self, trial: bool) -> None:
         state = self._state
         for name in state.peers:
-            state.send(name, Canvass(state.name, state.term, trial, state.store.tail.end))
+            state.send(name, RequestVote(state.name, state.term, trial, state.store.tail.end))
 
     def _back_off(self) -> None:
         state, settings = self._state, self._state.settings

@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from galewatch.log import ranges
 from galewatch.log.messages import Piece, WantPiece
-from galewatch.log.raft.census import Census
-from galewatch.log.raft.state import State
+from galewatch.log.raft.census import EntryCensus
+from galewatch.log.raft.state import MemberState
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 from galewatch.log.settings import SLOWEST_BYTES_PER_S
@@ -49,7 +49,7 @@ class _Copy:
 
 
 class Fetcher:
-    def __init__(self, state: State, census: Census) -> None:
+    def __init__(self, state: MemberState, census: EntryCensus) -> None:
         self._state = state
         self._census = census
         self._copies: dict[int, _Copy] = {}

@@ -10,14 +10,14 @@ import math
 
 from galewatch.errors import Malformed
 from galewatch.log.ledger.ledger import Ledger
-from galewatch.log.messages import Accepted, Append, Follow, Heartbeat, Install, Rejected
-from galewatch.log.raft.state import State
+from galewatch.log.messages import Append, AppendAccepted, AppendRejected, Heartbeat, Install, RequestRelay
+from galewatch.log.raft.state import MemberState
 
 
 class Follower:
     """One term of following."""
 
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: MemberState) -> None:
         self._state = state
         self._matched = state.store.commit_index
         self._acknowledged = 0
@@ -43,7 +43,7 @@ class Follower:
         if previous_index > store.commit_index and not store.tail.has(append.previous):
             if not append.relayed:
                 hint = store.tail.last_that_may_match(append.previous)
-                state.send(append.sender, Rejected(state.name, state.term, previous_index, hint))
+                state.send(append.sender, AppendRejected(state.name, state.term, previous_index, hint))
             return
         for entry in append.entries:
             if entry.index <= store.tail.last.index:
@@ -81,7 +81,7 @@ class Follower:
         news = durable > self._acknowledged or short != self._said_short
         if state.leader is not None and (news or even_if_repeated):
             self._acknowledged, self._said_short = durable, short
-            state.send(state.leader, Accepted(state.name, state.term, self._matched, durable, short))
+            state.send(state.leader, AppendAccepted(state.name, state.term, self._matched, durable, short))
 
     def _learn(self, commit: int) -> None:
         self._newest_commit = max(self._newest_commit, commit)
@@ -89,9 +89,10 @@ class Follower:
 
 
 class Relay:
-    """Both sides of following through a peer. Each `Follow` is answered once, when there is something new."""
+    """Both sides of following through a peer. Each `RequestRelay` is answered once, when there is something
+    new."""
 
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: MemberState) -> None:
         self._state = state
         self._waiting: dict[str, int] = {}
         self._source: str | None = None
@@ -115,7 +116,7 @@ class Relay:
         if advanced and sender == self._source and not self._state.talks_with_leader:
             self._ask(sender)
 
-    def on_follow(self, follow: Follow) -> None:
+    def on_follow(self, follow: RequestRelay) -> None:
         self._waiting[follow.sender] = follow.commit
 
     def advance(self) -> None:
@@ -134,4 +135,4 @@ class Relay:
     def _ask(self, name: str) -> None:
         state = self._state
         self._source, self._asked_at = name, state.now
-        state.send(name, Follow(state.name, state.term, state.store.commit_index))
+        state.send(name, RequestRelay(state.name, state.term, state.store.commit_index))

@@ -2,23 +2,23 @@
 
 import math
 
-from galewatch.log.raft.census import Census
-from galewatch.log.raft.state import State
+from galewatch.log.raft.census import EntryCensus
+from galewatch.log.raft.state import MemberState
 from galewatch.log.raft.upkeep import Upkeep
 from galewatch.log.ranges import Ranges
-from galewatch.log.storage.forecast import DAY_S, Forecast
+from galewatch.log.storage.forecast import DAY_S, DiskForecast
 from galewatch.trouble import Trouble
 
 _RANGES_NAMED = 3
 
 
-class Health:
-    def __init__(self, state: State, census: Census, upkeep: Upkeep) -> None:
+class MemberHealth:
+    def __init__(self, state: MemberState, census: EntryCensus, upkeep: Upkeep) -> None:
         self._state = state
         self._census = census
         self._upkeep = upkeep
         self._look_at = state.now
-        self._forecast = Forecast()
+        self._forecast = DiskForecast()
         self._few_copies_since = self._stalled_since = math.inf
         """When a look first found it so, or infinity if the latest did not."""
 

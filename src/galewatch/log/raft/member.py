@@ -17,23 +17,23 @@ from galewatch.cluster.config import Machine, parse_lineage
 from galewatch.errors import InvalidInput
 from galewatch.log import messages
 from galewatch.log.archive_setting import change_in
-from galewatch.log.entries import Batch, Entry, Kind, LogStatus
+from galewatch.log.entries import Entry, FrameBatch, Kind, LogStatus
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.messages import LogEnd, Message
-from galewatch.log.raft.admission import Write
-from galewatch.log.raft.census import Census
+from galewatch.log.raft.admission import PendingWrite
+from galewatch.log.raft.census import EntryCensus
 from galewatch.log.raft.election import Election
 from galewatch.log.raft.follower import Follower, Relay
-from galewatch.log.raft.health import Health, describe
+from galewatch.log.raft.health import MemberHealth, describe
 from galewatch.log.raft.leader import Leader, is_news
 from galewatch.log.raft.link_race import Race
 from galewatch.log.raft.rejoin import Rejoin
-from galewatch.log.raft.state import Clock, State
+from galewatch.log.raft.state import ClockSource, MemberState
 from galewatch.log.raft.upkeep import Chore, Outcome, Upkeep
 from galewatch.log.requests import Answer, Declined
 from galewatch.log.segment import Segment, Span
-from galewatch.log.settings import PAYLOAD_BYTES_MAX, Settings
+from galewatch.log.settings import PAYLOAD_BYTES_MAX, LogSettings
 from galewatch.log.storage.disk import Disk
 from galewatch.log.storage.store import Job, Store
 from galewatch.log.storage.witness import Witness
@@ -59,20 +59,20 @@ class Member:
         founders: list[Machine],
         disk: Disk,
         witness_disk: Disk,
-        clock: Clock,
+        clock: ClockSource,
         rng: random.Random,
-        settings: Settings,
+        settings: LogSettings,
     ) -> None:
         """Those of `founders` that hold the log are the members until the log itself says otherwise."""
         self.store = Store(disk, Witness(witness_disk, name, cluster), cluster, settings)
-        self.state = State(name, founders, self.store, clock, rng, settings)
+        self.state = MemberState(name, founders, self.store, clock, rng, settings)
         self._rejoin = Rejoin(self.state, may_found=not parse_lineage(cluster)[1])
         self._election = Election(self.state, self._rejoin)
         self._relay = Relay(self.state)
         self._race = Race(self.state)
-        self.census = Census(self.state, self._rejoin.incarnation)
+        self.census = EntryCensus(self.state, self._rejoin.incarnation)
         self._upkeep = Upkeep(self.state, disk, self.census)
-        self._health = Health(self.state, self.census, self._upkeep)
+        self._health = MemberHealth(self.state, self.census, self._upkeep)
         self._role: Leader | Follower = Follower(self.state)
         self._role_term = self.state.term
         self._tick_due_at = self.state.now + settings.beat_s
@@ -149,7 +149,7 @@ class Member:
         missing.
         """
         entries = self.store.tail.read(span, self.store.commit_index)
-        return self.store.shelf.starting(span) if entries is None else entries
+        return self.store.sealed_segments.starting(span) if entries is None else entries
 
     def has_news(self, span: Span) -> bool:
         """Whether `read` is worth a reader's while. One that follows the log has no use for the first events
@@ -167,7 +167,7 @@ class Member:
         request: int,
         kind: Kind,
         payload: bytes,
-        batches: Sequence[Batch] = (),
+        batches: Sequence[FrameBatch] = (),
         basis: Basis | None = None,
         is_modest: bool = False,
         is_hurried: bool = False,
@@ -176,7 +176,7 @@ class Member:
         """Returns False if it only joins others that wait for a round, so that there is no work to take."""
         check_append(kind, payload, batches)
         leader = self._leader_for(request)
-        write = Write(request, kind, payload, batches, basis, self.state.now, is_modest)
+        write = PendingWrite(request, kind, payload, batches, basis, self.state.now, is_modest)
         return leader is None or leader.append(write, is_hurried, is_eager)
 
     def book(
@@ -249,12 +249,12 @@ class Member:
         match message:
             case messages.Inquiry():
                 self.state.send(message.sender, self._on_inquiry(message))
-            case messages.Report():
+            case messages.InquiryReply():
                 self._election.on_starts(message.starts)
                 self._rejoin.on_report(message)
             case messages.Forward():
                 self._on_forward(message)
-            case messages.Holdings():
+            case messages.HeldEntries():
                 self.census.on_holdings(message)
             case messages.WantPiece():
                 self._upkeep.on_want(message)
@@ -296,7 +296,7 @@ class Member:
         job, chore = self.store.take_job(state.now), self._upkeep.take_chore()
         return Work(state.take_messages(), state.requests.take_answers(), job, chore, rest_s)
 
-    def _on_inquiry(self, inquiry: messages.Inquiry) -> messages.Report:
+    def _on_inquiry(self, inquiry: messages.Inquiry) -> messages.InquiryReply:
         if self._rejoin.starts.witness(inquiry.incarnation) and isinstance(self._role, Leader):
             self._role.on_restart(inquiry.sender)
         self._election.on_starts([inquiry.incarnation])
@@ -315,16 +315,16 @@ class Member:
 
     def _receive_raft(self, message: Message) -> None:
         state = self.state
-        acknowledged = message.durable if isinstance(message, messages.Accepted) else 0
+        acknowledged = message.durable if isinstance(message, messages.AppendAccepted) else 0
         self._rejoin.note_seen(message.sender, LogEnd(message.term, acknowledged))
         if message.term > state.term:
             self.store.promise(message.term, None)
             self._election.withdraw()
             self._follow()
         match message:
-            case messages.Canvass():
-                self._election.on_canvass(message)
-            case messages.Follow():
+            case messages.RequestVote():
+                self._election.on_vote_request(message)
+            case messages.RequestRelay():
                 self._relay.on_follow(message)
             case messages.Heartbeat() if message.term < state.term:
                 self._reply_to_heartbeat(message.sender, 0)  # Our term tells it that it has been replaced.
@@ -338,11 +338,16 @@ class Member:
                 self._election.stand()
             case messages.Challenge():
                 self._race.on_challenge(message)
-            case messages.Ballast():
-                self._race.on_ballast(message)
-            case messages.Landed():
+            case messages.LinkProbe():
+                self._race.on_link_probe(message)
+            case messages.LinkProbeReply():
                 self._race.on_landed(message)
-            case messages.Accepted() | messages.Rejected() | messages.HeartbeatReply() | messages.Won():
+            case (
+                messages.AppendAccepted()
+                | messages.AppendRejected()
+                | messages.HeartbeatReply()
+                | messages.Won()
+            ):
                 if isinstance(self._role, Leader):
                     self._role.on_reply(message)
             case messages.Heartbeat() | messages.Append() | messages.Install():
@@ -434,7 +439,7 @@ class Member:
         self.state.read_clock()
 
 
-def check_append(kind: Kind, payload: bytes, batches: Sequence[Batch]) -> None:
+def check_append(kind: Kind, payload: bytes, batches: Sequence[FrameBatch]) -> None:
     if len(payload) > PAYLOAD_BYTES_MAX:
         raise InvalidInput(f"an entry of {len(payload):,} bytes is over the limit of {PAYLOAD_BYTES_MAX:,}")
     if kind in (Kind.TICK, Kind.MEMBERS):

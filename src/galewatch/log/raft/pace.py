@@ -19,36 +19,36 @@ _SLOWEST = 0.1
 """Time never stands still, even if most clocks do."""
 
 
-class _Reading(NamedTuple):
+class _ClockSample(NamedTuple):
     """Another member's clock showed this at some moment between those two of our own."""
 
     shown: float
     asked_at: float
     heard_at: float
 
-    def most_since(self, earlier: "_Reading") -> float:
+    def most_since(self, earlier: "_ClockSample") -> float:
         return (self.shown - earlier.shown) / (self.asked_at - earlier.heard_at)
 
-    def least_since(self, earlier: "_Reading") -> float:
+    def least_since(self, earlier: "_ClockSample") -> float:
         return (self.shown - earlier.shown) / (self.heard_at - earlier.asked_at)
 
 
 class _Watched(NamedTuple):
-    readings: deque[_Reading]
+    readings: deque[_ClockSample]
     rates: deque[float]
 
     def is_heard(self, now: float) -> bool:
         return 0 <= now - self.readings[-1].heard_at < _SPAN_MAX_S
 
 
-class Pace:
+class ClockPace:
     def __init__(self) -> None:
         self._others: dict[str, _Watched] = {}
         self.rate = 1.0
         """At most 1, since a count of passed time may fall short but must not run over."""
 
     def note(self, name: str, monotonic: float, asked_at: float, now: float) -> None:
-        its, reading = self._others.get(name), _Reading(monotonic, asked_at, now)
+        its, reading = self._others.get(name), _ClockSample(monotonic, asked_at, now)
         if its is None or not its.is_heard(now):
             self._others[name] = _Watched(deque([reading], _READINGS), deque([self.rate] * _SPANS, _SPANS))
         elif asked_at - (last := its.readings[-1]).heard_at >= _SPAN_S:

@@ -30,7 +30,7 @@ class _Turn(msgspec.Struct):
     """By account: over how much time its work is spread."""
 
 
-class Ration:
+class StatementRation:
     def __init__(self) -> None:
         self._paid_at = dict.fromkeys(SHARES, -math.inf)
         """By account: when the work booked so far will have been spread over enough time."""

@@ -21,8 +21,8 @@ import math
 from collections import deque
 
 from galewatch.log.ledger.ledger import Members
-from galewatch.log.messages import Forward, Inquiry, LogEnd, Report
-from galewatch.log.raft.state import State
+from galewatch.log.messages import Forward, Inquiry, InquiryReply, LogEnd
+from galewatch.log.raft.state import MemberState
 
 _NOTHING = LogEnd(0, 0)
 _NOBODY = ""
@@ -55,14 +55,14 @@ class Starts:
 
 
 class Rejoin:
-    def __init__(self, state: State, may_found: bool) -> None:
+    def __init__(self, state: MemberState, may_found: bool) -> None:
         self._state = state
         self._may_found = may_found
         self.incarnation = state.rng.getrandbits(63)
         self.starts = Starts(self.incarnation)
         self.admitted = False
         self.done = False
-        self._reports: dict[str, Report] = {}
+        self._reports: dict[str, InquiryReply] = {}
         self._callers: set[str] = set()
         self._seen: dict[str, LogEnd] = {}
         self._goal = _NOTHING
@@ -132,10 +132,10 @@ class Rejoin:
         if seen > self._seen.get(name, _NOTHING):
             self._seen[name] = seen
 
-    def report(self, inquiry: Inquiry) -> Report:
+    def report(self, inquiry: Inquiry) -> InquiryReply:
         state, store = self._state, self._state.store
         intact = store.promises.doubt is None
-        return Report(
+        return InquiryReply(
             state.name,
             state.term,
             inquiry.incarnation,
@@ -147,11 +147,11 @@ class Rejoin:
             seen=self._seen.get(inquiry.sender, _NOTHING),
             members=state.members,
             starts=self.starts.witnessed,
-            witnessed=intact or store.testimony is not None,
-            testified=store.testimony.end if store.testimony and not intact else _NOTHING,
+            witnessed=intact or store.witness_record is not None,
+            testified=store.witness_record.end if store.witness_record and not intact else _NOTHING,
         )
 
-    def on_report(self, report: Report) -> None:
+    def on_report(self, report: InquiryReply) -> None:
         state, store = self._state, self._state.store
         if report.incarnation != self.incarnation or self.done:
             return
@@ -193,7 +193,7 @@ class Rejoin:
         return [voter.name for voter in self.members.voters if voter.name != self._state.name]
 
     def _remembers(self) -> bool:
-        return self._state.store.holds_entries or self._state.store.testimony is not None
+        return self._state.store.holds_entries or self._state.store.witness_record is not None
 
     def _seems_new(self) -> bool:
         peers = (report.may_have_held_entries for report in self._reports.values())
@@ -241,12 +241,14 @@ class Rejoin:
             everyone and sum(not report.remembers for report in reports) + (not self._remembers()) < majority
         ):
             self._votes_in_doubt = True
-            self._unwitnessed = sum(not r.witnessed for r in reports) + (store.testimony is None) >= majority
-            if store.testimony is not None:
-                term, end = max(term, store.testimony.term), max(end, store.testimony.end)
+            self._unwitnessed = (
+                sum(not r.witnessed for r in reports) + (store.witness_record is None) >= majority
+            )
+            if store.witness_record is not None:
+                term, end = max(term, store.witness_record.term), max(end, store.witness_record.end)
             elif not self._unwitnessed:
                 end = max([end, *(report.testified for report in reports)])
-            self._admit(term, max(end, LogEnd(0, store.shelf.last_index)))
+            self._admit(term, max(end, LogEnd(0, store.sealed_segments.last_index)))
 
     def _admit(self, term: int, goal: LogEnd) -> None:
         state, promises = self._state, self._state.store.promises

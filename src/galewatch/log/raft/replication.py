@@ -7,12 +7,12 @@ follower that has no room for the entries that the snapshot sums up.
 
 import math
 
-from galewatch.log.messages import Accepted, Append, Heartbeat, Install, Rejected
-from galewatch.log.raft.state import State
+from galewatch.log.messages import Append, AppendAccepted, AppendRejected, Heartbeat, Install
+from galewatch.log.raft.state import MemberState
 
 
-class Stream:
-    def __init__(self, state: State, to: str) -> None:
+class ReplicationStream:
+    def __init__(self, state: MemberState, to: str) -> None:
         self.durable = 0
         """The follower has this much of our log on its disk."""
         self.round = 0
@@ -57,14 +57,14 @@ class Stream:
         self.told_commit = state.store.commit_index
         state.send(self._to, Heartbeat(state.name, state.term, self.told_commit, number, self.answers))
 
-    def on_accepted(self, accepted: Accepted) -> None:
+    def on_accepted(self, accepted: AppendAccepted) -> None:
         self.durable = max(self.durable, accepted.durable)
         self.short_of_room = accepted.short_of_room
         self._window_start = max(self._window_start, accepted.durable)
         if accepted.matched >= self.sent:
             self.sent, self._probing = accepted.matched, False
 
-    def on_rejected(self, rejected: Rejected) -> None:
+    def on_rejected(self, rejected: AppendRejected) -> None:
         tail = self._state.store.tail
         if self._probing and rejected.previous_index != self.sent:
             return

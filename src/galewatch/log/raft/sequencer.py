@@ -9,11 +9,11 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from galewatch.log.archive_setting import change_in
-from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
+from galewatch.log.entries import BatchRefused, BatchStored, Entry, FrameBatch, Kind
 from galewatch.log.ledger import ledger
 from galewatch.log.ledger.basis import Basis, latest_after
 from galewatch.log.ledger.orders import record_type, type_of
-from galewatch.log.raft.state import State
+from galewatch.log.raft.state import MemberState
 from galewatch.log.requests import Declined
 
 _SLOWEST_RATE = 0.9
@@ -23,7 +23,7 @@ PATCHES_WAIT_S = 1.0
 
 
 class Sequencer:
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: MemberState) -> None:
         self._state = state
         self._uncommitted: dict[str, tuple[bytes, int]] = {}
         """Producers' histories that are ahead of the ledger's, each with the index that last changed it."""
@@ -66,20 +66,20 @@ class Sequencer:
         return change.step == "set" and 0 < change.position < self._settings_position
 
     def append(
-        self, kind: Kind, payload: bytes, batches: Sequence[Batch]
-    ) -> tuple[Entry, list[Stored | Refused]]:
+        self, kind: Kind, payload: bytes, batches: Sequence[FrameBatch]
+    ) -> tuple[Entry, list[BatchStored | BatchRefused]]:
         state = self._state
         last = state.store.tail.last
         index, first = last.index + 1, last.last + 1
-        verdicts: list[Stored | Refused] = []
+        verdicts: list[BatchStored | BatchRefused] = []
         skipped: list[int] = []
         count = 0
         if kind != Kind.EVENTS and kind.takes_positions:
-            verdicts, count = [Stored(first, 1)], 1
+            verdicts, count = [BatchStored(first, 1)], 1
         for number, batch in enumerate(batches):
             verdict = self._deduplicate(batch, index, first + count)
             if verdict is None:
-                verdict = Stored(first + count, batch.count)
+                verdict = BatchStored(first + count, batch.count)
                 count += batch.count
             else:
                 skipped.append(number)
@@ -112,7 +112,7 @@ class Sequencer:
                 ):
                     del self._uncommitted[batch.producer]
 
-    def _deduplicate(self, batch: Batch, index: int, first: int) -> Stored | Refused | None:
+    def _deduplicate(self, batch: FrameBatch, index: int, first: int) -> BatchStored | BatchRefused | None:
         if batch.producer is None:
             return None
         history = self._history(batch.producer)

@@ -18,7 +18,7 @@ import math
 
 from galewatch.log.entries import Entry
 from galewatch.log.messages import Challenge, TakeOver
-from galewatch.log.raft.state import State
+from galewatch.log.raft.state import MemberState
 from galewatch.log.settings import SLOWEST_BYTES_PER_S
 from galewatch.log.storage.tail import weight
 
@@ -28,7 +28,7 @@ _QUEUE_BYTES, _QUEUE_LASTING_S = 64 << 10, 0.5
 _PAUSE_S_MAX = 1.0
 """One pause of this process, or one leap of its clock, counts for no more."""
 _RATE_OVER_S = 2.0
-_BALLAST_S, _RACE_S, _BALLAST_BYTES_MAX = 0.5, 0.15, 4 << 20
+_LINK_PROBE_S, _RACE_S, _LINK_PROBE_BYTES_MAX = 0.5, 0.15, 4 << 20
 """What the leader commits in the first time must be carried in the second. That takes 2.5 times its link."""
 _RACE_GAP_S_MIN, _RACE_GAP_S_MAX, _RACE_GAP_GROWTH = 0.3, 5.0, 1.5
 _WIN_LASTS_S = 1.0
@@ -36,8 +36,8 @@ _TRIAL_GROWTH, _TRIAL_S_MAX = 3, 600.0
 _TRIAL_PASSED_AFTER = 0.2
 
 
-class Sluggishness:
-    def __init__(self, state: State) -> None:
+class SlowLeaderDetector:
+    def __init__(self, state: MemberState) -> None:
         self._state = state
         self._ticked_at = state.now
         self._quickest_s = math.inf
@@ -107,8 +107,8 @@ class Sluggishness:
         under_way = store.tail.weight_between(
             store.commit_index, min(store.commit_index + 1, store.tail.last.index)
         )
-        size = 1 + (self._late_bytes + under_way) * _BALLAST_S / max(self._late_s, _BALLAST_S)
-        scale = min(1.0, _BALLAST_BYTES_MAX / size)
+        size = 1 + (self._late_bytes + under_way) * _LINK_PROBE_S / max(self._late_s, _LINK_PROBE_S)
+        scale = min(1.0, _LINK_PROBE_BYTES_MAX / size)
         self._challenged[name] = self._races = self._races + 1
         state.send(name, Challenge(state.name, state.term, self._races, round(size * scale), _RACE_S * scale))
         self._next_at = state.now + self._race_gap_s

@@ -15,9 +15,9 @@ from galewatch.cluster.config import Machine
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.messages import Message
-from galewatch.log.raft.pace import Pace
+from galewatch.log.raft.pace import ClockPace
 from galewatch.log.requests import Requests
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.store import Store
 
 _OUTBOX_MAX = 1024
@@ -29,7 +29,7 @@ _GAP_S_MAX = 1.0
 _NEVER_READ = -math.inf, 0.0
 
 
-class Clock(Protocol):
+class ClockSource(Protocol):
     """The `time` module is one."""
 
     def monotonic(self) -> float: ...
@@ -37,15 +37,15 @@ class Clock(Protocol):
     def time(self) -> float: ...
 
 
-class State:
+class MemberState:
     def __init__(
         self,
         name: str,
         founders: list[Machine],
         store: Store,
-        clock: Clock,
+        clock: ClockSource,
         rng: random.Random,
-        settings: Settings,
+        settings: LogSettings,
     ) -> None:
         self.name = name
         self.store = store
@@ -65,7 +65,7 @@ class State:
         """When it last committed an entry that has a position."""
         self.appended_at = self.now
         """The last entry was stamped no later than this, leaving out the leaps of this clock since."""
-        self.pace = Pace()
+        self.pace = ClockPace()
         self.on_trial_until, self.trial_s = -math.inf, 0.0
         """See `slow_leader.py`."""
         self.configured = founders

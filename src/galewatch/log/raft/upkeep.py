@@ -1,11 +1,13 @@
-"""Keeping the shelf whole: copying missing segments from peers, and reading old ones back to find damage.
+"""Keeping the set of sealed segments whole: copying missing segments from peers, and reading old ones back to
+find damage.
 
 A gap left by a snapshot and a segment lost to damage are the same problem. Files are read and written by
 chores, which the driver runs one at a time, apart from the store's jobs, so that neither holds up the other.
 Segments are fetched while the last is being checked and stored. Expired segments are deleted here too.
 One of which no sound copy is in reach is mended from the damaged ones.
 
-Invariant: a copy goes on the shelf only after every byte of it has been checked, and it is on disk.
+Invariant: a copy goes on the set of sealed segments only after every byte of it has been checked, and it is
+on disk.
 """
 
 import bisect
@@ -19,10 +21,10 @@ from functools import partial
 from galewatch.errors import Malformed
 from galewatch.log import ranges, segment
 from galewatch.log.messages import Markers, Piece, Scrub, WantPiece
-from galewatch.log.raft.census import Census
+from galewatch.log.raft.census import EntryCensus
 from galewatch.log.raft.fetcher import Fetcher
-from galewatch.log.raft.gleaner import Gleaner
-from galewatch.log.raft.state import State
+from galewatch.log.raft.segment_repair import SegmentRepair
+from galewatch.log.raft.state import MemberState
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 from galewatch.log.storage.disk import PARTIAL, Disk, DiskFull, read_file, replace_file
@@ -42,7 +44,7 @@ _DELETED_AT_ONCE = 16
 
 
 class Upkeep:
-    def __init__(self, state: State, disk: Disk, census: Census) -> None:
+    def __init__(self, state: MemberState, disk: Disk, census: EntryCensus) -> None:
         self.lacks_room = False
         """The last copy did not fit."""
         self._state = state
@@ -51,7 +53,7 @@ class Upkeep:
         self._chores: deque[Chore] = deque()
         self._running = False
         self._fetcher = Fetcher(state, census)
-        self._gleaner = Gleaner(state, census)
+        self._segment_repair = SegmentRepair(state, census)
         self._ask_at = -math.inf
         """Nothing is asked for until then, after a copy that could not be used."""
         self._storing: list[tuple[int, int]] = []
@@ -59,7 +61,7 @@ class Upkeep:
         """No expired segment up to here is known to be on the disk."""
         self._scrub_at = state.now + state.settings.scrub_s
         self._list_at = state.now + state.settings.listing_s
-        self._scrubbed_index = state.rng.randint(0, state.store.shelf.last_index)
+        self._scrubbed_index = state.rng.randint(0, state.store.sealed_segments.last_index)
         """The scrub walks backwards from here, so that new segments cannot keep it from the old ones."""
 
     def take_chore(self) -> Chore | None:
@@ -74,22 +76,22 @@ class Upkeep:
 
     def discard(self, damaged: Segment, reason: str) -> None:
         """The file stays where it is until a good copy replaces it, or it is found sound after all."""
-        if self._state.store.shelf.holding(damaged.first_index) == damaged:
+        if self._state.store.sealed_segments.holding(damaged.first_index) == damaged:
             logger.warning("%s is damaged, and will be copied from a peer: %s", damaged.name, reason)
-            self._state.store.shelf.discard(damaged)
+            self._state.store.sealed_segments.discard(damaged)
             if not damaged.archived:
-                self._gleaner.note(damaged)
+                self._segment_repair.note(damaged)
 
     def tick(self) -> None:
-        state, local = self._state, self._state.store.shelf.local
+        state, local = self._state, self._state.store.sealed_segments.local
         self._ask()
-        if not self._storing and (gleaned := self._gleaner.tick()):
+        if not self._storing and (gleaned := self._segment_repair.tick()):
             self._store(None, [gleaned[0]], partial(self._store_mended, *gleaned))
         if state.now >= self._list_at and not self._chores:
             self._list_at = state.now + state.settings.listing_s
             nowhere = ranges.difference(self._census.missing, self._census.obtainable)
             self._chores.append(partial(self._list, list(local), nowhere))
-        if (expired := state.store.shelf.expired) > self._swept_index and not self._chores:
+        if (expired := state.store.sealed_segments.expired) > self._swept_index and not self._chores:
             self._swept_index, archives = expired, state.store.ledger.archives
             self._chores.append(partial(self._sweep, expired, bool(archives.current or archives.former)))
         if state.now >= self._scrub_at and local and not self._chores:
@@ -100,25 +102,25 @@ class Upkeep:
 
     def on_want(self, want: WantPiece) -> None:
         state = self._state
-        held = state.store.shelf.holding(want.index)
+        held = state.store.sealed_segments.holding(want.index)
         is_busy = len(self._chores) >= _CHORES_MAX
-        if held is None and not is_busy and (damaged := self._gleaner.damaged_at(want.index)):
+        if held is None and not is_busy and (damaged := self._segment_repair.damaged_at(want.index)):
             self._chores.append(partial(self._read_damaged_piece, want, damaged))
         elif held is None or is_busy:
             self._give(want, None, 0, b"")
         elif held.archived:
-            markers = state.store.shelf.markers_from(held, _MARKERS_AT_ONCE)
+            markers = state.store.sealed_segments.markers_from(held, _MARKERS_AT_ONCE)
             state.send(want.sender, Markers(state.name, state.term, markers))
         else:
             self._chores.append(partial(self._read_piece, want, held))
 
     def on_scrub(self, scrub: Scrub) -> None:
-        held = self._state.store.shelf.holding(scrub.index)
+        held = self._state.store.sealed_segments.holding(scrub.index)
         if held is not None and not held.archived and len(self._chores) < _CHORES_MAX:
             self._chores.append(partial(self._scrub, held))
 
     def on_piece(self, piece: Piece) -> None:
-        self._gleaner.on_piece(piece)
+        self._segment_repair.on_piece(piece)
         if whole := self._fetcher.on_piece(piece):
             offered, pieces = whole
             self._store(piece.sender, [offered], partial(self._store_copy, offered, pieces))
@@ -158,7 +160,7 @@ class Upkeep:
         self.lacks_room = isinstance(error, DiskFull)
         if error is None:
             for stored in segments:
-                state.store.shelf.add(stored)
+                state.store.sealed_segments.add(stored)
             self._swept_index = min(self._swept_index, first.first_index - 1)  # It may have just expired.
             self._ask()
             return
@@ -175,9 +177,9 @@ class Upkeep:
         for held in gone:
             self.discard(held, "its file is gone")
         for sound in found:
-            if self._state.store.shelf.holding(sound.first_index) is None:
+            if self._state.store.sealed_segments.holding(sound.first_index) is None:
                 logger.info("%s is sound again", sound.name)
-                self._state.store.shelf.add(sound)
+                self._state.store.sealed_segments.add(sound)
 
     def _sweep_again(self) -> None:
         self._swept_index = 0

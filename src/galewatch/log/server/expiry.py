@@ -15,7 +15,7 @@ _LABELS_OF_0_8_0_S = 900.0
 """A sample that 0.8.0 stored may point at labels that are this much older."""
 
 
-class Expiry:
+class SegmentExpiry:
     def __init__(self, member: Member, entry_at: Callable[[int], Awaitable[Entry]]) -> None:
         """`entry_at` takes an index, and may raise `Unavailable`."""
         self._member, self._entry_at = member, entry_at
@@ -27,7 +27,9 @@ class Expiry:
         if store.ledger.retention.seconds is None or (times := self._member.times) is None:
             return None
         after, through = store.ledger.retention.horizon.index, store.ledger.attested.needed_after
-        indexes = [one.last_index for one in store.shelf.segments if after < one.last_index <= through]
+        indexes = [
+            one.last_index for one in store.sealed_segments.segments if after < one.last_index <= through
+        ]
         low, middle, high = 0, 0, len(indexes)  # The oldest comes first, because it is mostly too young.
         while low < high:
             end = await self._end_at(indexes[middle])

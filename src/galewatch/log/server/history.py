@@ -40,7 +40,7 @@ class _Readers:
             return await asyncio.get_running_loop().run_in_executor(self._threads, read)
 
 
-class History:
+class SegmentReader:
     def __init__(self, member: Member, disk: Disk, archiver: Archiver, ask_peer: AskPeer) -> None:
         self._member = member
         self._disk = disk
@@ -61,16 +61,18 @@ class History:
     async def look_for_deletions(self, entry_at: Callable[[int], Awaitable[Entry]]) -> None:
         """The cluster that a backup was taken of went on deleting. Only the archive knows how far."""
         member, archive, run = self._member, self._archiver.archive, self._archive_readers.run
-        segments = member.store.shelf.segments
+        segments = member.store.sealed_segments.segments
         if not segments or not (forebears := self._archiver.forebears_with(segments[0])):
             return
         # In an outage no note can be read, which brings nothing back.
         noted = max(await run(partial(archive.deleted_by, forebears)), self._deleted.index)
-        suspects = ranges.intersection(member.store.shelf.archived, ranges.span(1, noted))
+        suspects = ranges.intersection(member.store.sealed_segments.archived, ranges.span(1, noted))
         suspects = ranges.difference(suspects, member.census.on_peers_disks)
         if (looking_at := (archive, suspects)) == self._looked_at:
             return
-        markers = [one for one in member.store.shelf.segments if ranges.contains(suspects, one.last_index)]
+        markers = [
+            one for one in member.store.sealed_segments.segments if ranges.contains(suspects, one.last_index)
+        ]
         if last := await run(partial(self._newest_deleted, archive, markers)):
             after = await entry_at(last.last_index + 1)
             self._deleted = Horizon(last.last_index, last.last_position, after.time, after.steady)

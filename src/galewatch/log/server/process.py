@@ -19,7 +19,6 @@ from typing import NoReturn
 
 import msgspec
 
-from galewatch.bell import Bell
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import Expired, InvalidInput, Unavailable
 from galewatch.log import api, messages
@@ -32,14 +31,15 @@ from galewatch.log.raft.upkeep import Outcome
 from galewatch.log.requests import Answer, Declined, Unknown
 from galewatch.log.segment import Segment, Span
 from galewatch.log.server.bad_sectors import despite_bad_sectors
-from galewatch.log.server.expiry import Expiry
-from galewatch.log.server.history import History
-from galewatch.log.server.naps import Naps
+from galewatch.log.server.expiry import SegmentExpiry
+from galewatch.log.server.history import SegmentReader
 from galewatch.log.server.start_check import StartCheck
 from galewatch.log.server.thread import DiskThread
-from galewatch.log.settings import Settings
+from galewatch.log.server.wakeup_batcher import WakeupBatcher
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import DiskFull, Folder
 from galewatch.log.storage.store import Job
+from galewatch.notifier import Notifier
 from galewatch.watchdog import pulse
 from galewatch.wire.rpc import Link, NotSent, Server
 
@@ -55,13 +55,13 @@ _TIMER_STEP_S = 0.001
 _LANES = {
     messages.Append: "entries",
     messages.Install: "entries",
-    messages.Ballast: "entries",
+    messages.LinkProbe: "entries",
     messages.Piece: "copies",
 }
 """Bulky messages have connections of their own, so that a heartbeat never queues behind one."""
 
 
-async def serve(site: Site, settings: Settings | None = None) -> NoReturn:
+async def serve(site: Site, settings: LogSettings | None = None) -> NoReturn:
     """Runs until SIGTERM, which hands over leadership and then raises `SystemExit`."""
     sys.setswitchinterval(0.001)  # A thread back from the disk should not wait long for the interpreter.
     disk = Folder(site.data / "log")
@@ -70,7 +70,7 @@ async def serve(site: Site, settings: Settings | None = None) -> NoReturn:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise InvalidInput(f"another process is using {site.data}") from None
-        process = await despite_bad_sectors(site, partial(_Process, site, disk, settings or Settings()))
+        process = await despite_bad_sectors(site, partial(_Process, site, disk, settings or LogSettings()))
         gc.freeze()
         await process.run()
     raise SystemExit(0)
@@ -85,7 +85,7 @@ class _Caller(msgspec.Struct):
 class _Process:
     """A write passes through callbacks alone. Each task on its way would cost as much as Raft does."""
 
-    def __init__(self, site: Site, disk: Folder, settings: Settings) -> None:
+    def __init__(self, site: Site, disk: Folder, settings: LogSettings) -> None:
         cluster, witness = site.cluster, Folder(site.witness.parent)
         self._member = Member(
             site.machine.name,
@@ -108,8 +108,8 @@ class _Process:
         self._numbers = itertools.count()
         self._callers: dict[int, _Caller] = {}
         self._stirred = False
-        self._server, self._naps = Server(site), Naps(self._idle_until)
-        self._commits = Bell()
+        self._server, self._wakeup_batcher = Server(site), WakeupBatcher(self._idle_until)
+        self._commits = Notifier()
         self._commit_index, self._members = 0, self._member.members
         self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
         self._failure: asyncio.Future[NoReturn] = self._loop.create_future()
@@ -118,7 +118,7 @@ class _Process:
             site, self._member, disk, settings, self._propose_archive, None if root == data else root
         )
         self._start_check = StartCheck(site, self._member, self._archiver)
-        self._history = History(self._member, disk, self._archiver, self._read_from_peer)
+        self._history = SegmentReader(self._member, disk, self._archiver, self._read_from_peer)
 
     async def run(self) -> None:
         server = self._server
@@ -179,7 +179,7 @@ class _Process:
             self._members = member.members
             self._drop_outdated_links()
         if work.answers or self._commit_index != member.store.commit_index:
-            self._naps.on_output()
+            self._wakeup_batcher.on_output()
         for number, answer in work.answers:
             self._reply(number, answer)
         for name, message in work.messages:
@@ -195,7 +195,7 @@ class _Process:
             self._upkeep_thread.run(work.chore, partial(self._guarded, self._chore_ended))
         if self._commit_index != member.store.commit_index:
             self._commit_index = member.store.commit_index
-            self._commits.ring()
+            self._commits.notify()
         if (wake_at := member.state.now + work.rest_s) < self._alarm_at - _TIMER_STEP_S:
             if self._alarm is not None:
                 self._alarm.cancel()
@@ -270,7 +270,7 @@ class _Process:
                     link.notify(api.ADDRESS, self._site.machine)
 
     async def _keep_expiring(self) -> NoReturn:
-        expiry = Expiry(self._member, self._entry_at)
+        expiry = SegmentExpiry(self._member, self._entry_at)
         while True:
             await asyncio.sleep(_EXPIRY_S)
             if due := await expiry.due():
@@ -283,7 +283,7 @@ class _Process:
             await asyncio.sleep(self._settings.archive_retry_s)
 
     async def _entry_at(self, index: int) -> Entry:
-        if not (entries := await self._on_read(api.Read(Span(index, None, 1), 0))):
+        if not (entries := await self._on_read(api.ReadLog(Span(index, None, 1), 0))):
             raise Unavailable(f"entry {index} has not committed")
         return entries[0]
 
@@ -364,13 +364,13 @@ class _Process:
     def _write(self, number: int, write: api.Write) -> None:
         member = self._member
         if write.is_hurried:
-            self._naps.on_haste()
+            self._wakeup_batcher.on_urgency()
         if member.leads and (declined := self._start_check.objection(write)):
             self._reply(number, declined)
         elif member.append(number, *msgspec.structs.astuple(write)):
             self._stir()
         else:
-            self._naps.on_queued()
+            self._wakeup_batcher.on_queued()
 
     def _propose_archive(self, change: bytes) -> None:
         self._write(next(self._numbers), api.Write(Kind.ARCHIVE, change, []))
@@ -408,7 +408,7 @@ class _Process:
         self._stir()
         return api.FromLeader(self._member.begin_generation(request.ended, request.cause, request.above))
 
-    async def _on_read(self, read: api.Read) -> list[Entry] | None:
+    async def _on_read(self, read: api.ReadLog) -> list[Entry] | None:
         member, span = self._member, read.span
         if span.start < 1 or (span.count is not None and span.count < 1):
             raise InvalidInput("indexes and positions start at 1, and a count must be at least 1")
@@ -421,14 +421,14 @@ class _Process:
                 f"{self._site.machine.name} has yet to copy that part of the log from its peers"
             )
         if isinstance(found, Segment):
-            self._naps.on_haste()
+            self._wakeup_batcher.on_urgency()
             try:
                 return await self._history.read(found, span, read.own_disk_only)
             except Unavailable:
                 self._refuse_expired(span)  # It may have been deleted under the reader.
                 raise
         if found and span.count is None and found[-1].index < member.store.commit_index:
-            self._naps.on_haste()  # The reader is catching up.
+            self._wakeup_batcher.on_urgency()  # The reader is catching up.
         return found if found or member.state.keeping_up else None
 
     def _refuse_expired(self, span: Span) -> None:
@@ -441,15 +441,17 @@ class _Process:
     async def _read_from_peer(self, name: str, span: Span) -> list[Entry] | None:
         link = self._link(name, "reads")
         return (
-            await link.call(api.READ, api.Read(span, 0, own_disk_only=True), _PEER_READ_S) if link else None
+            await link.call(api.READ, api.ReadLog(span, 0, own_disk_only=True), _PEER_READ_S)
+            if link
+            else None
         )
 
-    def _on_view(self, _: None) -> api.View:
+    def _on_view(self, _: None) -> api.LeaderView:
         member = self._member
         member.wake()
         leader = member.state.leader if member.state.hears_leader else None
         is_late = self._is_committing and self._longest_wait_s(self._loop.time()) > api.PATIENCE_S / 4
-        return api.View(member.state.term, leader, member.members, member.waiting_for(), is_late)
+        return api.LeaderView(member.state.term, leader, member.members, member.waiting_for(), is_late)
 
     def _on_status(self, _: None) -> LogStatus:
         status, archiver = self._member.status(), self._archiver
@@ -466,9 +468,9 @@ class _Process:
                 with contextlib.suppress(NotSent):
                     calls.append(link.start(api.HOLDINGS, None, _HOLDINGS_S))
         told = await asyncio.gather(*calls, return_exceptions=True)
-        return census.fewest_copies([one for one in told if isinstance(one, messages.Holdings)])
+        return census.fewest_copies([one for one in told if isinstance(one, messages.HeldEntries)])
 
-    def _on_holdings(self, _: None) -> messages.Holdings:
+    def _on_holdings(self, _: None) -> messages.HeldEntries:
         return self._member.census.own_holdings
 
     def _on_attested(self, _: None) -> Attested:

@@ -15,7 +15,7 @@ _REACH = 72
 """A trend is believed for so many times as long as it was seen: an hour's for three days."""
 
 
-class Forecast:
+class DiskForecast:
     def __init__(self) -> None:
         self.left_s = math.inf
         self.is_alarming = False

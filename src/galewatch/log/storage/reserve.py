@@ -9,7 +9,7 @@ Only the store's jobs call these methods.
 import contextlib
 from collections.abc import Callable
 
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import Disk, DiskFull
 
 RESERVE = "reserve"
@@ -18,7 +18,7 @@ _SHARE_OF_DISK_MAX = 1 / 8
 
 
 class Reserve:
-    def __init__(self, disk: Disk, settings: Settings) -> None:
+    def __init__(self, disk: Disk, settings: LogSettings) -> None:
         self.free_bytes, total_bytes = disk.room()
         """On the disk at the last look, not counting the reserve."""
         self.short = False

@@ -9,7 +9,7 @@ from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment, Span
 
 
-class Shelf:
+class SealedSegments:
     def __init__(self, segments: Iterable[Segment]) -> None:
         self.segments: list[Segment] = []
         self.local: list[Segment] = []

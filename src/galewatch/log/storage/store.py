@@ -24,11 +24,11 @@ from galewatch.log.entries import Entry
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.messages import LogEnd
 from galewatch.log.segment import Segment
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import Disk, replace_file
 from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.reserve import Reserve
-from galewatch.log.storage.segments import Shelf
+from galewatch.log.storage.segments import SealedSegments
 from galewatch.log.storage.survey import IDENTITY, PROMISES, SNAPSHOT, Promises, Step, open_name, survey
 from galewatch.log.storage.tail import Tail
 from galewatch.log.storage.witness import Witness
@@ -62,15 +62,15 @@ class Job:
 
 
 class Store:
-    def __init__(self, disk: Disk, witness: Witness, cluster: str, settings: Settings) -> None:
+    def __init__(self, disk: Disk, witness: Witness, cluster: str, settings: LogSettings) -> None:
         found = survey(disk, witness.found, cluster, settings)
         self.promises = found.promises
         self.ledger = found.ledger
         self.tail = found.tail
         self.snapshot = found.snapshot
-        self.shelf = Shelf(found.sealed)
+        self.sealed_segments = SealedSegments(found.sealed)
         self.durable_index = found.tail.base_index
-        self.testimony = witness.found
+        self.witness_record = witness.found
         self._witness_may_know_entries = witness.may_know_entries
         self.running: Job | None = None
         self.write_s = 0.0
@@ -91,7 +91,7 @@ class Store:
         self._due_at = 0.0
         """When to write the records that could wait, and to look at the disk."""
         self.expired = found.expired
-        self.shelf.expire(found.expired.index)
+        self.sealed_segments.expire(found.expired.index)
         self._follow_horizon()
 
     @property
@@ -114,7 +114,7 @@ class Store:
 
     @property
     def holds_entries(self) -> bool:
-        return bool(self.tail.last.index or self.shelf.last_index or self._damaged)
+        return bool(self.tail.last.index or self.sealed_segments.last_index or self._damaged)
 
     @property
     def may_have_held_entries(self) -> bool:
@@ -156,7 +156,7 @@ class Store:
     def trust(self) -> None:
         """Everything that this member may ever have acknowledged is on its disk again."""
         self.promises = msgspec.structs.replace(self.promises, doubt=None)
-        self.testimony, self._witness_may_know_entries = None, False
+        self.witness_record, self._witness_may_know_entries = None, False
         self._next.steps += [partial(self._disk.remove, name) for name in sorted(self._damaged)]
         self._damaged.clear()
 
@@ -216,7 +216,7 @@ class Store:
             return None
         job.writes = bool(job.steps)
         if job.writes:
-            self._queue_testimony(self.tail.end)
+            self._queue_witness_record(self.tail.end)
         if due:
             self._due_at = now + self._settings.lazy_sync_s
             if self.promises.doubt is None:
@@ -236,10 +236,10 @@ class Store:
             self.write_s = now - job.started_at
         self.durable_index = job.last_index
         for sealed in job.sealed:
-            self.shelf.add(sealed)
+            self.sealed_segments.add(sealed)
             self.tail.forget_before(sealed.first_index)
         if job.expired:
-            self.shelf.expire(job.expired)
+            self.sealed_segments.expire(job.expired)
 
     def _follow_horizon(self) -> None:
         if (horizon := self.ledger.retention.horizon).index > self.expired.index:
@@ -265,7 +265,7 @@ class Store:
 
     def _retreat_to(self, index: int) -> None:
         self._queue_records()
-        self._queue_testimony(self.tail.end_at(index))
+        self._queue_witness_record(self.tail.end_at(index))
         self.durable_index = min(self.durable_index, index)
         if self.running is not None:
             self.running.last_index = min(self.running.last_index, index)
@@ -288,7 +288,7 @@ class Store:
             partial(self._disk.rename, name, sealed.name),
         ]
 
-    def _queue_testimony(self, end: LogEnd) -> None:
+    def _queue_witness_record(self, end: LogEnd) -> None:
         """While the disk is in doubt, the witness keeps what it knew of the time before."""
         if self.promises.doubt is None:
             self._next.steps.append(partial(self._testify, self.promises, end))

@@ -30,11 +30,11 @@ from galewatch.log import records, segment
 from galewatch.log.entries import Horizon
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.segment import Segment
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import PARTIAL, UNREADABLE, Disk, is_same_file, read_file, replace_file
 from galewatch.log.storage.expired import EXPIRED, horizon_in
 from galewatch.log.storage.tail import Tail
-from galewatch.log.storage.witness import Testimony
+from galewatch.log.storage.witness import WitnessRecord
 
 IDENTITY = "identity"
 PROMISES = "promises"
@@ -63,7 +63,7 @@ def open_name(first_index: int) -> str:
 
 
 @dataclass
-class Findings:
+class DiskFindings:
     promises: Promises
     ledger: Ledger
     tail: Tail
@@ -82,10 +82,12 @@ class Findings:
             self.promises = msgspec.structs.replace(self.promises, doubt=doubt)
 
 
-def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Settings) -> Findings:
+def survey(
+    disk: Disk, witness_record: WitnessRecord | None, cluster: str, settings: LogSettings
+) -> DiskFindings:
     names = sorted(disk.names())
     ledger = Ledger(settings.producers_max)
-    found = Findings(Promises(cluster), ledger, Tail(ledger.last, settings))
+    found = DiskFindings(Promises(cluster), ledger, Tail(ledger.last, settings))
     found.sealed = [sealed for name in names if (sealed := Segment.named(name))]
     found.damaged = [name for name in names if name.endswith(DAMAGED)]
     # The promises are written before any repair, through a partial file of their own.
@@ -105,7 +107,7 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
     contents = {int(match[1]): read_file(disk, name) for name in names if (match := _OPEN.fullmatch(name))}
     for first_index, data in contents.items():
         _read_open_segment(disk, first_index, data, found)
-    _cross_examine(disk, names, found, testimony)
+    _cross_examine(disk, names, found, witness_record)
     is_cut = any(offsets[-1] < len(contents[first_index]) for first_index, offsets in found.offsets.items())
     if found.promises.doubt is not None and (is_cut or found.unusable):
         _keep_copies(disk, {open_name(first_index): data for first_index, data in contents.items()}, found)
@@ -116,7 +118,7 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
         found.damaged = []
     # After a failed sync, the kernel serves bytes that it will never write. Only writing them anew helps.
     # The witness of a disk in doubt speaks of the time before, so it vouches for none of these bytes.
-    synced_index = testimony.end.last_index if testimony and found.promises.doubt is None else 0
+    synced_index = witness_record.end.last_index if witness_record and found.promises.doubt is None else 0
     for first_index, offsets in found.offsets.items():
         data, last_index = contents[first_index], first_index + len(offsets) - 2
         if offsets[-1] < len(data) or last_index > synced_index:
@@ -127,7 +129,7 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
     return found
 
 
-def _keep_copies(disk: Disk, segments: dict[str, bytes], found: Findings) -> None:
+def _keep_copies(disk: Disk, segments: dict[str, bytes], found: DiskFindings) -> None:
     """It takes the first set that holds nothing else, so that starts which crash do not fill the disk."""
     kept = [match for name in disk.names() if (match := OPEN_OR_COPY.fullmatch(name))]
 
@@ -156,7 +158,7 @@ def _write_anew(disk: Disk, name: str, data: bytes, vouched_bytes: int) -> None:
         disk.sync_folder()
 
 
-def _read_promises(disk: Disk, names: list[str], found: Findings, cluster: str) -> None:
+def _read_promises(disk: Disk, names: list[str], found: DiskFindings, cluster: str) -> None:
     if PROMISES not in names:
         found.suspect("its disk is empty")
         return
@@ -168,7 +170,7 @@ def _read_promises(disk: Disk, names: list[str], found: Findings, cluster: str) 
         raise InvalidInput(f"the data folder belongs to cluster {found.promises.cluster}, not to {cluster}")
 
 
-def _read_snapshot(disk: Disk, found: Findings, settings: Settings) -> None:
+def _read_snapshot(disk: Disk, found: DiskFindings, settings: LogSettings) -> None:
     data = read_file(disk, SNAPSHOT)
     try:
         found.ledger = Ledger.restore(data, settings.producers_max)
@@ -180,7 +182,7 @@ def _read_snapshot(disk: Disk, found: Findings, settings: Settings) -> None:
         found.tail = Tail(found.ledger.last, settings)
 
 
-def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: Findings) -> None:
+def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: DiskFindings) -> None:
     name, tail = open_name(first_index), found.tail
     if first_index <= tail.base_index:
         _finish_sealing(disk, name, data, found)
@@ -201,7 +203,7 @@ def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: Finding
         found.suspect(f"{name} is damaged: {error}")
 
 
-def _finish_sealing(disk: Disk, name: str, data: bytes, found: Findings) -> None:
+def _finish_sealing(disk: Disk, name: str, data: bytes, found: DiskFindings) -> None:
     """The snapshot has passed this file. It was either about to be renamed, or about to be removed."""
     try:
         sealed = segment.verify(data)
@@ -212,21 +214,25 @@ def _finish_sealing(disk: Disk, name: str, data: bytes, found: Findings) -> None
         found.repairs.append(partial(disk.rename, name, sealed.name))
 
 
-def _set_aside(disk: Disk, name: str, found: Findings) -> None:
+def _set_aside(disk: Disk, name: str, found: DiskFindings) -> None:
     found.damaged.append(name + DAMAGED)
     found.repairs.append(partial(disk.rename, name, name + DAMAGED))
 
 
-def _cross_examine(disk: Disk, names: list[str], found: Findings, testimony: Testimony | None) -> None:
+def _cross_examine(
+    disk: Disk, names: list[str], found: DiskFindings, witness_record: WitnessRecord | None
+) -> None:
     promises, tail = found.promises, found.tail
-    if testimony is None:
+    if witness_record is None:
         found.suspect("its witness file is missing or unreadable")
-    elif IDENTITY not in names or not is_same_file(disk.identity(IDENTITY), testimony.proofs):
+    elif IDENTITY not in names or not is_same_file(disk.identity(IDENTITY), witness_record.proofs):
         found.suspect("its data folder is a copy of the one that it last wrote")
-    elif (promises.term, promises.vote is not None) < (testimony.term, testimony.voted):
-        found.suspect(f"its disk has gone back: it had promised more in term {testimony.term}")
-    elif testimony.end.last_index > tail.base_index and not tail.has(testimony.end):
-        found.suspect(f"its log ends at entry {tail.last.index}, but had reached {testimony.end.last_index}")
+    elif (promises.term, promises.vote is not None) < (witness_record.term, witness_record.voted):
+        found.suspect(f"its disk has gone back: it had promised more in term {witness_record.term}")
+    elif witness_record.end.last_index > tail.base_index and not tail.has(witness_record.end):
+        found.suspect(
+            f"its log ends at entry {tail.last.index}, but had reached {witness_record.end.last_index}"
+        )
     if promises.term < tail.last.term:
         found.suspect("its promises are older than its entries")
         found.promises = msgspec.structs.replace(found.promises, term=tail.last.term)

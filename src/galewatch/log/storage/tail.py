@@ -12,7 +12,7 @@ from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.ledger import Members, members_in
 from galewatch.log.messages import LogEnd
 from galewatch.log.segment import Span, check_follows
-from galewatch.log.settings import Settings
+from galewatch.log.settings import LogSettings
 
 SEGMENT_END = b"\x91\xabsegment_end"
 """The payload of a `Kind.MARK` entry with which the leader ends a segment early. Gates pass over it."""
@@ -34,7 +34,7 @@ def weight(entry: _Content) -> int:
 
 
 class Tail:
-    def __init__(self, base: Entry, settings: Settings) -> None:
+    def __init__(self, base: Entry, settings: LogSettings) -> None:
         self._settings = settings
         self._entries = [base]
         """The first only says what the others follow. It cannot be read."""

@@ -17,7 +17,7 @@ from galewatch.log.storage.disk import Disk, DiskFull, read_file, replace_file
 _SLOT_BYTES = 4096
 
 
-class Testimony(msgspec.Struct, frozen=True, array_like=True):
+class WitnessRecord(msgspec.Struct, frozen=True, array_like=True):
     serial: int
     cluster: str
     identity: str
@@ -32,15 +32,15 @@ class Testimony(msgspec.Struct, frozen=True, array_like=True):
         return self.identity + self.other_proofs
 
 
-_TESTIMONY = msgspec.msgpack.Decoder(Testimony)
+_WITNESS_RECORD = msgspec.msgpack.Decoder(WitnessRecord)
 
 
-def testimony_in(data: bytes) -> Testimony | None:
+def witness_record_in(data: bytes) -> WitnessRecord | None:
     """The later of those that a witness's file holds."""
     sound = []
     for slot in (0, 1):
         with contextlib.suppress(Malformed):
-            sound.append(records.decode(_TESTIMONY, data, slot * _SLOT_BYTES)[0])
+            sound.append(records.decode(_WITNESS_RECORD, data, slot * _SLOT_BYTES)[0])
     return max(sound, key=lambda one: one.serial, default=None)
 
 
@@ -54,14 +54,14 @@ class Witness:
         self._serial = 0
         self._slot = 0
         self._synced = False
-        self.found: Testimony | None = None
+        self.found: WitnessRecord | None = None
         """What it said when this process started."""
         data = b""
         with contextlib.suppress(FileNotFoundError):
             data = read_file(disk, name)
-        if testimony := testimony_in(data):
-            self._serial = testimony.serial
-            self.found = testimony if testimony.cluster == cluster else None
+        if witness_record := witness_record_in(data):
+            self._serial = witness_record.serial
+            self.found = witness_record if witness_record.cluster == cluster else None
         self.may_know_entries = (
             self.found.end.last_index > 0 if self.found else bool(data) and not self._serial
         )
@@ -71,7 +71,7 @@ class Witness:
         self._serial += 1
         first = identity.partition("|")[0]
         record = records.encode(
-            Testimony(self._serial, self._cluster, first, term, voted, end, identity.removeprefix(first))
+            WitnessRecord(self._serial, self._cluster, first, term, voted, end, identity.removeprefix(first))
         )
         if not self._synced:
             self._fill(record.ljust(_SLOT_BYTES, b"\0") * 2)

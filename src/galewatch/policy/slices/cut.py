@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.policy.catalog import Block, Naming
+from galewatch.policy.catalog import Naming, SeriesBlock
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy, Subject
 
@@ -17,7 +17,7 @@ class Retired(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ready: bool
 
 
-class Placed(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+class PlacedService(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Where the fleet's catalog has a service that is handed to a slice, and its instances."""
 
     slot: int
@@ -26,14 +26,14 @@ class Placed(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     retired: tuple[Retired, ...] = ()
 
 
-class Upheaval(msgspec.Struct, frozen=True, omit_defaults=True):
+class CatalogChange(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a patch did to the parts of the catalog that every slice shares with the fleet, and to groups."""
 
     freed: dict[Subject, list[int]] = {}
     """Of services and instances, only this slice's."""
     sizes: dict[Subject, int] = {}
     """How many slots the fleet has, if it has grown."""
-    blocks: list[Block] = []
+    blocks: list[SeriesBlock] = []
     """The fleet's, if it has grown."""
     named: list[Naming] = []
     """Of hosts and tenants."""
@@ -49,7 +49,7 @@ class Cut(msgspec.Struct, omit_defaults=True):
     instances: list[int] = []
     services: list[int] = []
     """The slots of those that join, in the patch's order, unless they are `placed`."""
-    placed: dict[str, Placed] = {}
+    placed: dict[str, PlacedService] = {}
     """The services that are handed to this slice. One that the patch does not name is retired."""
     arrived: list[str] = []
     """Services that were in the inventory before, and are new only to this slice."""
@@ -57,7 +57,7 @@ class Cut(msgspec.Struct, omit_defaults=True):
     """Services that stay in the inventory, and leave only this slice."""
     dropped: list[int] = []
     """The services that this slice no longer reads: those that departed, and retired ones."""
-    upheaval: Upheaval | None = None
+    upheaval: CatalogChange | None = None
     lost_aliases: list[str] = []
     """Those that an instance outside this slice has claimed."""
     renamed: list[tuple[str, str]] | None = None
@@ -68,5 +68,5 @@ class Cut(msgspec.Struct, omit_defaults=True):
 
 class PolicyCut(msgspec.Struct, frozen=True):
     policy: Policy
-    blocks: list[Block]
+    blocks: list[SeriesBlock]
     """The fleet's, under this policy."""

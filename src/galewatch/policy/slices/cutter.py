@@ -9,13 +9,13 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from galewatch.native.deal import Route, Routes
+from galewatch.native.deal import DealRoutes, Route
 from galewatch.policy.catalog import SUBJECTS, Numbers, lengthened
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slices import opening
 from galewatch.policy.slices.audience import Audience, Bits, consumers_in, reads_across
-from galewatch.policy.slices.cut import Cut, Placed, PolicyCut, Retired, Upheaval
+from galewatch.policy.slices.cut import CatalogChange, Cut, PlacedService, PolicyCut, Retired
 from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import World
 
@@ -57,7 +57,7 @@ class Cutter:
                 routes.append(Route(block.size, self.audience.everyone, True))
             else:
                 routes.append(Route(block.size, self._readers[block.of][block.start : block.stop], is_stated))
-        self.routes = Routes(routes)
+        self.routes = DealRoutes(routes)
         """The readers of each of the fleet's series."""
         self._of_services, self._of_instances = self._readers["service"].data, self._readers["instance"].data
 
@@ -118,7 +118,7 @@ class Cutter:
                     cut.departed.append(name)
                     cut.patch.remove.services.append(name)
             for consumer in consumers_in(changed & readers):
-                (cut := cuts[consumer]).placed[name] = Placed(
+                (cut := cuts[consumer]).placed[name] = PlacedService(
                     slot, topology.ranked(slot), tuple(retired[slot])
                 )
                 if name in topology:
@@ -195,7 +195,7 @@ class Cutter:
             cut.patch.tenants.extend(patch.tenants)
             cut.patch.remove.hosts.extend(patch.remove.hosts)
             cut.patch.remove.tenants.extend(patch.remove.tenants)
-            cut.upheaval = Upheaval(
+            cut.upheaval = CatalogChange(
                 {
                     of: (slots if of in SHARED else slots.compress(had[of] & bit != 0)).tolist()
                     for of, slots in freed.items()

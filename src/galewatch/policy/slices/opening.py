@@ -8,7 +8,7 @@ import numpy as np
 import zstandard
 
 from galewatch.errors import Malformed
-from galewatch.policy.catalog import SUBJECTS, Block, Catalog, Numbers
+from galewatch.policy.catalog import SUBJECTS, Catalog, Numbers, SeriesBlock
 from galewatch.policy.schema import Policy, Subject, Target
 from galewatch.policy.topology import COLUMNS, StoredTopology, Topology
 from galewatch.policy.world import World
@@ -20,19 +20,19 @@ Key = TypeVar("Key")
 Value = TypeVar("Value")
 
 
-class Opening(msgspec.Struct, frozen=True):
+class SliceOpening(msgspec.Struct, frozen=True):
     policy: Policy
     topology: StoredTopology
     """In the slice's own slots. Its catalog has no series yet."""
     fleet_slots: dict[Subject, bytes]
     """Of each of its services and instances."""
     fleet_sizes: dict[Subject, int]
-    fleet_blocks: list[Block]
+    fleet_blocks: list[SeriesBlock]
 
 
 def write(world: World, services: Numbers, instances: Numbers) -> Iterator[bytes]:
     """The world may change as soon as this returns."""
-    opening = Opening(
+    opening = SliceOpening(
         world.policy,
         _restricted(world.topology, services, instances),
         {"service": services.astype("<i4").tobytes(), "instance": instances.astype("<i4").tobytes()},
@@ -45,9 +45,9 @@ def write(world: World, services: Numbers, instances: Numbers) -> Iterator[bytes
     )
 
 
-def read(pieces: Iterable[bytes]) -> Opening:
+def read(pieces: Iterable[bytes]) -> SliceOpening:
     try:
-        return msgspec.msgpack.decode(b"".join(map(zstandard.decompress, pieces)), type=Opening)
+        return msgspec.msgpack.decode(b"".join(map(zstandard.decompress, pieces)), type=SliceOpening)
     except (msgspec.DecodeError, zstandard.ZstdError) as error:
         raise Malformed(f"a slice's opening cannot be read: {error}") from None
 

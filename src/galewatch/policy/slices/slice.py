@@ -10,12 +10,12 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.native.deal import Renumbering, Stretch
-from galewatch.policy.catalog import BLANK, Block, Numbers, lengthened
+from galewatch.native.deal import SeriesRenumbering, SlotRange
+from galewatch.policy.catalog import BLANK, Numbers, SeriesBlock, lengthened
 from galewatch.policy.patching.epochs import drop_groups
 from galewatch.policy.schema import Subject
 from galewatch.policy.slices import opening
-from galewatch.policy.slices.cut import Cut, Placed, PolicyCut, Upheaval
+from galewatch.policy.slices.cut import CatalogChange, Cut, PlacedService, PolicyCut
 from galewatch.policy.slots import Numbering, by_subject
 from galewatch.policy.topology import Topology, Touched
 from galewatch.policy.world import World
@@ -25,7 +25,9 @@ SlotMaps = dict[Subject, NDArray[np.int32]]
 
 
 class Slice:
-    def __init__(self, world: World, to_fleet: SlotMaps, to_own: SlotMaps, fleet_blocks: list[Block]) -> None:
+    def __init__(
+        self, world: World, to_fleet: SlotMaps, to_own: SlotMaps, fleet_blocks: list[SeriesBlock]
+    ) -> None:
         self.world, self.is_whole = world, not to_fleet
         self._to_fleet, self._to_own, self._fleet_blocks = to_fleet, to_own, fleet_blocks
         self._dropped: list[tuple[Subject, int]] = []
@@ -76,25 +78,27 @@ class Slice:
         return own_series if self.is_whole else self._outward.of_one(own_series)
 
     @cached_property
-    def inward(self) -> Renumbering:
+    def inward(self) -> SeriesRenumbering:
         return self._renumbering(self._fleet_blocks, self._to_own, self.world.catalog.blocks)
 
     @cached_property
-    def _outward(self) -> Renumbering:
+    def _outward(self) -> SeriesRenumbering:
         return self._renumbering(self.world.catalog.blocks, self._to_fleet, self._fleet_blocks)
 
-    def _renumbering(self, source: list[Block], slots: SlotMaps, target: list[Block]) -> Renumbering:
+    def _renumbering(
+        self, source: list[SeriesBlock], slots: SlotMaps, target: list[SeriesBlock]
+    ) -> SeriesRenumbering:
         policy = self.world.policy
         signals = {name: number for number, name in enumerate(policy.signals)}
 
-        def stretches(blocks: list[Block]) -> list[Stretch]:
+        def stretches(blocks: list[SeriesBlock]) -> list[SlotRange]:
             return [
-                Stretch(signals[one.signal] if one.is_declared_in(policy) else None, one.start, one.stop)
+                SlotRange(signals[one.signal] if one.is_declared_in(policy) else None, one.start, one.stop)
                 for one in blocks
             ]
 
         maps = [slots.get(signal.of) for signal in policy.signals.values()]
-        return Renumbering(stretches(source), maps, stretches(target))
+        return SeriesRenumbering(stretches(source), maps, stretches(target))
 
     def _forget_renumberings(self) -> None:
         """Call it when either catalog has other blocks."""
@@ -140,7 +144,7 @@ class Slice:
         touched.displaced = cut.displaced
         return touched
 
-    def _free(self, upheaval: Upheaval | None) -> dict[Subject, list[int]]:
+    def _free(self, upheaval: CatalogChange | None) -> dict[Subject, list[int]]:
         if not (upheaval or self._dropped):
             return {}
         freed, self._dropped = by_subject(self._dropped), []
@@ -178,7 +182,7 @@ class Slice:
                 self._to_fleet[of] = lengthened(slots, catalog.subjects(of), BLANK)
         return added
 
-    def _place(self, placed: dict[str, Placed], touched: Touched) -> dict[Subject, list[int]]:
+    def _place(self, placed: dict[str, PlacedService], touched: Touched) -> dict[Subject, list[int]]:
         """Returns the other services and instances that joined."""
         topology, catalog = self.world.topology, self.world.catalog
         joining = {}

@@ -15,12 +15,12 @@ from itertools import takewhile
 import numpy as np
 
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.deploys.releases import Notice, changes
+from galewatch.evidence.deploys.releases import DeployNotice, changes
 from galewatch.evidence.facts.facts import Fact
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.dealing import resolver_for
 from galewatch.evidence.frames.samples import Samples
-from galewatch.evidence.observations import Observations, Reading, State
+from galewatch.evidence.observations import ConditionReading, Observations, State
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.stored import split
 from galewatch.gate.state.memory import Retracted
@@ -29,7 +29,7 @@ from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
 from galewatch.replica.beliefs.foresight import SERIES_EXAMINED_MAX, Foresight
-from galewatch.replica.beliefs.steps import Change, Past, Step
+from galewatch.replica.beliefs.steps import BeliefStep, Change, PastEvidence
 from galewatch.replica.beliefs.unseen import Unseen
 from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.causes.surroundings import Surroundings
@@ -37,7 +37,7 @@ from galewatch.replica.lineage import Belief, Recent, Weigher
 
 RECENT_SERIES_MAX = 16
 
-Effect = World | Touched | Retraction | Past
+Effect = World | Touched | Retraction | PastEvidence
 """Of a policy, the world that it replaced. Of a patch, what it touched. Of any other change, itself."""
 
 
@@ -50,11 +50,11 @@ class Beliefs:
         self.graph = graph or Graph.of(part.world.topology)
         self._rewirer = Rewirer(part.world.topology, self.graph)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
-        self.seen = Observations(
+        self.observations = Observations(
             part.world, weakref.proxy(self), gives_hints=True, numbers=part, stands_alone=part.is_whole
         )
-        self.foresight = Foresight(self.seen)
-        self.surroundings = Surroundings(self.seen, part, self.graph, zone)
+        self.foresight = Foresight(self.observations)
+        self.surroundings = Surroundings(self.observations, part, self.graph, zone)
         self.groups, self._is_seated = set(groups), False
         self.unseen = Unseen(part.world.topology, self.groups)
         self.stirred: set[Need] = set()
@@ -69,14 +69,14 @@ class Beliefs:
     # Questions
 
     def about(self, need: Need) -> list[Belief]:
-        censuses = self.seen.censuses.of(need) if self.world.knows(need) else []
+        censuses = self.observations.censuses.of(need) if self.world.knows(need) else []
         return self.lasting(need) + [self._premise(need, census) for census in censuses]
 
     def lasting(self, need: Need) -> list[Belief]:
         found = []
         for series in self._lasting_series(need):
             found += [
-                *(self._fact(series, one) for one in self.seen.facts.get(series, ())),
+                *(self._fact(series, one) for one in self.observations.facts.get(series, ())),
                 self._deploy(series),
             ]
         return [belief for belief in found if belief]
@@ -84,14 +84,17 @@ class Beliefs:
     def recent(self, need: Need) -> tuple[tuple[Recent, ...], list[int]]:
         """The last values of the need's most telling series, and the positions of the newest of them."""
         found, positions, summaries = list[Recent](), list[int](), self.surroundings.summaries
-        for census in self.seen.censuses.of(need):
+        for census in self.observations.censuses.of(need):
             condition = census.premise.condition
             for subject in self._most_telling(list(census.instances), condition, RECENT_SERIES_MAX):
                 series, name = self._telling_member(subject, condition)
-                table, signal = self.seen.tables.by_condition[name], self.world.policy.conditions[name].signal
+                table, signal = (
+                    self.observations.tables.by_condition[name],
+                    self.world.policy.conditions[name].signal,
+                )
                 summary, symptom = summaries.rows[summaries.places[series]], summaries.symptoms.get(signal)
                 usual = symptom.sign * float(summary["usual"]) if symptom and summary["learnt"] else None
-                rows = list(table.rows_of(self.seen.tables.slots.item(series)))
+                rows = list(table.rows_of(self.observations.tables.slots.item(series)))
                 for row in sorted(rows, key=lambda row: row["state"] != FIRING)[:1]:
                     kept = ~np.isnan(row["value"])  # Which leaves out what has been retracted.
                     found.append(
@@ -111,7 +114,7 @@ class Beliefs:
             if self.world.is_deploy[series]:
                 positions += [notice.position for notice in self._deploys(series)]
             else:
-                positions.append(self.seen.changed_at(series))
+                positions.append(self.observations.changed_at(series))
         return max(positions)
 
     def _lasting_series(self, need: Need) -> list[int]:
@@ -131,8 +134,8 @@ class Beliefs:
         cited = [one.position for one in takewhile(lambda one: one.value == value, reversed(fact.statements))]
         return self.weigher.observed("fact", signal, value, f"{signal} is {value:g}", signal, series, cited)
 
-    def _deploys(self, series: int) -> list[Notice]:
-        return changes(self.seen.histories.by_series.get(series, ()))
+    def _deploys(self, series: int) -> list[DeployNotice]:
+        return changes(self.observations.histories.by_series.get(series, ()))
 
     def _deploy(self, series: int) -> Belief | None:
         if not (deploys := self._deploys(series)):
@@ -144,7 +147,7 @@ class Beliefs:
         name, series = census.premise.condition, list(census.instances)
         signal = self.world.policy.conditions[name].signal
         telling = self._most_telling(series, census.table_name, SERIES_EXAMINED_MAX)
-        readings = {number: self.seen.reading(number, census.table_name) for number in telling}
+        readings = {number: self.observations.reading(number, census.table_name) for number in telling}
         notable = {one: its for one, its in readings.items() if its.state is not State.CLEAR or its.toward}
         symptoms = [self._symptom(one, name, its) for one, its in notable.items()]
         if not symptoms:
@@ -163,22 +166,22 @@ class Beliefs:
         """Of a wide target, a belief rests on a few series: first those that fire, or are about to."""
         if len(series) <= count:
             return series
-        near = self.seen.tables.near(condition, self.seen.tables.slots_of(series), FIRING, 1)
+        near = self.observations.tables.near(condition, self.observations.tables.slots_of(series), FIRING, 1)
         return [series[at] for at in np.argsort(near == 0, kind="stable")[:count]]
 
     def _telling_member(self, series: int, condition: str) -> tuple[int, str]:
         """The member that a condition with `any` has its run or its state from."""
-        if len(members := self.seen.members(series, condition)) == 1:
+        if len(members := self.observations.members(series, condition)) == 1:
             return members[0]
         whole, readings = (
-            self.seen.reading(series, condition),
-            {one: self.seen.reading(*one) for one in members},
+            self.observations.reading(series, condition),
+            {one: self.observations.reading(*one) for one in members},
         )
         if whole.toward:
             return next(one for one, its in readings.items() if its.run_began == whole.run_began)
         return next(one for one, its in readings.items() if its.since == whole.since)
 
-    def _symptom(self, series: int, name: str, reading: Reading) -> Belief:
+    def _symptom(self, series: int, name: str, reading: ConditionReading) -> Belief:
         series, member = self._telling_member(series, name)
         signal = self.world.policy.conditions[member].signal
         subject = self._subject(series)
@@ -200,7 +203,7 @@ class Beliefs:
 
     def moved(self, series: int, position: int) -> None:
         role = self.world.policy.signals[self.world.signal_of(series) or ""].role
-        stated = self.repeated if self.seen.deploys.is_noting_a_repeat else self.stirred
+        stated = self.repeated if self.observations.deploys.is_noting_a_repeat else self.stirred
         (self.nearer if role == "sample" else stated).update(self.world.needs_reading(series))
         if role != "sample":
             self.revised.add(series)
@@ -212,7 +215,7 @@ class Beliefs:
         waiting = deque(changes)
         for run in (run for run in runs if len(run.series)):
             resolver = resolver_for(run, self.part)
-            fold_before, end = self.seen.folding(run, resolver), run.positions.item(-1) + 1
+            fold_before, end = self.observations.folding(run, resolver), run.positions.item(-1) + 1
             unsummarised = resolver.samples
             while waiting and waiting[0].position < end:
                 fold_before((change := waiting.popleft()).position)
@@ -229,13 +232,13 @@ class Beliefs:
 
     def _may_end_summaries(self, change: Change) -> bool:
         """If not, the events before it may as well be summarised after it, along with the rest."""
-        if isinstance(change, Step):
+        if isinstance(change, BeliefStep):
             return bool(change.retracted or (change.cut and change.cut.dropped))
         return not isinstance(change, Edit)
 
     def catch_up(self, time: float, position: int, survey: FleetView | None) -> None:
         """Ends a pass. Stirs the needs that silence has changed, or that runs in progress may soon."""
-        self.seen.expire(time, position, survey)
+        self.observations.expire(time, position, survey)
         self.foresight.stir(self.stirred, self.nearer)
         if not self._is_seated:
             slots = self.world.targets["service"]
@@ -254,16 +257,16 @@ class Beliefs:
             if change.patch:
                 self._rewirer.note(change.patch, touched := self.world.apply(change.patch, change.time))
                 yield self._follow(touched, change)
-        elif isinstance(change, Step):
+        elif isinstance(change, BeliefStep):
             yield from self._step(change)
         elif isinstance(change, Retracted):
-            self.seen.retract(change.retraction, change.position)
+            self.observations.retract(change.retraction, change.position)
             self.surroundings.retract([change])
             yield change.retraction
         else:
             yield self._take_past(change)
 
-    def _step(self, step: Step) -> Iterator[Effect]:
+    def _step(self, step: BeliefStep) -> Iterator[Effect]:
         if cut := step.cut:
             self.unseen.follow(cut, touched := self.part.follow(cut, step.time))
             self._is_seated &= not (cut.arrived or cut.dropped or touched.groups_changed or self.unseen)
@@ -271,7 +274,7 @@ class Beliefs:
         elif step.rewiring:
             self.surroundings.rewire(step.rewiring)
         elif step.policy:
-            self.seen.finish_verdicts()
+            self.observations.finish_verdicts()
             self.part.follow_policy(step.policy, step.time)
             yield self._follow_policy(step.position)
         elif step.retracted:
@@ -281,36 +284,36 @@ class Beliefs:
         old, self.world = self.world, self.part.world
         if not self.part.is_whole:
             self.unseen.follow_policy(old.policy, self.world.policy)
-        self.seen.follow_policy(self.world, position)
+        self.observations.follow_policy(self.world, position)
         self.start_afresh(self.surroundings)
         return old
 
-    def _follow(self, touched: Touched, edit: Edit | Step) -> Touched:
-        self.seen.follow(touched, edit.position, edit.time)
+    def _follow(self, touched: Touched, edit: Edit | BeliefStep) -> Touched:
+        self.observations.follow(touched, edit.position, edit.time)
         self.surroundings.follow(touched)
         if left := touched.left["service"]:  # A slice may give their slots to others within an epoch.
             self.revised.update(self.world.catalog.series_of("service", left).tolist())
         if touched.grew:
-            self.foresight = Foresight(self.seen, self.foresight)
+            self.foresight = Foresight(self.observations, self.foresight)
         return touched
 
-    def _take_past(self, past: Past) -> Past:
+    def _take_past(self, past: PastEvidence) -> PastEvidence:
         series = split.of_targets(self.world, past.targets)
-        self.seen.drop(series)
-        self.seen.restore(*past.parts)
+        self.observations.drop(series)
+        self.observations.restore(*past.parts)
         arrived = {of: self.unseen.names[of].intersection(names) for of, names in past.targets.items()}
         newly_read = [self.world.series[name] for name in past.signals.intersection(self.world.series)]
         self.surroundings.start_over(np.concatenate([split.of_targets(self.world, arrived), *newly_read]))
         self.unseen.have_been_seen(past)
-        self.foresight, self._is_seated = Foresight(self.seen, self.foresight), False
+        self.foresight, self._is_seated = Foresight(self.observations, self.foresight), False
         self.revised.update(series.tolist())
-        for one in np.intersect1d(series, self.seen.notable()).astype(np.int64).tolist():
+        for one in np.intersect1d(series, self.observations.notable()).astype(np.int64).tolist():
             self.stirred.update(self.world.needs_reading(one))
         return past
 
     def start_afresh(self, earlier: Surroundings | None) -> None:
         """Call it once the fold is restored. Summaries outlast that, since the gate has none to give."""
-        self.surroundings = Surroundings(self.seen, self.part, self.graph, self._zone, earlier)
-        self.foresight, self._is_seated = Foresight(self.seen, self.foresight), False
-        for series in self.seen.notable():
+        self.surroundings = Surroundings(self.observations, self.part, self.graph, self._zone, earlier)
+        self.foresight, self._is_seated = Foresight(self.observations, self.foresight), False
+        for series in self.observations.notable():
             self.stirred.update(self.world.needs_reading(series))

@@ -22,7 +22,7 @@ from galewatch.evidence.premises import Premises
 from galewatch.native.layouts import FIRING
 from galewatch.native.library import Integers
 from galewatch.native.quorums import Counter
-from galewatch.native.table import RUNS_COUNTED, Table
+from galewatch.native.table import RUNS_COUNTED, ConditionTable
 from galewatch.policy.schema import Premise, Target
 from galewatch.policy.world import Need
 
@@ -60,7 +60,7 @@ class Shortfall(NamedTuple):
 class Spikes:
     """How often one condition's runs towards firing have lately broken, by the length that they reached."""
 
-    def __init__(self, table: Table) -> None:
+    def __init__(self, table: ConditionTable) -> None:
         self.table, self._counted = table, table.native.runs[:]
         self._recent = [0.0] * RUNS_COUNTED
         """Samples, and then broken runs of at least one sample, two and so on."""
@@ -93,15 +93,15 @@ class Spikes:
 class Quorums:
     """For one premise about instances: how many of each target's bear it out, or soon may."""
 
-    def __init__(self, seen: Observations, kind: str, premise: Premise) -> None:
-        world, action = seen.world, seen.world.policy.actions[kind]
+    def __init__(self, observations: Observations, kind: str, premise: Premise) -> None:
+        world, action = observations.world, observations.world.policy.actions[kind]
         self._world, self._kind, self._of = world, kind, action.target
         state, few_max = STATES.index(State(premise.state)), _NO_RUN
         if state != FIRING:  # The fold does not hint at series that are born clear, so they go uncounted.
             few_max = -1
         elif action.reverts_deploy_within_s:  # Only the instances on the current version count.
             few_max = 1
-        table = seen.tables.by_condition[seen.tables.read_by(action, premise.condition)]
+        table = observations.tables.by_condition[observations.tables.read_by(action, premise.condition)]
         targets = world.catalog.instances[self._of]
         self._counter = Counter(
             table, targets, world.catalog.subjects(self._of), state, premise.on_more_than, few_max
@@ -126,12 +126,17 @@ class Quorums:
 class Foresight:
     """For one world's tables, as long as they are of one size."""
 
-    def __init__(self, seen: Observations, earlier: "Foresight | None" = None) -> None:
+    def __init__(self, observations: Observations, earlier: "Foresight | None" = None) -> None:
         """It keeps what an `earlier` one has learned of tables that are still the same."""
-        self._seen, self._learned_at, policy = seen, seen.time, seen.world.policy
+        self._observations, self._learned_at, policy = (
+            observations,
+            observations.time,
+            observations.world.policy,
+        )
         learned = {id(one.table): one for one in earlier._spikes.values()} if earlier else {}
         self._spikes: dict[str, Spikes] = {
-            name: learned.get(id(table)) or Spikes(table) for name, table in seen.tables.by_condition.items()
+            name: learned.get(id(table)) or Spikes(table)
+            for name, table in observations.tables.by_condition.items()
         }
         self._quorums: dict[str, list[Quorums]] = {}
         """By condition, for those of instances."""
@@ -145,14 +150,16 @@ class Foresight:
             for place, premise in enumerate(action.when):
                 condition = policy.conditions[premise.condition]
                 self._in_unions.update(condition.any)
-                table_name = seen.tables.read_by(action, premise.condition)
+                table_name = observations.tables.read_by(action, premise.condition)
                 for name in condition.any or (table_name,):
                     self._read.setdefault(name, {})[kind] = action.target
                 if policy.signals[condition.signal].of == "instance" and not condition.any:
-                    self._quorums.setdefault(table_name, []).append(its := Quorums(seen, kind, premise))
+                    self._quorums.setdefault(table_name, []).append(
+                        its := Quorums(observations, kind, premise)
+                    )
                     if premise.state == "firing":
                         self._quorums_of[kind][place] = its
-        for name, table in seen.tables.by_condition.items():
+        for name, table in observations.tables.by_condition.items():
             table.set_hint_run(self._hint_run(name))
 
     def _is_only_counted(self, condition: str) -> bool:
@@ -167,22 +174,22 @@ class Foresight:
 
     def stir(self, stirred: set[Need], nearer: set[Need]) -> None:
         """Adds the needs whose forecasts may have changed since it was last asked."""
-        seen = self._seen
-        elapsed_s = seen.time - self._learned_at
+        observations = self._observations
+        elapsed_s = observations.time - self._learned_at
         if elapsed_s >= LEARN_EVERY_S or any(spikes.is_untried for spikes in self._spikes.values()):
-            self._learned_at = seen.time
+            self._learned_at = observations.time
             for name, spikes in self._spikes.items():
                 spikes.learn(elapsed_s)
                 if self._hint_run(name) != spikes.table.native.hint_run:
                     spikes.table.set_hint_run(self._hint_run(name))
-        for signal, name, table in seen.tables:
+        for signal, name, table in observations.tables:
             if not table.native.hint_count:
                 continue
             slots = table.take_hints()
             for quorums in self._quorums.get(name, ()):
                 quorums.recount(slots, stirred, nearer)
             if name in self._read and not self._is_only_counted(name):
-                world, kinds = seen.world, self._read[name].items()
+                world, kinds = observations.world, self._read[name].items()
                 for series in world.series[signal][slots].tolist():
                     needs = (Need(kind, world.subject_name(series, of)) for kind, of in kinds)
                     stirred.update(filter(world.knows, needs))
@@ -190,7 +197,7 @@ class Foresight:
     def is_far(self, need: Need) -> bool:
         """Whether the counts alone show that it is too early to reason, which saves a census."""
         is_short = any(one.is_far(need.target) for one in self._quorums_of[need.kind].values())
-        return is_short or self._seen.tables.plainly_lacks_symptom(need)
+        return is_short or self._observations.tables.plainly_lacks_symptom(need)
 
     def shortfall(self, found: Premises) -> Shortfall | None:
         """Of a premise that is counted."""
@@ -211,7 +218,7 @@ class Foresight:
             witnesses = found.witnesses(census)[: (enough := census.enough)]
             began = max([began, *[one.began for one in witnesses]])
             if missing := enough - len(witnesses):
-                members = self._seen.world.policy.members(census.premise.condition)
+                members = self._observations.world.policy.members(census.premise.condition)
                 shortest = min(self._spikes[name].shortest[enough > 1] for name in members)
                 if not (coming := self._coming(found, census, missing, shortest)):
                     return None
@@ -220,13 +227,13 @@ class Foresight:
 
     def _coming(self, found: Premises, census: Census, missing: int, shortest: int) -> list[Forecast]:
         """The soonest of the instances that are turning, if there are so many."""
-        seen, name, state = self._seen, census.table_name, State(census.premise.state)
+        observations, name, state = self._observations, census.table_name, State(census.premise.state)
         shortest = shortest if state is State.FIRING else 1
         sampled = None
         if len(census.instances) > SERIES_EXAMINED_MAX:
             every, wanted = np.array(list(census.instances)), STATES.index(state)
-            slots = seen.tables.slots_of(every)
-            counts = seen.tables.near(name, slots, wanted, shortest) - seen.tables.near(
+            slots = observations.tables.slots_of(every)
+            counts = observations.tables.near(name, slots, wanted, shortest) - observations.tables.near(
                 name, slots, wanted, _NO_RUN
             )
             if counts.sum() < missing:

@@ -23,12 +23,12 @@ class Outcomes:
             if finished != before.finished.get(kind) and kind == before.unfinished:
                 self._awaited.append((finished + JUDGED_AFTER_S, Need(kind, target)))
 
-    def judge(self, seen: Observations) -> None:
-        while self._awaited and self._awaited[0][0] <= seen.time:
+    def judge(self, observations: Observations) -> None:
+        while self._awaited and self._awaited[0][0] <= observations.time:
             need = self._awaited.popleft()[1]
-            if seen.world.knows(need) and not seen.world.policy.actions[need.kind].undoes:
+            if observations.world.knows(need) and not observations.world.policy.actions[need.kind].undoes:
                 helped = self._helped.setdefault(need.kind, deque(maxlen=REMEMBERED_MAX))
-                helped.append(symptom.has_gone(Premises(need, seen, seen.time)))
+                helped.append(symptom.has_gone(Premises(need, observations, observations.time)))
 
     def beliefs(self, need: Need, standing: Standing, time: float) -> list[Belief]:
         lines = [

@@ -13,7 +13,7 @@ from galewatch.policy.world import Edit
 from galewatch.replica.causes.graph import Graph, Rewiring
 
 
-class Step(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+class BeliefStep(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """What a feeder tells a worker that has a slice, in place of edits. It holds one of the four."""
 
     position: int
@@ -24,7 +24,7 @@ class Step(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     retracted: Retracted | None = None
 
 
-class Past(NamedTuple):
+class PastEvidence(NamedTuple):
     """A gate's evidence on some targets, from all events before `position`."""
 
     position: int
@@ -34,7 +34,7 @@ class Past(NamedTuple):
     """Those for which the targets are all of the worker's services."""
 
 
-Change = Edit | Retracted | Step | Past
+Change = Edit | Retracted | BeliefStep | PastEvidence
 
 
 def pass_over(change: Change, part: Slice, graph: Graph | None) -> Slice:
@@ -45,7 +45,7 @@ def pass_over(change: Change, part: Slice, graph: Graph | None) -> Slice:
             part = Slice.whole(part.world.with_policy(change.policy))
         if change.patch:
             part.world.apply(change.patch, change.time)
-    elif isinstance(change, Step):
+    elif isinstance(change, BeliefStep):
         if change.policy:
             part.follow_policy(change.policy, change.time)
         elif change.cut:

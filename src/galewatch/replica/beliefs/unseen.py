@@ -14,7 +14,7 @@ from galewatch.policy.slices.cut import Cut
 from galewatch.policy.slices.cutter import SHARED
 from galewatch.policy.topology import TARGETS, Topology, Touched
 from galewatch.policy.world import Need, World
-from galewatch.replica.beliefs.steps import Past
+from galewatch.replica.beliefs.steps import PastEvidence
 
 
 def decided_by(groups: set[str], topology: Topology, of: Target) -> NDArray[np.bool_]:
@@ -74,7 +74,7 @@ class Unseen:
             names = self._topology.catalog.names(of)
             self.names[of].update(names[slot] for slot in np.flatnonzero(self._is_read[of] & ~was_read))
 
-    def have_been_seen(self, past: Past) -> None:
+    def have_been_seen(self, past: PastEvidence) -> None:
         self.signals -= past.signals
         for of, names in past.targets.items():
             self.names[of].difference_update(names)

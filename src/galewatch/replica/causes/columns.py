@@ -25,7 +25,7 @@ def _unpacked(items: memoryview, starts: memoryview, key: int) -> list[int]:
     return items[starts[key] : starts[key + 1]].tolist() if 0 <= key < len(starts) - 1 else []
 
 
-class Members:
+class Memberships:
     """Each item's owner, and each owner's items."""
 
     def __init__(self, owners: Slots, owner_count: int) -> None:
@@ -103,7 +103,7 @@ class Edges:
         return toggled
 
 
-class Names:
+class NameColumn:
     """A short name takes 16 bytes here, and five times that as a Python string. A blank slot's is empty."""
 
     def __init__(self, names: Sequence[str]) -> None:

@@ -15,7 +15,7 @@ from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Subject
 from galewatch.policy.topology import Topology, Touched
-from galewatch.replica.causes.columns import Edges, Members, Names, Slots
+from galewatch.replica.causes.columns import Edges, Memberships, NameColumn, Slots
 
 
 class Rewiring(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -129,10 +129,10 @@ class Graph:
 
         self.epoch_start = stored.epoch_start
         """Of the fleet's catalog. Two graphs of one epoch mean the same subject by the same slot."""
-        self.services, self.hosts, self.racks = map(Names, (stored.services, stored.hosts, stored.racks))
+        self.services, self.hosts, self.racks = map(NameColumn, (stored.services, stored.hosts, stored.racks))
         """The last is by host."""
-        self.by_service = Members(slots(stored.instance_services), len(self.services))
-        self.by_host = Members(slots(stored.instance_hosts), len(self.hosts))
+        self.by_service = Memberships(slots(stored.instance_services), len(self.services))
+        self.by_host = Memberships(slots(stored.instance_hosts), len(self.hosts))
         """These two hold instances."""
         self.depends_on = Edges(slots(stored.dependants), slots(stored.dependencies))
 

@@ -1,4 +1,5 @@
-"""Where a worker's word on any witness of one signal comes from: its own summaries and fold, or hearsay.
+"""Where a worker's word on any witness of one signal comes from: its own summaries and fold, or peers'
+summaries.
 
 Slots are the fleet's, unless they are called own.
 """
@@ -11,15 +12,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.deploys.ledger import Ledger
-from galewatch.evidence.deploys.releases import Notice, bounded, changes
+from galewatch.evidence.deploys.ledger import VersionLedger
+from galewatch.evidence.deploys.releases import DeployNotice, bounded, changes
 from galewatch.evidence.observations import Observations
 from galewatch.native.library import Floats, Integers
-from galewatch.native.witnesses import RECENT, SURELY, Reader
+from galewatch.native.witnesses import RECENT, SURELY, WitnessReader
 from galewatch.policy.catalog import BLANK, lengthened
 from galewatch.policy.slices.slice import Slice
 from galewatch.replica.causes.graph import Graph, Rewiring
-from galewatch.replica.causes.hearsay import Bulletin, Bulletins, Hearsay
+from galewatch.replica.causes.peer_summaries import PeerSummaries, ServicesDigest, ServicesDigests
 from galewatch.replica.causes.summaries import Summaries
 
 ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
@@ -43,18 +44,26 @@ def ratios(noise: float) -> NDArray[np.float64]:
 class Sources:
     """For one policy."""
 
-    def __init__(self, seen: Observations, summaries: Summaries, part: Slice, graph: Graph, signal: str):
-        self.seen, self.summaries, self.part, self.graph, self.signal = seen, summaries, part, graph, signal
-        self.of = seen.world.policy.signals[signal].of
-        self.hearsay: Hearsay | None = None
+    def __init__(
+        self, observations: Observations, summaries: Summaries, part: Slice, graph: Graph, signal: str
+    ):
+        self.observations, self.summaries, self.part, self.graph, self.signal = (
+            observations,
+            summaries,
+            part,
+            graph,
+            signal,
+        )
+        self.of = observations.world.policy.signals[signal].of
+        self.peer_summaries: PeerSummaries | None = None
         """None if the worker has the whole fleet."""
-        self.bulletins = Bulletins()
+        self.bulletins = ServicesDigests()
         self.unlearnt: NDArray[np.bool_] | None = None
         """By own slot, if any is: whether its summary lacks what others learnt before this worker read it."""
         self.excuses: dict[str, Excuse] = {}
         """By service."""
         self._unseen: set[int] = set()
-        self._reader: Reader | None = None
+        self._reader: WitnessReader | None = None
         self._deployed_at: Floats | None = None
         """By own service, once a bulletin has been asked for."""
         self._redeployed: set[int] = set()
@@ -65,25 +74,29 @@ class Sources:
         """Call it when services have come or gone with their pasts. `unseen` are the own slots of those whose
         past it still lacks: it takes them for other workers'."""
         self._unseen, self._reader = unseen, None
-        self.hearsay = Hearsay(self._read_as(np.arange(self.graph.size(self.of))).astype(np.int32))
+        self.peer_summaries = PeerSummaries(
+            self._read_as(np.arange(self.graph.size(self.of))).astype(np.int32)
+        )
         self.take_bulletins(())
 
     def _read_as(self, slots: Integers) -> Integers:
         """The own slot of each, or `BLANK` if it takes that for another worker's."""
         own = self.part.own_slots(self.of, slots)
         if self._unseen:
-            services = self.seen.world.catalog.instances["service"][own] if self.of == "instance" else own
+            services = (
+                self.observations.world.catalog.instances["service"][own] if self.of == "instance" else own
+            )
             own[np.isin(services, list(self._unseen))] = BLANK
         return own
 
-    def take_bulletins(self, bulletins: Sequence[tuple[float, Bulletin]]) -> None:
-        if self.hearsay:
+    def take_bulletins(self, bulletins: Sequence[tuple[float, ServicesDigest]]) -> None:
+        if self.peer_summaries:
             self.bulletins.take(bulletins)
-            self.hearsay.take_trouble(self.bulletins.troubled())
+            self.peer_summaries.take_trouble(self.bulletins.troubled())
 
     def follow(self, rewiring: Rewiring) -> None:
-        if not self.hearsay or rewiring.sizes:
-            self.forget_hearsay()
+        if not self.peer_summaries or rewiring.sizes:
+            self.forget_peer_summaries()
             return
         is_of_instances = self.of == "instance"
         slots = (
@@ -91,20 +104,20 @@ class Sources:
             if is_of_instances
             else np.array([one[0] for one in rewiring.services], int)
         )
-        self.hearsay.places[slots] = self._read_as(slots)
+        self.peer_summaries.places[slots] = self._read_as(slots)
 
-    def forget_hearsay(self) -> None:
-        if self.hearsay:
+    def forget_peer_summaries(self) -> None:
+        if self.peer_summaries:
             self.bulletins.forget()
             self.seat(self._unseen)
 
     def own_slots(self, slots: Integers) -> Integers:
         """Negative for any that it does not read."""
-        return self.hearsay.places.take(slots).astype(np.int64) if self.hearsay else slots
+        return self.peer_summaries.places.take(slots).astype(np.int64) if self.peer_summaries else slots
 
     def read_slots(self) -> Integers:
         """All that it reads, and that are in the inventory."""
-        slots = self.part.fleet_slots(self.of, self.seen.world.topology.live(self.of))
+        slots = self.part.fleet_slots(self.of, self.observations.world.topology.live(self.of))
         return slots[self.own_slots(slots) >= 0]
 
     def begin_learning(self, own_slots: Integers) -> None:
@@ -129,43 +142,50 @@ class Sources:
 
     def _unlearnt(self) -> NDArray[np.bool_]:
         known = np.zeros(0, np.bool_) if self.unlearnt is None else self.unlearnt
-        return lengthened(known, self.seen.world.catalog.subjects(self.of))
+        return lengthened(known, self.observations.world.catalog.subjects(self.of))
 
     # Questions
 
     def unheard(self, slots: Integers, within_s: float) -> Integers:
         """Those that other workers read, and of which none has spoken so lately."""
-        if not (self.hearsay and len(slots)):
+        if not (self.peer_summaries and len(slots)):
             return slots[:0]
-        if not len(slots := self.reader().unheard(slots.tobytes(), self.seen.time - within_s)):
+        if not len(slots := self.reader().unheard(slots.tobytes(), self.observations.time - within_s)):
             return slots
         return slots[self.graph.are_live(self.of, slots)]
 
-    def reader(self) -> Reader:
+    def reader(self) -> WitnessReader:
         """For the present moment."""
-        seen, summaries, signal, hearsay = self.seen, self.summaries, self.signal, self.hearsay
-        guests, series = hearsay.guests if hearsay else None, seen.world.series[signal]
-        if not ((old := self._reader) and old.is_of(seen.time, series, guests)):
+        observations, summaries, signal, peer_summaries = (
+            self.observations,
+            self.summaries,
+            self.signal,
+            self.peer_summaries,
+        )
+        guests, series = peer_summaries.guests if peer_summaries else None, observations.world.series[signal]
+        if not ((old := self._reader) and old.is_of(observations.time, series, guests)):
             symptom = summaries.symptoms[signal]
-            self._reader = old = Reader(
+            self._reader = old = WitnessReader(
                 summaries.rows[summaries.spans[signal]],
                 summaries.may_be_rising[summaries.spans[signal]],
                 series,
-                seen.world.present,
-                seen.tables.by_condition[symptom.condition],
-                (hearsay.places, hearsay.guests, hearsay.trouble) if hearsay else None,
+                observations.world.present,
+                observations.tables.by_condition[symptom.condition],
+                (peer_summaries.places, peer_summaries.guests, peer_summaries.trouble)
+                if peer_summaries
+                else None,
                 ratios(min(round(summaries.noise(signal), 2), 0.45)),
-                seen.time,
+                observations.time,
                 symptom.floor,
             )
         return old
 
     def _own_trouble(self) -> Integers:
         found = self.reader().in_trouble()
-        if not self.hearsay:
+        if not self.peer_summaries:
             return found
         slots = self.part.fleet_slots(self.of, found >> 1)
-        troubled: Integers = (slots << 1 | found & 1)[self.hearsay.places[slots] >= 0]
+        troubled: Integers = (slots << 1 | found & 1)[self.peer_summaries.places[slots] >= 0]
         return troubled
 
     def own_service(self, service: int) -> int:
@@ -174,17 +194,21 @@ class Sources:
 
     def have_deploys(self, services: Integers) -> NDArray[np.bool_]:
         """Whether its own fold has a history of each."""
-        world, own = self.seen.world, self.part.own_slots("service", services)
+        world, own = self.observations.world, self.part.own_slots("service", services)
         if not (world.deploy_signal and (own != BLANK).any()):
             return np.zeros(len(own), np.bool_)
         series = world.series[world.deploy_signal][own].tolist()
-        found = np.fromiter(map(self.seen.histories.by_series.__contains__, series), np.bool_, len(own))
+        found = np.fromiter(
+            map(self.observations.histories.by_series.__contains__, series), np.bool_, len(own)
+        )
         return found & (own >= 0)
 
-    def _latest_notice(self, own_service: int) -> Notice | None:
-        world = self.seen.world
+    def _latest_notice(self, own_service: int) -> DeployNotice | None:
+        world = self.observations.world
         if world.deploy_signal:
-            history = self.seen.histories.by_series.peek(world.series[world.deploy_signal].item(own_service))
+            history = self.observations.histories.by_series.peek(
+                world.series[world.deploy_signal].item(own_service)
+            )
             for deploy in changes(history)[-1:] if history else ():
                 return deploy
         return None
@@ -198,8 +222,8 @@ class Sources:
         """Since its latest deploy last made progress, less the time for which that was excused."""
         if (deploy := self._latest_notice(own_service)) is None:
             return math.inf
-        age_s = self.seen.time - max(deploy.ts, deploy.progress)
-        excuse = self.excuses.get(self.seen.world.catalog.services[own_service])
+        age_s = self.observations.time - max(deploy.ts, deploy.progress)
+        excuse = self.excuses.get(self.observations.world.catalog.services[own_service])
         if excuse is None or excuse.deploy < deploy.position:
             return age_s
         return 0.0 if excuse.stands else age_s - excuse.paused_s
@@ -207,17 +231,21 @@ class Sources:
     def arrived_at(self, own_service: int, slots: list[int]) -> float:
         """When its latest deploy reached the first of these series. A notice may come well before that, so it
         counts only where the inventory names no later time."""
-        seen, world, topology = self.seen, self.seen.world, self.seen.world.topology
-        series = seen.histories.series_of(world.catalog.services[own_service]) or 0
-        if not (deploys := changes(seen.histories.by_series.get(series, ()))):
+        observations, world, topology = (
+            self.observations,
+            self.observations.world,
+            self.observations.world.topology,
+        )
+        series = observations.histories.series_of(world.catalog.services[own_service]) or 0
+        if not (deploys := changes(observations.histories.by_series.get(series, ()))):
             return -math.inf
-        deploy, ledger = deploys[-1], seen.histories.ledgers.get(series, Ledger())
+        deploy, ledger = deploys[-1], observations.histories.ledgers.get(series, VersionLedger())
         if self.of == "instance":
             own = self.part.own_slots("instance", np.array(slots, np.int64)).tolist()
         else:
             own = topology.instances_of("service", own_service).tolist()
         arrivals = []
-        for slot, number in zip(own, seen.fleet_instances(own), strict=True):
+        for slot, number in zip(own, observations.fleet_instances(own), strict=True):
             came = ledger.joined.get(number, ledger.passed.get(number, -math.inf))
             listed = topology.instance_version(slot)
             runs_it = bounded(listed) == deploy.version if listed else came > deploy.ts
@@ -233,22 +261,25 @@ class Sources:
         if self._deployed_at is not None:
             self._redeployed.update(own_services)
 
-    def bulletin(self, groups: bytes) -> Bulletin:
-        actions, deployed = self.seen.world.policy.actions.values(), {}
-        services = self.seen.world.targets["service"]
+    def bulletin(self, groups: bytes) -> ServicesDigest:
+        actions, deployed = self.observations.world.policy.actions.values(), {}
+        services = self.observations.world.targets["service"]
         excused = [services[name] for name in self.excuses if name in services]
         for within_s in filter(None, {action.reverts_deploy_within_s for action in actions}):
-            are_deployed = self._deploy_times() >= self.seen.time - within_s
+            are_deployed = self._deploy_times() >= self.observations.time - within_s
             for one in excused:
                 are_deployed[one] = are_deployed[one] or self.deploy_age_s(one) <= within_s
             slots = self.part.fleet_slots("service", np.flatnonzero(are_deployed))
             deployed[within_s] = slots[slots != BLANK].astype("<u4").tobytes()
-        return Bulletin(groups, self._own_trouble().astype("<u4").tobytes(), deployed)
+        return ServicesDigest(groups, self._own_trouble().astype("<u4").tobytes(), deployed)
 
     def _deploy_times(self) -> Floats:
-        world = self.seen.world
+        world = self.observations.world
         if (times := self._deployed_at) is None:
-            times, self._redeployed = np.zeros(0), set(map(world.subject_of, self.seen.histories.by_series))
+            times, self._redeployed = (
+                np.zeros(0),
+                set(map(world.subject_of, self.observations.histories.by_series)),
+            )
         if len(times) < world.catalog.subjects("service"):
             times = np.append(times, np.full(world.catalog.subjects("service") - len(times), -math.inf))
         for service in self._redeployed:

@@ -122,10 +122,10 @@ class Summaries:
     def forget(self, series: Integers) -> None:
         self._bytes[self.places[series]] = _BLANK
 
-    def seed_from(self, seen: Observations, only: Integers | None = None) -> None:
+    def seed_from(self, observations: Observations, only: Integers | None = None) -> None:
         """Takes the fold's last few samples of each series, or of some, as far as they are news."""
         for signal, symptom in self.symptoms.items():
-            table, ours = seen.tables.by_condition[symptom.condition], self.rows[self.spans[signal]]
+            table, ours = observations.tables.by_condition[symptom.condition], self.rows[self.spans[signal]]
             if table.rule.window_s:
                 continue
             slots = np.flatnonzero(table.first)
@@ -133,11 +133,11 @@ class Summaries:
             series, rows = self.world.series[signal][slots], table.rows[table.first[slots]]
             is_sampled = origin_of(rows["variant"]) != Origin.ALERT
             has_past = np.isfinite(rows["value"][:, -DEPTH]) & is_sampled
-            ours["blind_to"][slots[has_past & (ours["heard"][slots] == -math.inf)]] = seen.time
+            ours["blind_to"][slots[has_past & (ours["heard"][slots] == -math.inf)]] = observations.time
             for place in range(-DEPTH, 0):
                 ts, value, at = (rows[name][is_sampled, place] for name in ("ts", "value", "position"))
                 columns = at.astype(np.int64), series[is_sampled], ts, value.astype(np.float64)
-                self._take(signal, columns, None, seen.time, -math.inf)
+                self._take(signal, columns, None, observations.time, -math.inf)
 
     def graft(self, series: Integers, theirs: Records) -> None:
         """Takes another worker's recent samples where they are newer, and its baselines where better."""

@@ -26,7 +26,7 @@ from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched, distinct
 from galewatch.policy.world import Need
 from galewatch.replica.causes.graph import Graph, Rewiring
-from galewatch.replica.causes.hearsay import Bulletin, hashed
+from galewatch.replica.causes.peer_summaries import ServicesDigest, hashed
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.summaries import Summaries
 from galewatch.replica.causes.suspects import Heard, Survey, Surveyor
@@ -45,7 +45,7 @@ BULLETIN_EVERY_S = 0.1
 _NO_SLOTS = np.zeros(0, np.int64)
 
 
-class Pace:
+class SurveyPace:
     """When surveys are made. Each costs a millisecond, and no outage may delay a worker's other needs."""
 
     def __init__(self) -> None:
@@ -98,10 +98,15 @@ class Pace:
 
 class Surroundings:
     def __init__(
-        self, seen: Observations, part: Slice, graph: Graph, seed: int, earlier: "Surroundings | None" = None
+        self,
+        observations: Observations,
+        part: Slice,
+        graph: Graph,
+        seed: int,
+        earlier: "Surroundings | None" = None,
     ) -> None:
         """For one policy. It keeps what an `earlier` one knew, and takes the fold's last samples."""
-        self._seen, self._part, self._graph = seen, part, graph
+        self._observations, self._part, self._graph = observations, part, graph
         self.has_peers: bool = earlier.has_peers if earlier else False
         """Whether other workers may have learnt something of a series before this one began to read it."""
         self.is_summarising: bool = earlier.is_summarising if earlier else True
@@ -109,25 +114,27 @@ class Surroundings:
         """The position of the latest retraction that the summaries obey."""
         self.excuses: dict[str, Excuse] = earlier.excuses if earlier else {}
         """By service, as the gate last told them."""
-        self.summaries = Summaries(seen.world, seed)
+        self.summaries = Summaries(observations.world, seed)
         self.sources = {
-            one: Sources(seen, self.summaries, part, graph, one) for one in self.summaries.symptoms
+            one: Sources(observations, self.summaries, part, graph, one) for one in self.summaries.symptoms
         }
         """By signal."""
-        self._surveyor = Surveyor(seen, graph, self.sources, seed)
+        self._surveyor = Surveyor(observations, graph, self.sources, seed)
         self._wanted: dict[str, list[Integers]] = {}
-        self._spoken_for, self._bulletins = b"", dict[str, tuple[float, Bulletin]]()
+        self._spoken_for, self._bulletins = b"", dict[str, tuple[float, ServicesDigest]]()
         for sources in self.sources.values():
             sources.excuses = self.excuses
             carried = self._carry(earlier, sources) if earlier else np.zeros(0, np.int64)
             if self.has_peers:
-                sources.begin_learning(np.setdiff1d(seen.world.topology.live(sources.of), carried, True))
+                sources.begin_learning(
+                    np.setdiff1d(observations.world.topology.live(sources.of), carried, True)
+                )
         if self.is_summarising:
-            self.summaries.seed_from(seen)
+            self.summaries.seed_from(observations)
 
     def _carry(self, earlier: "Surroundings", sources: Sources) -> Integers:
         """Returns the own slots whose summaries it took over, and which lack nothing."""
-        signal, of, world = sources.signal, sources.of, self._seen.world
+        signal, of, world = sources.signal, sources.of, self._observations.world
         old, symptoms = earlier.sources.get(signal), earlier.summaries.symptoms
         if old is None or (old.of, symptoms[signal].sign) != (of, self.summaries.symptoms[signal].sign):
             return np.zeros(0, np.int64)
@@ -174,7 +181,7 @@ class Surroundings:
 
     def seat(self, groups: set[str], unseen: set[int]) -> None:
         """A slice has these groups' services, but lacks the pasts of some, which are given by own slot."""
-        world = self._seen.world
+        world = self._observations.world
         lacking = {world.groups[world.topology.columns["group"].item(slot)] for slot in unseen}
         others = hashed(() if reads_across(world.policy) else set(world.groups) - groups)
         self._spoken_for, self._bulletins = hashed(groups - lacking), {}
@@ -185,10 +192,10 @@ class Surroundings:
 
     def start_over(self, series: Integers) -> None:
         """The fold has just been given these series' pasts."""
-        world = self._seen.world
+        world = self._observations.world
         self.summaries.forget(series)
         if self.is_summarising:
-            self.summaries.seed_from(self._seen, series)
+            self.summaries.seed_from(self._observations, series)
         self.redeployed([world.subject_of(one) for one in series[world.is_deploy[series]].tolist()])
         for signal, sources in self.sources.items() if self.has_peers else ():
             sources.begin_learning(
@@ -201,19 +208,19 @@ class Surroundings:
             self.retracted_at, self._bulletins = max(one.position for one in new), {}
             series = np.array([series for one in new for series in one.retraction.series], np.int64)
             series = self._part.own_numbers(series)
-            self.summaries.forget(series[series < self._seen.world.catalog.size])
+            self.summaries.forget(series[series < self._observations.world.catalog.size])
             for sources in self.sources.values():
-                sources.forget_hearsay()
+                sources.forget_peer_summaries()
             self._surveyor.start_over()
 
     # Questions. Each gives None while other workers' summaries are awaited.
 
     def survey(self, need: Need, last: Survey | None = None, needs_news: bool = False) -> Survey | None:
-        """It gives the `last` again if that is an acquittal which still stands. One that `needs_news` waits
-        for every summary that it asks for again."""
-        if (inquiry := self._surveyor.inquiry(need, time := self._seen.time)) is None:
+        """It gives the `last` again if that is a cleared survey which still stands. One that `needs_news`
+        waits for every summary that it asks for again."""
+        if (inquiry := self._surveyor.inquiry(need, time := self._observations.time)) is None:
             return NOTHING_SUSPECTED
-        if last and last.acquittal and not self.is_new and inquiry.upholds(last.acquittal):
+        if last and last.cleared_survey and not self.is_new and inquiry.upholds(last.cleared_survey):
             return last if self._has([(signal, _NO_SLOTS) for signal, _ in last.heard]) else None
         if not (self._part.is_whole or self._has(inquiry.first_heard(), needs_news)):
             return None
@@ -221,11 +228,11 @@ class Surroundings:
         return found if self._has(found.heard) and not (self.is_new and self._is_new(need, found)) else None
 
     def is_over(self, culprit: Culprit, since: float) -> bool | None:
-        found = self._surveyor.revisit(culprit, since, self._seen.time)
+        found = self._surveyor.revisit(culprit, since, self._observations.time)
         return found.is_over if self._has(found.heard) else None
 
     def _is_new(self, need: Need, survey: Survey) -> bool:
-        world = self._seen.world
+        world = self._observations.world
         for signal, slots in survey.heard:
             sources, service = self.sources[signal], world.targets["service"][need.target]
             its = world.instances_of(need.target) if sources.of == "instance" else [service]
@@ -239,7 +246,7 @@ class Surroundings:
     # Other workers
 
     def _has(self, heard: Heard, needs_news: bool = False) -> bool:
-        has_all, time = True, self._seen.time
+        has_all, time = True, self._observations.time
         for signal, slots in heard if not self._part.is_whole else ():
             sources = self.sources[signal]
             due, age_s = sources.unheard(slots, FETCHED_EVERY_S), time - sources.bulletins.complete_at
@@ -259,24 +266,24 @@ class Surroundings:
         wanted, self._wanted = self._wanted, {}
         return {signal: distinct(np.concatenate(its)) for signal, its in wanted.items()}
 
-    def bulletin(self, signal: str) -> tuple[float, Bulletin]:
+    def bulletin(self, signal: str) -> tuple[float, ServicesDigest]:
         """With its log time."""
-        time = self._seen.time
+        time = self._observations.time
         if signal not in self._bulletins or time - self._bulletins[signal][0] >= BULLETIN_EVERY_S:
             self._bulletins[signal] = time, self.sources[signal].bulletin(self._spoken_for)
         return self._bulletins[signal]
 
     def hear(
-        self, signal: str, slots: Integers, told: Records, bulletins: Sequence[tuple[float, Bulletin]]
+        self, signal: str, slots: Integers, told: Records, bulletins: Sequence[tuple[float, ServicesDigest]]
     ) -> None:
         """Takes what other workers say of the services that it does not read."""
         sources = self.sources[signal]
-        if hearsay := sources.hearsay:
-            guests = hearsay.guests
-            hearsay.take(slots, told, self._seen.time)
+        if peer_summaries := sources.peer_summaries:
+            guests = peer_summaries.guests
+            peer_summaries.take(slots, told, self._observations.time)
             if bulletins:
                 sources.take_bulletins(bulletins)
-            if bulletins or guests is not hearsay.guests or self._surveyor.has_sampled(slots):
+            if bulletins or guests is not peer_summaries.guests or self._surveyor.has_sampled(slots):
                 self._surveyor.refresh()
 
     def graft(self, series: Integers, rows: Records) -> None:

@@ -4,8 +4,8 @@ A survey asks a bounded sample of witnesses, drawn by the worker's own seed. It 
 reasoner to weigh, and says how long it is still worth waiting for witnesses that have yet to report. So it
 can delay or withdraw a vote, and never supplies one.
 
-Most surveys clear every suspect. Such an *acquittal* stands for as long as no witness rises, which a glance
-can tell.
+Most surveys clear every suspect. Such a *cleared survey* stands for as long as no witness rises, which a
+glance can tell.
 """
 
 import math
@@ -26,15 +26,15 @@ from galewatch.native.library import Integers
 from galewatch.native.witnesses import RISEN, RISING, Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.world import Need
+from galewatch.replica.causes.fleet_snapshot import SPREADS_WITHIN_S, FleetSnapshot, Look
 from galewatch.replica.causes.graph import Graph, Rewired
-from galewatch.replica.causes.panorama import SPREADS_WITHIN_S, Look, Panorama
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.weighing import (
     BLAMED,
     CLEARED,
     ELSEWHERE_MIN,
     Suspect,
-    Witness,
+    WeighedWitness,
     may_be_spreading,
     odds,
     odds_of_hosts,
@@ -46,8 +46,8 @@ from galewatch.replica.causes.witnesses import (
     Draws,
     Hearing,
     Onset,
-    Reading,
     Witnesses,
+    WitnessReading,
 )
 from galewatch.replica.lineage import Belief
 
@@ -72,7 +72,7 @@ Heard = list[tuple[str, Integers]]
 """Signals, each with the fleet's slots of the witnesses that were read."""
 
 
-class Circle(NamedTuple):
+class CoreWitnesses(NamedTuple):
     """The witnesses that every survey of a service asks. Others are asked only if some of these fail."""
 
     hosts: list[int]
@@ -86,7 +86,7 @@ class Circle(NamedTuple):
     """A few of each host's."""
 
 
-class Acquittal(NamedTuple):
+class ClearedSurvey(NamedTuple):
     """What a survey went by, if it cleared every suspect and waits for nothing."""
 
     onset_ts: float
@@ -103,7 +103,7 @@ class Survey(NamedTuple):
     """It changes only when new evidence could change a conclusion. None if nothing else is implicated."""
     beliefs: list[Belief]
     heard: Heard
-    acquittal: Acquittal | None = None
+    cleared_survey: ClearedSurvey | None = None
 
 
 class Revisit(NamedTuple):
@@ -115,10 +115,16 @@ class Revisit(NamedTuple):
 class Surveyor:
     """For one policy."""
 
-    def __init__(self, seen: Observations, graph: Graph, sources: dict[str, Sources], seed: int) -> None:
-        self._seen, self._graph, self._sources, self._seed = seen, graph, sources, seed
-        self._draws, self._drawn_at, self._epoch_start = Draws(graph, seed), seen.time, graph.epoch_start
-        self._panoramas: dict[tuple[str, float], Panorama] = {}
+    def __init__(
+        self, observations: Observations, graph: Graph, sources: dict[str, Sources], seed: int
+    ) -> None:
+        self._observations, self._graph, self._sources, self._seed = observations, graph, sources, seed
+        self._draws, self._drawn_at, self._epoch_start = (
+            Draws(graph, seed),
+            observations.time,
+            graph.epoch_start,
+        )
+        self._fleet_snapshots: dict[tuple[str, float], FleetSnapshot] = {}
 
     def follow(self, rewired: Rewired) -> None:
         """The slots in a draw must not come to mean other subjects."""
@@ -128,20 +134,20 @@ class Surveyor:
             self._draws.follow(rewired)
 
     def start_over(self) -> None:
-        """The next survey draws afresh, and no acquittal stands."""
+        """The next survey draws afresh, and no cleared survey stands."""
         self._drawn_at, self._epoch_start = -math.inf, self._graph.epoch_start
 
     def has_sampled(self, slots: Integers) -> bool:
         """Whether its present view of the whole fleet rests on one of these."""
         listed = slots.tolist()
-        return not all(one.sampled_slots.isdisjoint(listed) for one in self._panoramas.values())
+        return not all(one.sampled_slots.isdisjoint(listed) for one in self._fleet_snapshots.values())
 
     def refresh(self) -> None:
         """Call it when summaries have changed other than with time, as by a graft."""
-        self._panoramas.clear()
+        self._fleet_snapshots.clear()
 
-    def _panorama(self, kind: str, time: float) -> Panorama | None:
-        policy = self._seen.world.policy
+    def _fleet_snapshot(self, kind: str, time: float) -> FleetSnapshot | None:
+        policy = self._observations.world.policy
         action = policy.actions[kind]
         signals = (policy.conditions[one.condition].signal for one in action.when if one.state == "firing")
         if action.reverts_deploy_within_s is None or (signal := next(signals, None)) is None:
@@ -150,38 +156,47 @@ class Surveyor:
             self._draws, self._drawn_at = Draws(self._graph, self._seed), time
             self.refresh()
         key = signal, action.reverts_deploy_within_s
-        if (old := self._panoramas.get(key)) is None or time - old.witnesses.time > STALE_AFTER_S:
-            self._panoramas[key] = Panorama(Witnesses(self._sources[signal], self._draws, key[1]))
-        return self._panoramas[key]
+        if (old := self._fleet_snapshots.get(key)) is None or time - old.witnesses.time > STALE_AFTER_S:
+            self._fleet_snapshots[key] = FleetSnapshot(Witnesses(self._sources[signal], self._draws, key[1]))
+        return self._fleet_snapshots[key]
 
-    def inquiry(self, need: Need, time: float) -> "Inquiry | None":
+    def inquiry(self, need: Need, time: float) -> "CauseInquiry | None":
         """None unless the action reverts a deploy."""
-        if (panorama := self._panorama(need.kind, time)) is None:
+        if (fleet_snapshot := self._fleet_snapshot(need.kind, time)) is None:
             return None
-        part = self._sources[panorama.witnesses.signal].part
-        return Inquiry(panorama, part.fleet_slot("service", self._seen.world.targets["service"][need.target]))
+        part = self._sources[fleet_snapshot.witnesses.signal].part
+        return CauseInquiry(
+            fleet_snapshot,
+            part.fleet_slot("service", self._observations.world.targets["service"][need.target]),
+        )
 
     def revisit(self, culprit: Culprit, since: float, time: float) -> Revisit:
         """Looks at something that was blamed at `since`, for every kind of rollback."""
-        panoramas = dict.fromkeys(self._panorama(kind, time) for kind in self._seen.world.policy.actions)
+        fleet_snapshots = dict.fromkeys(
+            self._fleet_snapshot(kind, time) for kind in self._observations.world.policy.actions
+        )
         is_place = culprit.kind in ("host", "rack")  # Only signals of instances can speak of one.
-        able = [one for one in panoramas if one and not (is_place and one.witnesses.of != "instance")]
-        inquiries = [Inquiry(one, BLANK, Onset(since, time), is_wary=True) for one in able]
+        able = [one for one in fleet_snapshots if one and not (is_place and one.witnesses.of != "instance")]
+        inquiries = [CauseInquiry(one, BLANK, Onset(since, time), is_wary=True) for one in able]
         found = [inquiry.odds_now(culprit) for inquiry in inquiries]
         # Silence is no recovery. But a signal that says nothing must not outweigh one that says all is well.
         is_over = min(found, default=0) < CLEARED and max(found, default=0) < 1 / CLEARED
         return Revisit(is_over, [one.heard() for one in inquiries])
 
 
-class Inquiry:
+class CauseInquiry:
     """One survey about a failing service. With a `BLANK` one and an onset, a second look at a culprit."""
 
     def __init__(
-        self, panorama: Panorama, service: int, onset: Onset | None = None, is_wary: bool = False
+        self, fleet_snapshot: FleetSnapshot, service: int, onset: Onset | None = None, is_wary: bool = False
     ) -> None:
-        self._panorama, self._witnesses, self._service = panorama, panorama.witnesses, service
-        self._graph, self._draws = panorama.graph, panorama.witnesses.draws
-        self._glanced, self._closer_looks = [panorama.slots], 0
+        self._fleet_snapshot, self._witnesses, self._service = (
+            fleet_snapshot,
+            fleet_snapshot.witnesses,
+            service,
+        )
+        self._graph, self._draws = fleet_snapshot.graph, fleet_snapshot.witnesses.draws
+        self._glanced, self._closer_looks = [fleet_snapshot.slots], 0
         self._services, self._until = self._graph.by_service.owner_of, -math.inf
         self._harmless_until = -math.inf
         """It did not cause what was failing by then: when all its failing series were last seen well, or
@@ -194,14 +209,16 @@ class Inquiry:
 
     @cached_property
     def _fleet(self) -> Look:
-        return self._panorama.look(self._onset, self._service, self._harmless_until)
+        return self._fleet_snapshot.look(self._onset, self._service, self._harmless_until)
 
     @cached_property
     def _yardstick(self) -> Look:
         """What is only feared of the rest of the fleet must not make a failing witness seem common."""
         if not self._onset.is_wary:
             return self._fleet
-        return self._panorama.look(self._onset._replace(is_wary=False), self._service, self._harmless_until)
+        return self._fleet_snapshot.look(
+            self._onset._replace(is_wary=False), self._service, self._harmless_until
+        )
 
     @cached_property
     def _has_served(self) -> bool:
@@ -214,13 +231,13 @@ class Inquiry:
         )
 
     @cached_property
-    def _circle(self) -> Circle:
+    def _circle(self) -> CoreWitnesses:
         hosts, draws = self._failing_hosts(), self._draws
         neighbours = {host: draws.neighbours(host, self._service) for host in draws.among(hosts, HOSTS_MAX)}
         direct = draws.dependencies(self._service)[:DEPENDENCIES_MAX]
         dependants = [other for one in direct for other in draws.dependants(one, DEPENDANTS_FIRST)]
         nearest = [slot for its in neighbours.values() for slot in its[:NEIGHBOURS_FIRST]]
-        return Circle(hosts, neighbours, direct, dependants, nearest)
+        return CoreWitnesses(hosts, neighbours, direct, dependants, nearest)
 
     def _slots_of(self, services: list[int]) -> list[int]:
         return [slot for one in services for slot in self._witnesses.slots_of(one)]
@@ -234,12 +251,16 @@ class Inquiry:
         services = self._slots_of(circle.dependencies + circle.dependants)
         near = np.array([*services, *chain(*circle.neighbours.values())], np.int64)
         glanced = map(self._glance_at_dependants, circle.dependencies)
-        return [(self._witnesses.signal, np.concatenate([self._panorama.slots, near, *glanced]))]
+        return [(self._witnesses.signal, np.concatenate([self._fleet_snapshot.slots, near, *glanced]))]
 
-    def upholds(self, old: Acquittal) -> bool:
+    def upholds(self, old: ClearedSurvey) -> bool:
         """Whether the failure is the same, and no witness that could accuse a suspect is elevated."""
         circle, witnesses = self._circle, self._witnesses
-        if old.draws() is not self._draws or self._onset.ts > old.onset_ts or not self._panorama.is_calm:
+        if (
+            old.draws() is not self._draws
+            or self._onset.ts > old.onset_ts
+            or not self._fleet_snapshot.is_calm
+        ):
             return False
         if circle.dependencies != old.dependencies or not set(self._failing).issuperset(old.failing):
             return False
@@ -284,17 +305,17 @@ class Inquiry:
         if (found := self._weigh(time)).bearing is not None:
             return found
         if self._has_doubts():  # If it takes the past that this worker missed to tell, a yes waits.
-            feared = Inquiry(self._panorama, self._service, is_wary=True)._weigh(time)
+            feared = CauseInquiry(self._fleet_snapshot, self._service, is_wary=True)._weigh(time)
             awaits_s = max(found.awaits_s, DOUBTED_FOR_S * (feared.bearing is not None))
             return found._replace(awaits_s=awaits_s, heard=found.heard + feared.heard)
         if found.awaits_s or self._fleet.is_spreading or any(map(_is_in_question, found.suspects[1:])):
             return found
         if self._has_served and time < self._onset.ts + SPREADS_WITHIN_S:
             return found  # One more failure anywhere would count, and a glance could miss that.
-        acquittal = Acquittal(
+        cleared_survey = ClearedSurvey(
             self._onset.ts, self._failing, self._circle.dependencies, weakref.ref(self._draws)
         )
-        return Survey(*found[:-1], acquittal)
+        return Survey(*found[:-1], cleared_survey)
 
     def _weigh(self, time: float) -> Survey:
         suspects = [self._fleet.suspect]
@@ -372,7 +393,9 @@ class Inquiry:
     def _give_time_to_spread(self) -> None:
         self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
 
-    def _await_spread(self, heard: Iterable[tuple[Witness, Reading]], background: float) -> None:
+    def _await_spread(
+        self, heard: Iterable[tuple[WeighedWitness, WitnessReading]], background: float
+    ) -> None:
         """An outage strikes one witness after another, so at first those that are well do not clear it."""
         fresh = [
             one for one, its in heard if one.ratio <= 1 or its.rose_at > self._onset.ts - SPREADS_WITHIN_S
@@ -380,8 +403,10 @@ class Inquiry:
         if may_be_spreading(fresh, background):
             self._give_time_to_spread()
 
-    def _witness(self, service: int, ratio: float, weight: float = 1.0) -> Witness:
-        return Witness(self._graph.services[service], ratio, self._witnesses.is_deployed(service), weight)
+    def _witness(self, service: int, ratio: float, weight: float = 1.0) -> WeighedWitness:
+        return WeighedWitness(
+            self._graph.services[service], ratio, self._witnesses.is_deployed(service), weight
+        )
 
     # Dependencies
 
@@ -389,11 +414,15 @@ class Inquiry:
         """The service's own, and those of each that fails."""
         asked, level, hearing = {self._service}, [self._service], self._hearing
         for depth in range(1, DEPTH_MAX + 1):
-            if not (ahead := {one for its in level for one in self._panorama.dependencies(its)} - asked):
+            if not (
+                ahead := {one for its in level for one in self._fleet_snapshot.dependencies(its)} - asked
+            ):
                 return
             if len(ahead) > DEPENDENCIES_MAX:
                 ahead = set(
-                    sorted(ahead, key=lambda one: (not self._panorama.fails(one), one))[:DEPENDENCIES_MAX]
+                    sorted(ahead, key=lambda one: (not self._fleet_snapshot.fails(one), one))[
+                        :DEPENDENCIES_MAX
+                    ]
                 )
             hearing.fetch(ahead)
             ranked = sorted(ahead, key=lambda one: (-hearing.service(one).ratio, one))
@@ -421,10 +450,10 @@ class Inquiry:
         hearing, name, apart = self._hearing, self._graph.services[dependency], (self._service, dependency)
         others = [one for one in self._draws.dependants(dependency, asked) if one not in apart]
         hearing.fetch(others)
-        reading, *readings = (self._panorama.read(hearing, one) for one in (dependency, *others))
+        reading, *readings = (self._fleet_snapshot.read(hearing, one) for one in (dependency, *others))
         is_victim = self._is_broken_in_a_cycle(dependency, reading)
 
-        def voice(service: int, its: Reading) -> Witness:
+        def voice(service: int, its: WitnessReading) -> WeighedWitness:
             if its.ratio > 1 and (
                 is_victim
                 or (service != dependency and self._is_broken_regardless(service, its, dependency, reading))
@@ -440,7 +469,10 @@ class Inquiry:
         background = self._yardstick.background
         if itself.ratio > 1 or any(one.ratio > 1 and not one.is_deployed for one in dependants):
             background = self._yardstick.background_without(
-                {dependency, *self._draws.all_dependants(dependency).intersection(self._panorama.sampled)}
+                {
+                    dependency,
+                    *self._draws.all_dependants(dependency).intersection(self._fleet_snapshot.sampled),
+                }
             )
         state = _state(reading, self._onset) + " after a deploy of its own" * itself.is_deployed
         claim = f"its dependency {name} {state}" + _tally(", and of", "other dependants", dependants)
@@ -461,11 +493,11 @@ class Inquiry:
     def _is_downstream(self, service: int) -> bool:
         return self._service != BLANK and service in self._draws.downstream(self._service)
 
-    def _may_have_broken(self, witness: int, reading: Reading) -> bool:
+    def _may_have_broken(self, witness: int, reading: WitnessReading) -> bool:
         """Whether the deploy itself explains a failure: it is of a dependant, and did not come first."""
         return self._is_downstream(witness) and not -math.inf < reading.rose_at <= self._harmless_until
 
-    def _is_broken_in_a_cycle(self, dependency: int, reading: Reading) -> bool:
+    def _is_broken_in_a_cycle(self, dependency: int, reading: WitnessReading) -> bool:
         """Whether the deploy explains a dependency's failure: it did not come first, something points at the
         deploy, and there is a way round the cycle on which no service is seen to be well."""
         if not self._is_downstream(dependency) or -math.inf < reading.rose_at <= self._onset.well_at:
@@ -485,16 +517,18 @@ class Inquiry:
             self._give_time_to_spread()
         return False
 
-    def _is_tied_with(self, dependency: int, reading: Reading) -> bool:
+    def _is_tied_with(self, dependency: int, reading: WitnessReading) -> bool:
         """Whether nothing tells which of the two broke the other: the service's errors do not keep to a part
         of its instances, and were not seen a sample sooner. That they began with its deploy is no proof."""
         return (
             dependency in self._draws.dependencies(self._service)  # Farther ones act only through these.
-            and self._panorama.fails(self._service)
+            and self._fleet_snapshot.fails(self._service)
             and not self._came_later(dependency, reading)
         )
 
-    def _is_broken_regardless(self, witness: int, its: Reading, dependency: int, reading: Reading) -> bool:
+    def _is_broken_regardless(
+        self, witness: int, its: WitnessReading, dependency: int, reading: WitnessReading
+    ) -> bool:
         """Whether the deploy explains the failure of a dependency's other dependant, though it does not
         explain the dependency's own `reading`."""
         if not self._may_have_broken(witness, its):
@@ -505,7 +539,7 @@ class Inquiry:
         other_ways = self._upstream(witness, lambda services: services - {dependency})
         return reading.ratio < FAILING and (self._came_later(witness, its) or self._service in other_ways)
 
-    def _came_later(self, other: int, reading: Reading) -> bool:
+    def _came_later(self, other: int, reading: WitnessReading) -> bool:
         """Whether another service has begun to fail, but was seen well after this one had."""
         _, rose, _, periods, _ = self._rises(self._witnesses.slots_of(other))
         well_at = reading.rose_at - ALERTS_APART_S
@@ -518,25 +552,27 @@ class Inquiry:
 
     def _fails_by_a_deploy(self, service: int, suspect: int) -> bool:
         """Whether a chain of failing dependencies leads to one that was just deployed, the suspect apart."""
-        failing = self._upstream(service, lambda its: set(filter(self._panorama.fails, its - {suspect})))
+        failing = self._upstream(
+            service, lambda its: set(filter(self._fleet_snapshot.fails, its - {suspect}))
+        )
         return any(map(self._witnesses.is_deployed, failing))
 
     def _upstream(self, service: int, among: Callable[[set[int]], set[int]]) -> Iterator[int]:
         """Its dependencies to any depth, nearest first, through those that `among` keeps."""
         asked, level = {service}, {service}
         while level:
-            ahead = {one for its in level for one in self._panorama.dependencies(its)} - asked
+            ahead = {one for its in level for one in self._fleet_snapshot.dependencies(its)} - asked
             asked |= ahead
             yield from (level := among(ahead))
 
     def _has_other_cause(self, service: int, suspect: int) -> bool:
         """Whether a service unrelated to the suspect explains a witness's failure."""
-        panorama = self._panorama
-        its, suspects = panorama.dependencies(service), panorama.dependencies(suspect)
-        passed_on = suspects if panorama.fails(suspect) else []
+        fleet_snapshot = self._fleet_snapshot
+        its, suspects = fleet_snapshot.dependencies(service), fleet_snapshot.dependencies(suspect)
+        passed_on = suspects if fleet_snapshot.fails(suspect) else []
         return service != suspect and any(
-            one != suspect and one not in passed_on and suspect not in panorama.dependencies(one)
-            for one in filter(panorama.fails, its)
+            one != suspect and one not in passed_on and suspect not in fleet_snapshot.dependencies(one)
+            for one in filter(fleet_snapshot.fails, its)
         )
 
     # Places
@@ -596,12 +632,12 @@ class Inquiry:
         return voices
 
     def _fails_by_a_dependency(self, service: int) -> bool:
-        return self._panorama.has_failing_dependency(service) and self._panorama.fails(service)
+        return self._fleet_snapshot.has_failing_dependency(service) and self._fleet_snapshot.fails(service)
 
     def _fails_only_there(self, service: int, slot: int) -> bool:
         """Whether an instance fails with its host, while its service has since been seen well elsewhere.
         A bad deploy of something that it depends on would not spare the other instances."""
-        if not self._panorama.is_local(slot):
+        if not self._fleet_snapshot.is_local(slot):
             return False
         self._hearing.fetch([service])
         readings = self._hearing.readings
@@ -629,7 +665,7 @@ class Inquiry:
                 is_accused |= ratio > 1 and not is_deployed
             if reading.due > due and not is_deployed:
                 due = reading.due
-            witnesses.append(Witness(names[service], ratio, is_deployed, 1 / voices[service]))
+            witnesses.append(WeighedWitness(names[service], ratio, is_deployed, 1 / voices[service]))
         if is_accused:
             background = self._yardstick.background_without(voices, hosts)
         claim = _tally(f"on the {cause.kind} {cause.name}, of", "other instances", witnesses)
@@ -652,7 +688,7 @@ def _is_in_question(suspect: Suspect) -> bool:
     return is_beyond or sum([one.ratio > 1 and not one.is_deployed for one in suspect.witnesses]) > 1
 
 
-def _state(reading: Reading, onset: Onset) -> str:
+def _state(reading: WitnessReading, onset: Onset) -> str:
     if reading.ratio >= FAILING:
         return "is failing"
     if reading.heard < onset.ts:
@@ -660,7 +696,7 @@ def _state(reading: Reading, onset: Onset) -> str:
     return "looks well" if reading.ratio < 1 else "may be failing"
 
 
-def _tally(opening: str, what: str, witnesses: Sequence[Witness]) -> str:
+def _tally(opening: str, what: str, witnesses: Sequence[WeighedWitness]) -> str:
     failing, well, undeployed = 0, 0, []
     for one in witnesses:
         if one.ratio < 1:

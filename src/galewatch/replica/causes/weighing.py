@@ -37,7 +37,7 @@ ELSEWHERE_MIN = 3
 """So many services must fail with no failing dependency before the whole fleet is named."""
 
 
-class Witness(msgspec.Struct, frozen=True, gc=False):
+class WeighedWitness(msgspec.Struct, frozen=True, gc=False):
     name: str
     ratio: float
     is_deployed: bool = False
@@ -51,9 +51,9 @@ class Suspect(msgspec.Struct, frozen=True, gc=False):
     """The same in words."""
     background: float
     """The share of the rest of the fleet that fails though it was not deployed."""
-    witnesses: tuple[Witness, ...] = ()
+    witnesses: tuple[WeighedWitness, ...] = ()
     """A dependency's other dependants, or what else runs in a place."""
-    itself: Witness | None = None
+    itself: WeighedWitness | None = None
     """A dependency's own series. For the fleet, a sample of all of it."""
     depth: int = 0
     """How many dependencies away it is. For the fleet, how many fail with no failing dependency."""
@@ -63,7 +63,7 @@ class Suspect(msgspec.Struct, frozen=True, gc=False):
     """For sharing a finding among needs. No reasoner reads it."""
 
 
-def evidence(witnesses: Iterable[Witness], struck: float, background: float) -> float:
+def evidence(witnesses: Iterable[WeighedWitness], struck: float, background: float) -> float:
     """For a suspect that, if it were the cause, would strike each of these with that chance."""
     struck, product = max(struck, background), 1.0
     for witness in witnesses:
@@ -73,7 +73,7 @@ def evidence(witnesses: Iterable[Witness], struck: float, background: float) -> 
     return product
 
 
-def _of_a_scatter(witnesses: Iterable[Witness], background: float) -> float:
+def _of_a_scatter(witnesses: Iterable[WeighedWitness], background: float) -> float:
     return 1 + SCATTER_ODDS * evidence(witnesses, SCATTER_STRUCK, background)
 
 
@@ -88,13 +88,13 @@ def odds(suspect: Suspect) -> float:
         background = rare
     dependants = sum([evidence(heard, one, background) for one in DEPENDANTS_STRUCK]) / len(DEPENDANTS_STRUCK)
     return (
-        evidence([Witness(itself.name, itself.ratio)], SHOWS_ITSELF, rare)
+        evidence([WeighedWitness(itself.name, itself.ratio)], SHOWS_ITSELF, rare)
         * dependants
         / (1 if fails else _of_a_scatter(heard, background))
     )
 
 
-def may_be_spreading(witnesses: Sequence[Witness], background: float) -> bool:
+def may_be_spreading(witnesses: Sequence[WeighedWitness], background: float) -> bool:
     failing = {one.name for one in witnesses if one.ratio >= BLAMED and not one.is_deployed}
     return (
         len(failing) >= SPREADING_WITNESSES

@@ -46,7 +46,7 @@ class Onset(NamedTuple):
     """Whether a level that a summary cannot know to have been usual before it is read as a failure."""
 
 
-class Reading(msgspec.Struct, frozen=True, gc=False):
+class WitnessReading(msgspec.Struct, frozen=True, gc=False):
     ratio: float = 1.0
     due: float = -math.inf
     """When its next sample should have come, if that could still change much."""
@@ -193,9 +193,13 @@ class Witnesses:
     """For one signal, and for a moment only."""
 
     def __init__(self, sources: Sources, draws: Draws, within_s: float) -> None:
-        self._sources, self._seen, self._within_s = sources, sources.seen, within_s
+        self._sources, self._observations, self._within_s = sources, sources.observations, within_s
         self.graph, self.signal, self.of, self.draws = sources.graph, sources.signal, sources.of, draws
-        self.policy, self.time, self.reader = sources.seen.world.policy, sources.seen.time, sources.reader()
+        self.policy, self.time, self.reader = (
+            sources.observations.world.policy,
+            sources.observations.time,
+            sources.reader(),
+        )
         self._are_deployed: dict[int, bool] = {}
         self._others_deployed = sources.bulletins.deployed(within_s, len(self.graph.services)).data
 
@@ -225,7 +229,7 @@ class Witnesses:
 
     def rows(self, slots: Integers) -> Records:
         """Their summaries."""
-        return np.frombuffer(self.reader.told(slots.tobytes(), self._seen.time), TOLD)["row"]
+        return np.frombuffer(self.reader.told(slots.tobytes(), self._observations.time), TOLD)["row"]
 
     def slots_of(self, service: int) -> list[int]:
         """Of the series by which it is judged."""
@@ -243,15 +247,17 @@ class Witnesses:
 
     def fired_at(self, slots: Slots) -> float:
         """For a service that only alerts speak of: when the first of these began to fire, or else now."""
-        fired = np.frombuffer(self.reader.told(slots, self._seen.time), TOLD)["fired_ts"].tolist()
+        fired = np.frombuffer(self.reader.told(slots, self._observations.time), TOLD)["fired_ts"].tolist()
         return min([self.time, *filter(math.isfinite, fired)])
 
     def read(self, slots: Slots, onset: Onset, as_of_now: bool = False) -> Floats:
-        """A row for each, with the fields of a `Reading`. The next question overwrites them.
+        """A row for each, with the fields of a `WitnessReading`. The next question overwrites them.
 
         `as_of_now`, the newest samples count however old.
         """
-        return self.reader.read(slots, self._seen.time, onset.ts, onset.lately, onset.is_wary, as_of_now)
+        return self.reader.read(
+            slots, self._observations.time, onset.ts, onset.lately, onset.is_wary, as_of_now
+        )
 
 
 class Hearing:
@@ -259,17 +265,17 @@ class Hearing:
 
     def __init__(self, witnesses: Witnesses, onset: Onset) -> None:
         self._witnesses, self.onset = witnesses, onset
-        self.readings: dict[int, Reading] = {}
+        self.readings: dict[int, WitnessReading] = {}
         """By slot."""
-        self._services: dict[int, Reading] = {}
+        self._services: dict[int, WitnessReading] = {}
 
     def fetch(self, services: Iterable[int], instances: Iterable[int] = ()) -> None:
         wanted = set(instances).union(*map(self._witnesses.slots_of, services))
         if slots := list(wanted.difference(self.readings)):
             rows = self._witnesses.read(array("q", slots).tobytes(), self.onset).tolist()
-            self.readings.update(zip(slots, starmap(Reading, rows), strict=True))
+            self.readings.update(zip(slots, starmap(WitnessReading, rows), strict=True))
 
-    def service(self, service: int) -> Reading:
+    def service(self, service: int) -> WitnessReading:
         """It must have been fetched."""
         if (found := self._services.get(service)) is None:
             slots = self._witnesses.slots_of(service)
@@ -287,12 +293,12 @@ class Hearing:
             self._services[service] = together(recovered)
 
 
-def together(instances: list[Reading]) -> Reading:
+def together(instances: list[WitnessReading]) -> WitnessReading:
     """What some of a service's instances say of the service."""
     if len(instances) < 2:
-        return instances[0] if instances else Reading()
+        return instances[0] if instances else WitnessReading()
     ratios, *times = zip(*map(astuple, instances), strict=True)
     ratio, struck, lone = 1.0, INSTANCES_STRUCK, LONE_FAILURES
     for one in ratios:
         ratio *= (struck * one + 1 - struck) / (lone * one + 1 - lone)
-    return Reading(min(ratio, SURELY), *map(max, times))
+    return WitnessReading(min(ratio, SURELY), *map(max, times))

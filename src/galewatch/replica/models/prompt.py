@@ -52,7 +52,7 @@ class Unusable(Exception):
     """The model answered, but gave no vote."""
 
 
-class _Answer(msgspec.Struct):
+class _ModelReply(msgspec.Struct):
     reasoning: str
     act: bool
     cause: str = NO_OTHER_CAUSE
@@ -135,7 +135,7 @@ def _without_empty(fields: dict[str, Any]) -> dict[str, Any]:
 def read_answer(question: Question, content: str, model: str) -> Conclusion:
     """The parameters are the plan's own. A model says only whether to act, and why not."""
     try:
-        answer = msgspec.json.decode(content, type=_Answer)
+        answer = msgspec.json.decode(content, type=_ModelReply)
     except (msgspec.DecodeError, RecursionError, UnicodeError):
         raise Unusable("its answer is not the JSON that was asked for") from None
     suspect = _suspects(question).get(answer.cause)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from galewatch.actuators import credentials
-from galewatch.actuators.api import Credentials
+from galewatch.actuators.api import CredentialsRequest
 from galewatch.actuators.urls import parse_http_url
 from galewatch.cluster.config import ZONES, Calls, ModelSettings, ReasonerSettings
 from galewatch.errors import InvalidInput
@@ -80,7 +80,7 @@ def from_options(
     return replace(settings, calls=calls or settings.calls)
 
 
-def check(text: str, secret_name: str) -> tuple[str, Credentials | None]:
+def check(text: str, secret_name: str) -> tuple[str, CredentialsRequest | None]:
     """The text to log, and the credentials that were taken out of it, to be kept under `secret_name`."""
     settings = parse(text)
     if not 0 < settings.median_s <= settings.p99_s <= REASONER_S_MAX:
@@ -102,7 +102,7 @@ def check(text: str, secret_name: str) -> tuple[str, Credentials | None]:
             raise InvalidInput("give the reasoner's base URL, without /chat/completions")
         models.append(replace(model, url=url))
         secret_urls += [taken.url] if taken else []
-    kept = Credentials(secret_name, "\n".join(secret_urls)) if secret_urls else None
+    kept = CredentialsRequest(secret_name, "\n".join(secret_urls)) if secret_urls else None
     return as_text(replace(settings, models=tuple(models))), kept
 
 

@@ -16,8 +16,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from galewatch.evidence.deploys.ledger import BLANK, Ledger
-from galewatch.evidence.deploys.releases import Notice
+from galewatch.evidence.deploys.ledger import BLANK, VersionLedger
+from galewatch.evidence.deploys.releases import DeployNotice
 from galewatch.evidence.facts.early import spellings
 from galewatch.evidence.facts.facts import Facts, Statement
 from galewatch.evidence.frames.frame import Detail, Frame
@@ -35,21 +35,27 @@ class Delta(msgspec.Struct, frozen=True):
     """In the fleet's numbers."""
     changed_at: int
     facts: Facts = ()
-    notices: tuple[Notice, ...] = ()
-    ledger: Ledger = BLANK
+    notices: tuple[DeployNotice, ...] = ()
+    ledger: VersionLedger = BLANK
 
     @classmethod
     def of(cls, beliefs: Beliefs, series: int) -> "Delta":
-        seen, own = beliefs.seen, beliefs.part.own_number(series)
-        facts, notices = seen.facts.get(own, ()), seen.histories.by_series.get(own, ())
-        return cls(series, seen.changed_at(own), facts, notices, seen.histories.ledgers.get(own, BLANK))
+        observations, own = beliefs.observations, beliefs.part.own_number(series)
+        facts, notices = observations.facts.get(own, ()), observations.histories.by_series.get(own, ())
+        return cls(
+            series,
+            observations.changed_at(own),
+            facts,
+            notices,
+            observations.histories.ledgers.get(own, BLANK),
+        )
 
     @property
     def statements(self) -> list[Statement]:
         return [statement for fact in self.facts for statement in fact.statements]
 
     @property
-    def sent(self) -> list[Notice]:
+    def sent(self) -> list[DeployNotice]:
         """The notices that the log has an event for. The others are the inventory's."""
         return [notice for notice in self.notices if notice.sent_ts is not None]
 
@@ -152,7 +158,7 @@ def is_borne_out(delta: Delta, excerpt: Excerpt) -> bool:
     )
 
 
-class Outcome(enum.Enum):
+class GraftOutcome(enum.Enum):
     UNCHECKED = enum.auto()
     """The log could not be read in time, or the series has changed meanwhile."""
     KEPT = enum.auto()
@@ -162,36 +168,36 @@ class Outcome(enum.Enum):
     """The log refutes ours, and the peer has nothing better."""
 
 
-def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> Outcome:
+def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> GraftOutcome:
     """Settles one disagreement, for beliefs that have reached `position`. Our side is checked as well."""
     ours = Delta.of(beliefs, theirs.series)
     if (
         excerpt.world is not beliefs.world
         or not beliefs.world.present[beliefs.part.own_number(theirs.series)]
     ):
-        return Outcome.UNCHECKED
+        return GraftOutcome.UNCHECKED
     if excerpt.lacks(ours.cited | theirs.cited) or max(theirs.changed_at, ours.changed_at) > position:
-        return Outcome.UNCHECKED
+        return GraftOutcome.UNCHECKED
     if max(ours.cited, default=0) > excerpt.prefix:
-        return Outcome.UNCHECKED
+        return GraftOutcome.UNCHECKED
     sound = not any(fact.in_doubt for fact in theirs.facts) and is_borne_out(theirs, excerpt)
     ours_sound = is_borne_out(ours, excerpt)
     if sound and theirs.rank > (ours.rank if ours_sound else ()):
         _install(beliefs, theirs)
-        return Outcome.GRAFTED
+        return GraftOutcome.GRAFTED
     if not ours_sound:
         _install(beliefs, Delta(ours.series, 0))
-        return Outcome.DROPPED
-    return Outcome.KEPT if sound else Outcome.REJECTED
+        return GraftOutcome.DROPPED
+    return GraftOutcome.KEPT if sound else GraftOutcome.REJECTED
 
 
 def _install(beliefs: Beliefs, delta: Delta) -> None:
-    series, seen = beliefs.part.own_number(delta.series), beliefs.seen
-    seen.facts.pop(series, None)
-    seen.histories.forget(series)
+    series, observations = beliefs.part.own_number(delta.series), beliefs.observations
+    observations.facts.pop(series, None)
+    observations.histories.forget(series)
     if delta.notices:
-        seen.histories.by_series[series] = delta.notices
-        seen.histories.put(series, delta.ledger)
+        observations.histories.by_series[series] = delta.notices
+        observations.histories.put(series, delta.ledger)
     elif delta.statements:
-        seen.set_facts(series, delta.facts, delta.changed_at)
-    seen.note(series, delta.changed_at)
+        observations.set_facts(series, delta.facts, delta.changed_at)
+    observations.note(series, delta.changed_at)

@@ -22,14 +22,14 @@ from galewatch.evidence.facts import facts
 from galewatch.evidence.stored import split
 from galewatch.policy.catalog import BLANK, Numbers
 from galewatch.replica.beliefs.beliefs import Beliefs
-from galewatch.replica.repair.deltas import Delta, Excerpt, Outcome, graft
+from galewatch.replica.repair.deltas import Delta, Excerpt, GraftOutcome, graft
 
 DELTAS_MAX = 256
 RETAKEN_PER_VIEW = 1000
 """Fingerprints are retaken in turn, which finds a belief that changed with no event to change it."""
 
 
-class View(msgspec.Struct, frozen=True):
+class BeliefView(msgspec.Struct, frozen=True):
     prefix: int
     epoch_start: int
     """Of the fleet's catalog."""
@@ -48,7 +48,7 @@ class Comparison(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Round:
-    outcomes: Counter[Outcome]
+    outcomes: Counter[GraftOutcome]
     repaired: int
     distance: int
     """From the furthest peer, after the repairs."""
@@ -57,15 +57,15 @@ class Round:
 
 
 def settle(beliefs: Beliefs, comparisons: list[Comparison], excerpt: Excerpt, position: int) -> Round:
-    outcomes: Counter[Outcome] = Counter()
+    outcomes: Counter[GraftOutcome] = Counter()
     checked: set[int] = set()
     repaired: set[int] = set()
     for delta in (delta for comparison in comparisons for delta in comparison.deltas):
         outcome = graft(beliefs, delta, excerpt, position)
         outcomes[outcome] += 1
-        if outcome is not Outcome.UNCHECKED:
+        if outcome is not GraftOutcome.UNCHECKED:
             checked.add(delta.series)
-        if outcome in (Outcome.GRAFTED, Outcome.DROPPED):
+        if outcome in (GraftOutcome.GRAFTED, GraftOutcome.DROPPED):
             repaired.add(delta.series)
     distance, still_wrong = 0, 0.0
     for comparison in comparisons:
@@ -83,24 +83,24 @@ class Fingerprints:
 
     def _held(self) -> NDArray[np.bool_]:
         """Brings the fingerprints up to date. Says by own series which are lasting, and have a known past."""
-        world, seen = self.beliefs.world, self.beliefs.seen
+        world, observations = self.beliefs.world, self.beliefs.observations
         if (
             layout := (world.policy.signals, world.catalog.size, self.beliefs.graph.epoch_start)
         ) != self._layout:
             roles = ["sample", *(signal.role for signal in world.policy.signals.values())]
             self._layout, self._is_lasting = layout, (np.array(roles) != "sample")[world.series_signal]
             self._prints = np.zeros(world.catalog.size, "<u4")
-            self.beliefs.revised.update(seen.facts, seen.histories.by_series)
+            self.beliefs.revised.update(observations.facts, observations.histories.by_series)
         self._retake()
         held: NDArray[np.bool_] = self._is_lasting & world.present
         if self.beliefs.unseen:
             held[split.of_targets(world, self.beliefs.unseen.names)] = False
         return held
 
-    def view(self, prefix: int) -> View:
+    def view(self, prefix: int) -> BeliefView:
         return self.views(prefix, [None])[0]
 
-    def views(self, prefix: int, peers: Sequence[Collection[str] | None]) -> list[View]:
+    def views(self, prefix: int, peers: Sequence[Collection[str] | None]) -> list[BeliefView]:
         """One for each peer: of the series that fall to its groups, or for None of all."""
         beliefs, held = self.beliefs, self._held()
         series, owners = self._lasting(None if beliefs.part.is_whole else self._flags(beliefs.groups))
@@ -112,7 +112,9 @@ class Fingerprints:
         numbers = beliefs.part.fleet_numbers(series).astype("<u4")
         prints, epoch_start = self._prints[series], beliefs.graph.epoch_start
         shares = (... if groups is None else self._flags(groups)[owners] for groups in peers)
-        return [View(prefix, epoch_start, numbers[its].tobytes(), prints[its].tobytes()) for its in shares]
+        return [
+            BeliefView(prefix, epoch_start, numbers[its].tobytes(), prints[its].tobytes()) for its in shares
+        ]
 
     def _flags(self, groups: Collection[str]) -> NDArray[np.bool_]:
         """By a group's number. One that its world does not have takes the last place."""
@@ -133,14 +135,14 @@ class Fingerprints:
             is_read[series if read_by is None else series[read_by[groups]]] = True
         return (found := np.flatnonzero(is_read)), owners[found].astype(np.int64)
 
-    def compare(self, view: View, prefix: int) -> Comparison | None:
+    def compare(self, view: BeliefView, prefix: int) -> Comparison | None:
         """For beliefs that have reached `prefix`. None if they cannot be compared with the view."""
         beliefs, held = self.beliefs, self._held()
         if prefix < view.prefix or view.epoch_start != beliefs.graph.epoch_start:
             return None
         own = beliefs.part.own_numbers(np.frombuffer(view.series, "<u4").astype(np.int64))
         differ = own[held[own] & (self._prints[own] != np.frombuffer(view.fingerprints, "<u4"))]
-        disputed = [one for one in differ.tolist() if beliefs.seen.changed_at(one) <= view.prefix]
+        disputed = [one for one in differ.tolist() if beliefs.observations.changed_at(one) <= view.prefix]
         sample = random.Random(view.prefix + len(disputed)).sample(disputed, min(len(disputed), DELTAS_MAX))
         deltas = [Delta.of(beliefs, beliefs.part.fleet_number(series)) for series in sample]
         return Comparison(prefix, len(disputed), deltas)
@@ -153,9 +155,9 @@ class Fingerprints:
 
     def _take(self, series: int) -> int:
         """0 for no belief."""
-        seen = self.beliefs.seen
-        if notices := seen.histories.by_series.peek(series):
+        observations = self.beliefs.observations
+        if notices := observations.histories.by_series.peek(series):
             gist: object = [(one.position, one.ts, one.version, one.failing) for one in notices]
-        elif (gist := facts.gist(seen.facts.get(series, ()))) == facts.gist(()):
+        elif (gist := facts.gist(observations.facts.get(series, ()))) == facts.gist(()):
             return 0
         return xxhash.xxh32_intdigest(repr(gist).encode()) | 1

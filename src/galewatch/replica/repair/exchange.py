@@ -18,7 +18,7 @@ from galewatch.native.library import Floats, Integers
 from galewatch.native.summaries import SPREADS
 from galewatch.native.witnesses import TOLD
 from galewatch.replica.beliefs.beliefs import Beliefs
-from galewatch.replica.causes.hearsay import Bulletin
+from galewatch.replica.causes.peer_summaries import ServicesDigest
 
 COMPARED = 256
 """How many series a comparison samples."""
@@ -26,7 +26,7 @@ WANTED_MAX = 100_000
 """In one request."""
 
 
-class Wanted(msgspec.Struct, frozen=True, array_like=True):
+class SummariesWanted(msgspec.Struct, frozen=True, array_like=True):
     signal: str
     slots: bytes
     """As 64-bit numbers."""
@@ -42,10 +42,10 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     """A record of `TOLD` for each."""
     unlearnt: bytes = b""
     """Those of the slots that are new to its worker, which has yet to get what others had learnt before."""
-    bulletin: tuple[float, Bulletin] | None = None
+    bulletin: tuple[float, ServicesDigest] | None = None
 
 
-def offer(beliefs: Beliefs, prefix: int, wanted: Wanted) -> Offer | None:
+def offer(beliefs: Beliefs, prefix: int, wanted: SummariesWanted) -> Offer | None:
     """None if no rollback of its policy rests on that signal."""
     if (sources := beliefs.surroundings.sources.get(wanted.signal)) is None:
         return None
@@ -57,19 +57,19 @@ def offer(beliefs: Beliefs, prefix: int, wanted: Wanted) -> Offer | None:
         beliefs.graph.epoch_start,
         wanted.signal,
         packed := slots.tobytes(),
-        sources.reader().told(packed, beliefs.seen.time) if packed else b"",
+        sources.reader().told(packed, beliefs.observations.time) if packed else b"",
         b"" if sources.unlearnt is None else slots[sources.are_unlearnt(slots)].tobytes(),
         beliefs.surroundings.bulletin(wanted.signal) if wanted.with_bulletin else None,
     )
 
 
-def lacking(beliefs: Beliefs, signal: str, slots: Integers, within_s: float) -> Wanted | None:
+def lacking(beliefs: Beliefs, signal: str, slots: Integers, within_s: float) -> SummariesWanted | None:
     """What to ask for, so that all that it knows of these witnesses and of the fleet is so recent."""
     if (sources := beliefs.surroundings.sources.get(signal)) is None:
         return None
     slots = sources.unheard(slots[slots < beliefs.graph.size(sources.of)], within_s)
-    is_due = beliefs.seen.time - sources.bulletins.complete_at >= within_s
-    return Wanted(signal, slots.tobytes(), is_due) if is_due or len(slots) else None
+    is_due = beliefs.observations.time - sources.bulletins.complete_at >= within_s
+    return SummariesWanted(signal, slots.tobytes(), is_due) if is_due or len(slots) else None
 
 
 def _is_usable(beliefs: Beliefs, offered: Offer) -> bool:

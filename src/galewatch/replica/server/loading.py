@@ -10,18 +10,18 @@ from galewatch.errors import Unavailable
 from galewatch.gate.api import EVIDENCE, EvidenceWanted
 from galewatch.gate.client import GateClient
 from galewatch.gate.dealer.opening import read_evidence
-from galewatch.replica.beliefs.steps import Past
-from galewatch.replica.server.feeding.starting import Start
+from galewatch.replica.beliefs.steps import PastEvidence
+from galewatch.replica.server.feeding.starting import SliceStart
 from galewatch.replica.server.source import TRANSFER_S, fetch
-from galewatch.replica.server.streams import Starved, Stream
+from galewatch.replica.server.streams import Starved, WorkerStream
 from galewatch.replica.voting.stances import Stances
 
 EMPTY_PULLS_MAX = 3
 
 
-async def load(stances: Stances, stream: Stream, gates: GateClient) -> None:
+async def load(stances: Stances, stream: WorkerStream, gates: GateClient) -> None:
     """Opens the stream. The long steps are taken on a thread, so that the worker can say that it is alive."""
-    start, empty_pulls = Start(*await stream.open()), 0
+    start, empty_pulls = SliceStart(*await stream.open()), 0
     wanted = EvidenceWanted(start.delivery.update.index, start.targets, with_common=True)
     parcel = await gates.ask(EVIDENCE, wanted, TRANSFER_S)
     past = map(read_evidence, await fetch(gates, parcel))
@@ -34,12 +34,12 @@ async def load(stances: Stances, stream: Stream, gates: GateClient) -> None:
     stances.absorb(*start.delivery)
 
 
-async def fetch_past(stances: Stances, gates: GateClient) -> Past | None:
+async def fetch_past(stances: Stances, gates: GateClient) -> PastEvidence | None:
     """Of the targets that have moved to a running worker."""
     targets = stances.beliefs.unseen.wanted()
     try:
         parcel = await gates.ask(EVIDENCE, EvidenceWanted(stances.index, targets))
         parts = list(map(read_evidence, await fetch(gates, parcel)))
-        return Past(parcel.position + 1, targets, parts, stances.beliefs.unseen.signals)
+        return PastEvidence(parcel.position + 1, targets, parts, stances.beliefs.unseen.signals)
     except Unavailable:
         return None

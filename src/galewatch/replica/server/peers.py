@@ -21,8 +21,8 @@ from galewatch.native.library import Integers
 from galewatch.replica import api
 from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.repair import exchange
-from galewatch.replica.repair.deltas import Delta, Excerpt, Outcome
-from galewatch.replica.repair.divergence import Comparison, Fingerprints, Round, View, settle
+from galewatch.replica.repair.deltas import Delta, Excerpt, GraftOutcome
+from galewatch.replica.repair.divergence import BeliefView, Comparison, Fingerprints, Round, settle
 from galewatch.replica.voting.stances import Stances
 from galewatch.wire.rpc import Link
 
@@ -40,7 +40,7 @@ READING_S = 2.0
 """For one excerpt. Old evidence may be in a slow archive. What is not read in time waits a round."""
 
 
-class Peers:
+class PeerWorkers:
     def __init__(self, site: Site, log_client: LogClient, gates: GateClient) -> None:
         self._site, self._log, self._gates = site, log_client, gates
         self._links: dict[tuple[Machine, int], Link] = {}
@@ -51,7 +51,7 @@ class Peers:
         """From the furthest peer of the last round, less what that round repaired."""
         self._summaries_distance = 0
         self._new_since = math.inf
-        self.outcomes: Counter[Outcome] = Counter()
+        self.outcomes: Counter[GraftOutcome] = Counter()
 
     @property
     def distance(self) -> int:
@@ -74,7 +74,7 @@ class Peers:
             self._fingerprints = Fingerprints(stances.beliefs)
         return self._fingerprints
 
-    def answer(self, stances: Stances, view: View) -> Comparison | None:
+    def answer(self, stances: Stances, view: BeliefView) -> Comparison | None:
         return self._fingerprints_of(stances).compare(view, stances.prefix)
 
     async def repair(self, stances: Stances) -> None:
@@ -118,8 +118,8 @@ class Peers:
         return wanted is None
 
     async def _ask(
-        self, stances: Stances, links: Iterable[Link], wanted: exchange.Wanted, timeout_s: float
-    ) -> exchange.Wanted | None:
+        self, stances: Stances, links: Iterable[Link], wanted: exchange.SummariesWanted, timeout_s: float
+    ) -> exchange.SummariesWanted | None:
         """Returns what it still lacks. After `GATHER_S`, it waits only for workers that it needs."""
         calls = [link.start(api.SUMMARIES, wanted, timeout_s) for link in links]
         slots = np.frombuffer(wanted.slots, "<i8")
@@ -169,7 +169,7 @@ class Peers:
             bound = self._site.cluster.divergence_max
             if exchange.distance(stances.beliefs, offers) > bound / 2 and stances.options.grafting:
                 for taken, _ in await self._graft_from(stances, zone, signal, slots):
-                    self.outcomes[Outcome.GRAFTED] += len(taken) > 0
+                    self.outcomes[GraftOutcome.GRAFTED] += len(taken) > 0
             distances.append(math.ceil(exchange.distance(stances.beliefs, offers)))
         self._summaries_distance = max(distances, default=self._summaries_distance)
 
@@ -197,7 +197,7 @@ class Peers:
     async def _offers(
         self, zone: int, signal: str, slots: Integers, timeout_s: float
     ) -> list[exchange.Offer]:
-        wanted = exchange.Wanted(signal, slots.astype("<i8").tobytes())
+        wanted = exchange.SummariesWanted(signal, slots.astype("<i8").tobytes())
         offers = await asyncio.gather(*(_ask_for(link, wanted, timeout_s) for link in self._in_zone(zone)))
         return [offer for offer in offers if offer and offer.slots]
 
@@ -221,7 +221,7 @@ class Peers:
         groups = await asyncio.gather(*map(self._groups_of, links))
         views = self._fingerprints_of(stances).views(stances.prefix, groups)
 
-        async def ask(link: Link, view: View) -> Comparison | None:
+        async def ask(link: Link, view: BeliefView) -> Comparison | None:
             with contextlib.suppress(Unavailable):
                 return await link.call(api.COMPARE, view, ANSWER_S) if view.series else None
             return None
@@ -264,7 +264,7 @@ def _answer(call: "asyncio.Future[exchange.Offer | None]") -> exchange.Offer | N
     return None if isinstance(call.exception(), Unavailable) else call.result()
 
 
-async def _ask_for(link: Link, wanted: exchange.Wanted, timeout_s: float) -> exchange.Offer | None:
+async def _ask_for(link: Link, wanted: exchange.SummariesWanted, timeout_s: float) -> exchange.Offer | None:
     with contextlib.suppress(Unavailable):
         return await link.call(api.SUMMARIES, wanted, timeout_s)
     return None

@@ -27,8 +27,8 @@ SENDING_S = 0.001
 """A request or a reply takes several turns of the loop to leave, and should not wait out a pass."""
 
 
-class Pass(NamedTuple):
-    update: api.Update
+class SourcePass(NamedTuple):
+    update: api.FeedUpdate
     run: Samples
     steady: float
     is_midway: bool
@@ -39,7 +39,7 @@ async def fetch(gates: GateClient, parcel: api.Parcel) -> list[bytes]:
     return await parcels.fetch(partial(gates.ask, parcels.PIECE, timeout_s=TRANSFER_S), parcel.ticket)
 
 
-class Source:
+class LogSource:
     def __init__(self, gates: GateClient, log: LogClient, session: api.Session) -> None:
         self._gates, self._log, self._session = gates, log, session
         self._entries: list[Entry] = []
@@ -47,10 +47,10 @@ class Source:
         self._ahead: asyncio.Task[list[Entry]] | None = None
         """It reads those after them."""
         self._index, self._steady = 0, 0.0
-        self._rest: api.Update | None = None
+        self._rest: api.FeedUpdate | None = None
         """What the feed had brought beyond the world when it was opened."""
 
-    async def open(self) -> tuple[World, api.Update]:
+    async def open(self) -> tuple[World, api.FeedUpdate]:
         parcel = await self._gates.ask(api.OPEN_FEED, self._session, TRANSFER_S)
         world, first = await asyncio.to_thread(read_start, await fetch(self._gates, parcel))
         while first.index < parcel.index:
@@ -62,10 +62,10 @@ class Source:
         )
         return world, replace(first, index=parcel.index, position=parcel.position, edits=[], survey=None)
 
-    async def _pull(self, after: int) -> api.Update:
+    async def _pull(self, after: int) -> api.FeedUpdate:
         return await self._gates.ask(api.PULL_FEED, replace(self._session, index=after), TRANSFER_S)
 
-    async def passes(self) -> AsyncIterator[Pass]:
+    async def passes(self) -> AsyncIterator[SourcePass]:
         """Until the feed is closed. One comes each second or so, even if the log stands still.
 
         An update takes several only if the caller is behind. While it then works on one pass, a thread
@@ -79,11 +79,11 @@ class Source:
                 unpacking = passes.begin(partial(_unpack, entries), sum(entry.count for entry in entries))
                 await asyncio.sleep(SENDING_S)
                 due = bisect_right(update.edits, last.last, key=lambda edit: edit.position)
-                midway = api.Update(last.index, last.last, last.time, [], {}, [], update.edits[:due])
+                midway = api.FeedUpdate(last.index, last.last, last.time, [], {}, [], update.edits[:due])
                 update = replace(update, edits=update.edits[due:])
-                yield Pass(midway, run, last.steady, True)
+                yield SourcePass(midway, run, last.steady, True)
                 run = await unpacking
-            yield Pass(update, run, self._steady, False)
+            yield SourcePass(update, run, self._steady, False)
 
     async def _read_towards(self, index: int) -> list[Entry]:
         if (read := self._index + len(self._entries)) < index:

@@ -27,7 +27,7 @@ def implicated(suspects: Iterable[Suspect]) -> Culprit | None:
     return next((suspect.cause for suspect in suspects if suspect.is_implicated), None)
 
 
-class Findings:
+class CauseFindings:
     def __init__(self) -> None:
         self._found: dict[Culprit, Proposal] = {}
         self._asking: dict[Culprit, Seat] = {}
@@ -64,7 +64,7 @@ class Findings:
         self._disagreed = {one: its for one, its in self._disagreed.items() if time - its[1] < SHARED_FOR_S}
 
 
-class Vigil:
+class RecoveryWatcher:
     """Watches each culprit that deploys are excused by, and says when it has been seen healthy."""
 
     def __init__(self) -> None:

@@ -6,7 +6,7 @@ A need is looked at a dozen times on its way to a decision, and each plan walks 
 from collections.abc import Sequence
 
 from galewatch.evidence import premises
-from galewatch.evidence.deploys.releases import Notice
+from galewatch.evidence.deploys.releases import DeployNotice
 from galewatch.evidence.premises import Plan, Standing
 from galewatch.policy.schema import Action
 from galewatch.policy.world import Need
@@ -14,7 +14,7 @@ from galewatch.policy.world import Need
 KEPT_S = 5.0
 
 
-def vouched(own: Plan | None, gates: Plan | None, notices: Sequence[Notice]) -> Plan | None:
+def vouched(own: Plan | None, gates: Plan | None, notices: Sequence[DeployNotice]) -> Plan | None:
     """Any signal can show that a version ran, and so is one to go back to, but a slice does not get them all.
     So about a deploy that it knows of, it reasons on the rollback for which the gate has opened the slot."""
     if gates is None or len(notices) < 2 or gates.params["from"] != notices[-1].version:
@@ -22,13 +22,13 @@ def vouched(own: Plan | None, gates: Plan | None, notices: Sequence[Notice]) -> 
     return own if own and own.params == gates.params and not own.look_alike else gates
 
 
-class Plans:
+class PlanCache:
     def __init__(self) -> None:
         self._kept: dict[Need, tuple[object, Plan | None]] = {}
         self._since = 0.0
 
     def of(
-        self, need: Need, action: Action, standing: Standing, notices: Sequence[Notice], time: float
+        self, need: Need, action: Action, standing: Standing, notices: Sequence[DeployNotice], time: float
     ) -> Plan | None:
         """As `premises.plan`, on which time bears only by ending a plan."""
         if len(notices) < 2:

@@ -16,7 +16,7 @@ from galewatch.replica.reasoner import Seat
 KEPT_S = 5.0
 
 
-class Prospect(msgspec.Struct):
+class NeedProspect(msgspec.Struct):
     seats: list[Seat]
     """The worker's."""
     owner: str
@@ -34,7 +34,7 @@ class Prospect(msgspec.Struct):
 
 class Prospects:
     def __init__(self) -> None:
-        self._kept: dict[Need, Prospect] = {}
+        self._kept: dict[Need, NeedProspect] = {}
         self._swept_at = 0.0
 
     def __contains__(self, need: Need) -> bool:
@@ -43,11 +43,11 @@ class Prospects:
     def __iter__(self) -> Iterator[Need]:
         return iter(self._kept)
 
-    def of(self, need: Need, time: float) -> Prospect | None:
+    def of(self, need: Need, time: float) -> NeedProspect | None:
         kept = self._kept.get(need)
         return kept if kept and time <= min(kept.found_at + KEPT_S, kept.plan.expires) else None
 
-    def keep(self, need: Need, prospect: Prospect) -> None:
+    def keep(self, need: Need, prospect: NeedProspect) -> None:
         if (time := prospect.found_at) > self._swept_at + KEPT_S:
             self._kept = {one: its for one, its in self._kept.items() if time <= its.found_at + KEPT_S}
             self._swept_at = time

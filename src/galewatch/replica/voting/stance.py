@@ -13,7 +13,7 @@ from galewatch.evidence.premises import Plan, Standing
 from galewatch.gate.records import Proposal
 from galewatch.replica.causes.suspects import Survey
 from galewatch.replica.reasoner import Question, Seat
-from galewatch.replica.voting.prospects import Prospect
+from galewatch.replica.voting.prospects import NeedProspect
 
 
 @dataclass(slots=True)
@@ -42,7 +42,7 @@ class Stance:
     wanted_since: float = math.inf
     """When the gate first asked, as far as its calls know. A slot that is escalated opens anew."""
 
-    def is_outdated(self, now: Prospect, standing: Standing) -> bool:
+    def is_outdated(self, now: NeedProspect, standing: Standing) -> bool:
         """The forecast moves with each series that turns, so a call runs on until it is surely void."""
         if not (now.plan is self.plan or now.plan.is_same_as(self.plan)) or standing.settled_at != self.after:
             return True

@@ -33,20 +33,20 @@ from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.beliefs.foresight import LEAD_S
-from galewatch.replica.beliefs.steps import Change, Past
-from galewatch.replica.causes.surroundings import NOTHING_SUSPECTED, Pace
+from galewatch.replica.beliefs.steps import Change, PastEvidence
+from galewatch.replica.causes.surroundings import NOTHING_SUSPECTED, SurveyPace
 from galewatch.replica.causes.suspects import Survey
 from galewatch.replica.reasoner import Conclusion, Question, Seat
 from galewatch.replica.voting import turns
 from galewatch.replica.voting.alarms import Alarms
-from galewatch.replica.voting.docket import Docket
-from galewatch.replica.voting.findings import Findings, Vigil, implicated
+from galewatch.replica.voting.findings import CauseFindings, RecoveryWatcher, implicated
+from galewatch.replica.voting.gate_updates import GateUpdates
 from galewatch.replica.voting.head_starts import HeadStarts
 from galewatch.replica.voting.load import LoadMeter
 from galewatch.replica.voting.options import Options
 from galewatch.replica.voting.outbox import Outbox
-from galewatch.replica.voting.plans import Plans, vouched
-from galewatch.replica.voting.prospects import Prospect, Prospects
+from galewatch.replica.voting.plans import PlanCache, vouched
+from galewatch.replica.voting.prospects import NeedProspect, Prospects
 from galewatch.replica.voting.questions import Questions, proposal_of, reuse
 from galewatch.replica.voting.stance import Stance
 
@@ -67,18 +67,23 @@ class Stances:
         self.options, self.is_detailed = options, False
         """The second is for a reasoner that reads values, texts and what earlier actions achieved."""
         self.zone, self.beliefs = zone, Beliefs(Slice.whole(World.empty()), zone)
-        self._load, self._findings, self._vigil = LoadMeter(), Findings(), Vigil()
-        self._pace, self._alarms, self._outbox, self._questions = Pace(), Alarms(), Outbox(), Questions(zone)
+        self._load, self._findings, self._recovery_watcher = LoadMeter(), CauseFindings(), RecoveryWatcher()
+        self._pace, self._alarms, self._outbox, self._questions = (
+            SurveyPace(),
+            Alarms(),
+            Outbox(),
+            Questions(zone),
+        )
         self._awaiting: set[Need] = set()
         """Needs whose surveys wait for other workers' summaries."""
         self._is_unanswered = False
         self._due: set[Need] = set()
         """Needs to take up at the next recheck, although their evidence has not changed."""
-        self._head_starts, self._plans, self._prospects = HeadStarts(), Plans(), Prospects()
+        self._head_starts, self._plans, self._prospects = HeadStarts(), PlanCache(), Prospects()
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
-        self._docket = Docket({})
+        self._gate_updates = GateUpdates({})
         self.prefix, self._time = 0, 0.0
         self.index = 0
         """Of the entry that ends the prefix."""
@@ -90,7 +95,9 @@ class Stances:
 
     @property
     def report_every_s(self) -> float:
-        settled = (need for need in self._docket.open if self._docket.question(need).mood == "settled")
+        settled = (
+            need for need in self._gate_updates.open if self._gate_updates.question(need).mood == "settled"
+        )
         stances = (self._stances.get(seat) for need in settled for seat in self._held(need))
         is_busy = self.has_votes_to_tell or any(one and one.is_told for one in stances)
         return REPORT_BUSY_S if is_busy else REPORT_IDLE_S
@@ -110,7 +117,9 @@ class Stances:
         """The log time at which a replica's turn next comes, even if nothing else happens."""
         if self._pace.has_queued:
             return self._time
-        return min(math.inf if self._alarms.is_quiet else self._vigil.wakes_at, self._alarms.next_at)
+        return min(
+            math.inf if self._alarms.is_quiet else self._recovery_watcher.wakes_at, self._alarms.next_at
+        )
 
     @property
     def _world(self) -> World:
@@ -123,7 +132,7 @@ class Stances:
     def start_from(self, opening: api.Opening) -> None:
         """As a worker of the whole fleet, from a gate in the same process."""
         beliefs = Beliefs(Slice.whole(World.unpack(opening.world)), self.zone, groups=opening.groups)
-        beliefs.seen.restore(opening.observed)
+        beliefs.observations.restore(opening.observed)
         self.start(beliefs)
         self.absorb(opening.update)
 
@@ -134,7 +143,11 @@ class Stances:
         beliefs.start_afresh(earlier)
         beliefs.surroundings.excuses.clear()
         self._follow_policy(old)
-        self._docket, self._vigil, self._load = Docket(self._docket.unheeded), Vigil(), LoadMeter()
+        self._gate_updates, self._recovery_watcher, self._load = (
+            GateUpdates(self._gate_updates.unheeded),
+            RecoveryWatcher(),
+            LoadMeter(),
+        )
         self.tell_again()
 
     def stand_down(self) -> None:
@@ -145,7 +158,7 @@ class Stances:
     def take_lag(self, lag_s: float) -> None:
         """How long a report now takes to come back in the updates."""
         if lag_s <= turns.LAGGING_S < self._lag_s:
-            self._due.update(self._docket.open)
+            self._due.update(self._gate_updates.open)
         self._lag_s = lag_s
 
     def tell_again(self) -> None:
@@ -162,18 +175,18 @@ class Stances:
             self.beliefs.stirred.add(seat.need)
             self.urgent = True
         if kinds is None or kinds:
-            self._findings, self._prospects = Findings(), Prospects()
+            self._findings, self._prospects = CauseFindings(), Prospects()
 
     def _stir_all(self) -> None:
         self.beliefs.stirred.update(
-            self._docket.asked, self._prospects, (seat.need for seat in self._stances)
+            self._gate_updates.asked, self._prospects, (seat.need for seat in self._stances)
         )
 
     def _follow_policy(self, old: World) -> None:
         world = self._world
         self.reconsider(world.changed_kinds(old))
         self._stir_all()
-        for key in self._docket.targets():
+        for key in self._gate_updates.targets():
             self.beliefs.stirred.update(world.needs_on(*split_key(key)))
 
     def _follow_patch(self, touched: Touched) -> None:
@@ -181,9 +194,9 @@ class Stances:
         world = self._world
         for of, target in touched.targets:
             if target not in world.targets[of]:
-                self._docket.take_standing(target_key(of, target))
+                self._gate_updates.take_standing(target_key(of, target))
                 self._follow_excuse(target_key(of, target), None)
-            elif self._docket.has_target(target_key(of, target)):
+            elif self._gate_updates.has_target(target_key(of, target)):
                 self.beliefs.stirred.update(world.needs_on(of, target))  # An undo may wait for other series.
         for need in filter(self._has_in_mind, world.needs_on_all(touched.targets)):
             self.beliefs.stirred.add(need)
@@ -191,34 +204,34 @@ class Stances:
                 self._drop(need)
 
     def _follow_retraction(self, retraction: Retraction) -> None:
-        world, self._findings = self._world, Findings()
-        series = self.beliefs.seen.own_series(retraction.series)
+        world, self._findings = self._world, CauseFindings()
+        series = self.beliefs.observations.own_series(retraction.series)
         for need in sorted(
             {need for one in series if world.present[one] for need in world.needs_reading(one)}
         ):
             for seat in self._held(need):
                 self._withdraw(seat)
             self.beliefs.stirred.add(need)
-            self.urgent |= need in self._docket.open
+            self.urgent |= need in self._gate_updates.open
 
-    def _follow_past(self, past: Past) -> None:
+    def _follow_past(self, past: PastEvidence) -> None:
         """The gate may have spoken of these targets while it could take no stance on them."""
         for of, names in past.targets.items():
             for name in names:
-                is_known = self._docket.has_target(target_key(of, name))
+                is_known = self._gate_updates.has_target(target_key(of, name))
                 needs = self._world.needs_on(of, name)
-                self.beliefs.stirred.update(needs if is_known else self._docket.asked.keys() & needs)
+                self.beliefs.stirred.update(needs if is_known else self._gate_updates.asked.keys() & needs)
 
     def _follow_standing(self, key: str, standing: Standing, shadows: dict[str, Standing] | None) -> None:
         of, target = split_key(key)
         self._follow_excuse(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
         if self.is_detailed:
-            self._questions.outcomes.follow(target, self._docket.standing(key), standing)
-        if self._docket.take_standing(key, standing, shadows):
+            self._questions.outcomes.follow(target, self._gate_updates.standing(key), standing)
+        if self._gate_updates.take_standing(key, standing, shadows):
             self.beliefs.stirred.update(self._world.needs_on(of, target))
 
     def _follow_excuse(self, key: str, excuse: Excuse | None) -> None:
-        self._vigil.follow(key, excuse)
+        self._recovery_watcher.follow(key, excuse)
         (of, target), excuses = split_key(key), self.beliefs.surroundings.excuses
         if excuse:
             excuses[target] = excuse
@@ -226,7 +239,10 @@ class Stances:
             excuses.pop(target, None)
 
     def absorb(
-        self, update: api.Update, events: list[Samples] | None = None, changes: Sequence[Change] | None = None
+        self,
+        update: api.FeedUpdate,
+        events: list[Samples] | None = None,
+        changes: Sequence[Change] | None = None,
     ) -> None:
         """`events` and `changes` stand for the update's samples and edits, if they came apart from it."""
         self.beliefs.surroundings.is_summarising = self.options.summaries
@@ -236,7 +252,7 @@ class Stances:
                 self._follow_patch(effect)
             elif isinstance(effect, World):
                 self._follow_policy(effect)
-            elif isinstance(effect, Past):
+            elif isinstance(effect, PastEvidence):
                 self._follow_past(effect)
             else:
                 self._follow_retraction(effect)
@@ -249,18 +265,18 @@ class Stances:
         self.index = update.index
         self.prefix, self._time = update.position, update.time
         self.beliefs.catch_up(update.time, update.position, update.survey)
-        if update.unheeded is not None and update.unheeded != self._docket.unheeded:
-            self._docket.unheeded = update.unheeded
+        if update.unheeded is not None and update.unheeded != self._gate_updates.unheeded:
+            self._gate_updates.unheeded = update.unheeded
             self._stir_all()
-        update = self._docket.as_changes(update)
+        update = self._gate_updates.as_changes(update)
         for key, standing in update.standings.items():
             self._follow_standing(key, standing, update.shadow_standings.get(key))
         for question in update.questions:
-            is_on_new_grounds = self._docket.take_question(question, self._time)
+            is_on_new_grounds = self._gate_updates.take_question(question, self._time)
             (self.beliefs.stirred if is_on_new_grounds else self._due).add(question.need)
         if self._alarms.advance(self._time, bool(runs or update.edits), self._due):
             self._findings.sweep(self._time, self._is_asking)
-            self._questions.outcomes.judge(self.beliefs.seen)
+            self._questions.outcomes.judge(self.beliefs.observations)
         self._look_for_recoveries()
         self._due.update(self._pace.advance(self._time))
         self.recheck()
@@ -285,7 +301,9 @@ class Stances:
             if not world.knows(need):
                 self._drop(need)
                 continue
-            if (kept := prospects.of(need, self._time)) and (kept.holds or need not in self._docket.open):
+            if (kept := prospects.of(need, self._time)) and (
+                kept.holds or need not in self._gate_updates.open
+            ):
                 self._take_stances(need, kept, self._standing(need), is_fresh=False)
             elif self._has_in_mind(need) or not self._is_far(need):
                 self._recheck(need)
@@ -295,7 +313,7 @@ class Stances:
         if (standing := self._standing(need)).unfinished is None:
             if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
                 return
-            backlog.hurry_if_failing(need, self.beliefs.seen)
+            backlog.hurry_if_failing(need, self.beliefs.observations)
         found = self._prospect(need, standing) if standing.unfinished is None else None
         for seat in self._held(need):
             if not (found and seat in found.seats):
@@ -305,7 +323,7 @@ class Stances:
 
     def _has_in_mind(self, need: Need) -> bool:
         has_stance = (need, "") in self._stances or need in self._seconds
-        return has_stance or need in self._docket.asked or need in self._prospects
+        return has_stance or need in self._gate_updates.asked or need in self._prospects
 
     def _is_far(self, need: Need) -> bool:
         """Whether it is plainly not worth a call: there is nothing to undo, the target is busy, or too few
@@ -317,10 +335,10 @@ class Stances:
 
     def _can_wait(self, need: Need) -> bool:
         """Whether it is a rollback on which there is nothing to withdraw, and the gate has not asked yet."""
-        is_asked = need in self._docket.asked and not self._docket.question(need).parked
+        is_asked = need in self._gate_updates.asked and not self._gate_updates.question(need).parked
         if is_asked or need in self._seconds or Seat(need) in self._stances:
             return False
-        return backlog.follows_a_deploy(need, self.beliefs.seen)
+        return backlog.follows_a_deploy(need, self.beliefs.observations)
 
     def _seats(self, need: Need) -> list[Seat]:
         world, groups = self.beliefs.world, self.beliefs.groups
@@ -338,16 +356,16 @@ class Stances:
         """Its target or its kind has gone."""
         for seat in self._held(need):
             self._withdraw(seat)
-        self._docket.take_question(api.Question(need), self._time)
+        self._gate_updates.take_question(api.CaseQuestion(need), self._time)
         self._prospects.forget(need)
 
     def _standing(self, need: Need) -> Standing:
-        return self._docket.standing(self._world.key_of(need), need.kind)
+        return self._gate_updates.standing(self._world.key_of(need), need.kind)
 
-    def _take_stances(self, need: Need, found: Prospect, standing: Standing, is_fresh: bool) -> None:
+    def _take_stances(self, need: Need, found: NeedProspect, standing: Standing, is_fresh: bool) -> None:
         found.awaits_turn, time = False, self._time
-        asked = self._docket.question(need)
-        held_s, asked_s = standing.free_at - time, self._docket.asked_for_s(need, time)
+        asked = self._gate_updates.question(need)
+        held_s, asked_s = standing.free_at - time, self._gate_updates.asked_for_s(need, time)
         outlook = turns.Outlook(found.due_s, held_s, found.holds, asked, asked_s, self._lag_s)
         wants_prefix = found.holds and not asked.parked and (is_fresh or asked.mood == "settled")
         for seat in found.seats:
@@ -365,20 +383,28 @@ class Stances:
                 self._ask(stance, outlook)
             found.awaits_turn |= seat not in self._stances and asked.mood != "settled"
 
-    def _prospect(self, need: Need, standing: Standing) -> Prospect | None:
+    def _prospect(self, need: Need, standing: Standing) -> NeedProspect | None:
         """Reads the evidence. None if the need is not worth a call."""
-        seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
+        observations, time, action = (
+            self.beliefs.observations,
+            self._time,
+            self._world.policy.actions[need.kind],
+        )
         if not (seats := self._seats(need)):
             return None
-        found, is_open = premises.Premises(need, seen, time), need in self._docket.open
+        found, is_open = premises.Premises(need, observations, time), need in self._gate_updates.open
         if has_items := need.kind in self._world.sources:
             if need.kind not in standing.turns:
                 return None
             found = Items(found).for_a_vote(standing.turns[need.kind].item)
         plan = self._plans.of(need, action, standing, found.notices, time)
         if is_open and not self.beliefs.part.is_whole:
-            plan = vouched(plan, self._docket.question(need).rollback, found.notices)
-        if plan is None or plan.look_alike or premises.explaining_fact(need, seen, is_open)[0] is not None:
+            plan = vouched(plan, self._gate_updates.question(need).rollback, found.notices)
+        if (
+            plan is None
+            or plan.look_alike
+            or premises.explaining_fact(need, observations, is_open)[0] is not None
+        ):
             return None
         if symptoms := found.symptoms():
             if not plan.is_shown_by(symptoms):
@@ -394,11 +420,11 @@ class Stances:
             due_s, began = expected
         else:
             return None
-        if gates := self._docket.question(need).rollback:
+        if gates := self._gate_updates.question(need).rollback:
             began = max(began, gates.votes_from)
         holds = symptoms is not None
         shortfall = None if holds else self.beliefs.foresight.shortfall(found)
-        prospect = Prospect(
+        prospect = NeedProspect(
             seats, self._world.owner(need), plan, max(began, plan.deploy), due_s, holds, shortfall, time
         )
         if action.undoes is None and not has_items:  # The fold does not announce all that bears on those.
@@ -426,7 +452,7 @@ class Stances:
             del self._seconds[seat.need]
         if old.is_told:
             self._outbox.withdraw(seat)
-            self.urgent |= seat.need in self._docket.open
+            self.urgent |= seat.need in self._gate_updates.open
         if old.asking:
             self.calls[seat] = None
 
@@ -451,7 +477,7 @@ class Stances:
                 stance.survey_at = 0.0
                 self._awaiting.add(need)
                 return None
-            is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._docket.open)
+            is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._gate_updates.open)
             stance.survey, stance.survey_at = survey, self._pace.next_at(survey, is_pressing, self._time)
         self._alarms.look_again(need, stance.survey_at - self._time)
         if stance.survey.awaits_s and self._alarms.is_quiet:
@@ -460,7 +486,9 @@ class Stances:
 
     def _is_admitted(self, stance: Stance) -> bool:
         need, second = stance.seat
-        are_agreed = (is_open := need in self._docket.open) and self._docket.question(need).mood == "waiting"
+        are_agreed = (is_open := need in self._gate_updates.open) and self._gate_updates.question(
+            need
+        ).mood == "waiting"
         is_reserve = are_agreed and turns.is_reserve(need, self.zone, bool(second))
         return self._pace.admits(need, is_open, stance.is_held, is_reserve)
 
@@ -480,7 +508,7 @@ class Stances:
             self._hold_back(stance)
         elif stance.is_held and stance.proposal and not (survey.awaits_s and self._may_wait(stance)):
             stance.is_held, stance.is_told, self._outbox.proposals[stance.seat] = False, True, stance.proposal
-            self.urgent |= stance.seat.need in self._docket.open
+            self.urgent |= stance.seat.need in self._gate_updates.open
 
     def _hold_back(self, stance: Stance) -> None:
         """A yes does not stand while a witness is awaited. It is told again, with no new call."""
@@ -491,9 +519,11 @@ class Stances:
     def _may_wait(self, stance: Stance) -> bool:
         """A yes waits for every witness. A no that names a cause is cast before the slot is escalated."""
         need, proposal = stance.seat.need, stance.proposal
-        if proposal is None or proposal.cause is None or need not in self._docket.open:
+        if proposal is None or proposal.cause is None or need not in self._gate_updates.open:
             return True
-        return not self._alarms.is_time(need, BLAME_WITHIN_S - self._docket.asked_for_s(need, self._time))
+        return not self._alarms.is_time(
+            need, BLAME_WITHIN_S - self._gate_updates.asked_for_s(need, self._time)
+        )
 
     def fetched(self, is_unanswered: bool = False) -> None:
         """Other workers have been asked for summaries. For some, perhaps, none answered."""
@@ -506,7 +536,7 @@ class Stances:
         return seat in self._stances and self._stances[seat].asking is not None
 
     def _look_for_recoveries(self) -> None:
-        for recovery in self._vigil.look(self._time, self.beliefs.surroundings.is_over):
+        for recovery in self._recovery_watcher.look(self._time, self.beliefs.surroundings.is_over):
             self._outbox.recoveries[recovery.culprit], self.urgent = recovery, True
             self._findings.forget(recovery.culprit)
 
@@ -560,7 +590,7 @@ class Stances:
                 second=second,
                 after=stance.after,
                 dated_from=max(stance.plan.dated_from, 0.0),
-                round=self._docket.question(need).round,
+                round=self._gate_updates.question(need).round,
             ),
         )
         self._review(stance, is_urgent=answer.act and stance.holds)  # It may be the vote that decides.

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import xxhash
 
 from galewatch.cluster.config import ZONES
-from galewatch.gate.api import Question
+from galewatch.gate.api import CaseQuestion
 from galewatch.gate.state.clock import LAG_S_MAX
 from galewatch.policy.world import Need
 
@@ -29,7 +29,7 @@ LAGGING_S, LAGGING_PATIENCE_S = LAG_S_MAX, 5.0
 stale to count. So its reserves wait until it has caught up, or the slot has been open for the second."""
 
 
-class Turn(NamedTuple):
+class ReplicaTurn(NamedTuple):
     """When one replica starts. With a `patience_s`, that is only once the slot has been open for so long."""
 
     symptom_lead_s: float = 0.0
@@ -39,21 +39,25 @@ class Turn(NamedTuple):
 
 
 class Schedule(NamedTuple):
-    owners: tuple[Turn, ...]
-    second_group: Turn
+    owners: tuple[ReplicaTurn, ...]
+    second_group: ReplicaTurn
 
 
-_AT_ONCE = Turn(math.inf, HOLD_DOWN_LEAD_S)
-_WHEN_IT_HOLDS = Turn(0.0, HOLD_DOWN_LEAD_S)
+_AT_ONCE = ReplicaTurn(math.inf, HOLD_DOWN_LEAD_S)
+_WHEN_IT_HOLDS = ReplicaTurn(0.0, HOLD_DOWN_LEAD_S)
 
 SCHEDULES = {
-    "eager": Schedule((_AT_ONCE, _AT_ONCE, Turn(math.inf, 11.0), Turn(3.0, 6.0), Turn(1.0, 3.0)), Turn(0.5)),
+    "eager": Schedule(
+        (_AT_ONCE, _AT_ONCE, ReplicaTurn(math.inf, 11.0), ReplicaTurn(3.0, 6.0), ReplicaTurn(1.0, 3.0)),
+        ReplicaTurn(0.5),
+    ),
     "moderate": Schedule(
-        (_AT_ONCE, _AT_ONCE, Turn(math.inf, 6.0), Turn(), Turn(patience_s=1.0)), Turn(patience_s=2.0)
+        (_AT_ONCE, _AT_ONCE, ReplicaTurn(math.inf, 6.0), ReplicaTurn(), ReplicaTurn(patience_s=1.0)),
+        ReplicaTurn(patience_s=2.0),
     ),
     "thrifty": Schedule(
-        (_WHEN_IT_HOLDS, _WHEN_IT_HOLDS, *(Turn(patience_s=wait_s) for wait_s in (2.5, 3.5, 4.5))),
-        Turn(patience_s=6.0),
+        (_WHEN_IT_HOLDS, _WHEN_IT_HOLDS, *(ReplicaTurn(patience_s=wait_s) for wait_s in (2.5, 3.5, 4.5))),
+        ReplicaTurn(patience_s=6.0),
     ),
 }
 
@@ -67,7 +71,7 @@ class Outlook(NamedTuple):
     """Until its hold-down ends."""
     holds: bool
     """Its premises hold now."""
-    asked: Question
+    asked: CaseQuestion
     asked_s: float
     """Since the gate last said anything new of it."""
     lag_s: float
@@ -87,7 +91,7 @@ def is_reserve(need: Need, zone: int, is_second: bool) -> bool:
     return is_second or _place(need, zone) > ZONES // 2
 
 
-def extra(need: Need, zone: int, is_second: bool, asked: Question, has_voted: bool) -> int:
+def extra(need: Need, zone: int, is_second: bool, asked: CaseQuestion, has_voted: bool) -> int:
     """Returns 0 if the need waits for this replica's call, or else the call's rank among the extra ones.
 
     `has_voted` is for the present round, so that call would only renew a vote.

@@ -9,10 +9,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.outline import Outline
-from galewatch.gate.arbiter.targets import Departure, Spent, Targets, TargetState, Window
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.arbiter.targets import BudgetWindow, Departure, Spent, Targets, TargetState
 from galewatch.gate.state.clock import Clock, Moment
-from galewatch.gate.state.pages import Cause
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Budget, Target, bears_on, counted_kinds
 from galewatch.policy.world import split_key
@@ -32,9 +32,9 @@ class _Timed(NamedTuple):
 
 
 class Expiry:
-    def __init__(self, outline: Outline, clock: Clock, targets: Targets) -> None:
-        self._outline, self._clock, self._targets = outline, clock, targets
-        actions, rules = outline.policy.actions, outline.rules
+    def __init__(self, inventory_summary: InventorySummary, clock: Clock, targets: Targets) -> None:
+        self._inventory_summary, self._clock, self._targets = inventory_summary, clock, targets
+        actions, rules = inventory_summary.policy.actions, inventory_summary.rules
         self._timed = [
             _Timed(name, actions[rule.action].target, counted_kinds(rule, rules.values()), rule.within_s)
             for name, rule in rules.items()
@@ -42,7 +42,7 @@ class Expiry:
         ]
         self._timed_sorts = {timed.of for timed in self._timed}
 
-    def review(self, key: str) -> tuple[list[Cause], float]:
+    def review(self, key: str) -> tuple[list[PageRequest], float]:
         """Returns what a person should hear of the target, and when to look again."""
         state, (of, target) = self._targets[key], split_key(key)
         if not (of in self._timed_sorts or state.windows or state.spent or state.departures):
@@ -51,7 +51,7 @@ class Expiry:
         windows, spent = self._open_windows(of, state, lefts_s)
         departures, causes = state.departures, []
         if departures:
-            is_back = target in self._outline.targets[of]
+            is_back = target in self._inventory_summary.targets[of]
             departures = tuple([aged for one in departures if (aged := self._age(one, is_back, lefts_s))])
             causes = [_return_of(target, one) for one in departures if one.returned and one.needs_undoing]
         if (windows, spent, departures) != (state.windows, state.spent, state.departures):
@@ -65,14 +65,14 @@ class Expiry:
         later = (
             Spent(timed.name, past.kind, past.dated, rack, past.finished is None, deed)
             for timed in self._timed
-            for deed, past in state.deeds(self._outline.policy)
+            for deed, past in state.deeds(self._inventory_summary.policy)
             if timed.of == of and past.kind in timed.kinds and past.kind in kinds and not past.shadow
         )
         return tuple(dict.fromkeys([*earlier, *later]))
 
     def departures(self, key: str, dropped: Container[str]) -> tuple[Departure, ...]:
         """Each names its budgets if its kind is dropped, so that a new name for that frees none."""
-        rules = self._outline.rules
+        rules = self._inventory_summary.rules
 
         def named(one: Departure) -> Departure:
             budgets = (name for name, rule in rules.items() if isinstance(rule, Budget) and not rule.within_s)
@@ -83,25 +83,25 @@ class Expiry:
 
     def _open_windows(
         self, of: Target, state: TargetState, lefts_s: list[float]
-    ) -> tuple[tuple[Window, ...], tuple[Spent, ...]]:
+    ) -> tuple[tuple[BudgetWindow, ...], tuple[Spent, ...]]:
         """With what is spent and still counts."""
-        windows: dict[Window, None] = {}
+        windows: dict[BudgetWindow, None] = {}
         counting: set[Spent] = set()
         for name, counted, kinds, within_s in self._timed:
             if counted != of:
                 continue
-            places: dict[tuple[str, str, Moment], Window] = {}
+            places: dict[tuple[str, str, Moment], BudgetWindow] = {}
             for one in state.spent:
                 is_its = one.rule == name or one.kind in kinds
                 if is_its and (left_s := self._left_s(one.dated, within_s, one.is_unfinished)) >= 0:
-                    places[one.kind, one.deed, one.dated] = window = Window(name, False, one.rack)
+                    places[one.kind, one.deed, one.dated] = window = BudgetWindow(name, False, one.rack)
                     windows[window] = None
                     counting.add(one)
                     lefts_s.append(left_s)
-            for deed, past in state.deeds(self._outline.policy):
+            for deed, past in state.deeds(self._inventory_summary.policy):
                 left_s = self._left_s(past.dated, within_s, past.finished is None)
                 if past.kind in kinds and left_s >= 0:
-                    places[past.kind, deed, past.dated] = window = Window(name, past.shadow)
+                    places[past.kind, deed, past.dated] = window = BudgetWindow(name, past.shadow)
                     windows[window] = None
                     lefts_s.append(left_s)
             windows |= dict.fromkeys(_repeats(places))
@@ -127,10 +127,10 @@ class Expiry:
         return replace(departure, returned=returned, holds_budget=budget_s >= 0)
 
 
-def _repeats(places: dict[tuple[str, str, Moment], Window]) -> list[Window]:
+def _repeats(places: dict[tuple[str, str, Moment], BudgetWindow]) -> list[BudgetWindow]:
     """Numbers a place for each action that ran, after the first of its kind. Each key is one action: its
     kind, its deed and its date."""
-    kinds, repeats = set[str](), list[Window]()
+    kinds, repeats = set[str](), list[BudgetWindow]()
     for (kind, deed, _), window in places.items():
         if deed and kind in kinds:
             repeats.append(window._replace(repeat=len(repeats) + 1))
@@ -139,9 +139,9 @@ def _repeats(places: dict[tuple[str, str, Moment], Window]) -> list[Window]:
     return repeats
 
 
-def _return_of(target: str, departure: Departure) -> Cause:
+def _return_of(target: str, departure: Departure) -> PageRequest:
     summary = (
         f"{target} left the inventory under {departure.kind} and is back. The agent will not undo that:"
         " see to it yourself, and resolve the action"
     )
-    return Cause(f"returned {departure.kind}", summary, {"action": departure.action, "target": target})
+    return PageRequest(f"returned {departure.kind}", summary, {"action": departure.action, "target": target})

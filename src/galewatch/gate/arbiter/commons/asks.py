@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from galewatch.gate.state.pages import Cause
+from galewatch.gate.state.pages import PageRequest
 from galewatch.policy.items import WHOLE, Item
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need
@@ -42,7 +42,7 @@ class Block(msgspec.Struct, frozen=True, gc=False):
     is_fleet_wide: bool = False
     """It blocks every need of its kind, so one page covers them all."""
 
-    def page(self, need: Need) -> Cause:
+    def page(self, need: Need) -> PageRequest:
         summary = f"{need.kind} of {need.target} is blocked: {self.reason}"
         details = {"rule": self.rule, "target": need.target}
-        return Cause(self.page_key, summary, details, self.is_fleet_wide, not self.is_fleet_wide)
+        return PageRequest(self.page_key, summary, details, self.is_fleet_wide, not self.is_fleet_wide)

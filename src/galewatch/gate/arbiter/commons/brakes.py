@@ -12,7 +12,7 @@ import msgspec
 
 from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.commons.queues import Queues
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.state.clock import Clock
 from galewatch.matchers import compiled
 from galewatch.policy.schema import Brake
@@ -32,10 +32,14 @@ class Braking(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Brakes:
-    def __init__(self, outline: Outline, clock: Clock, queues: Queues, states: dict[str, Braking]) -> None:
+    def __init__(
+        self, inventory_summary: InventorySummary, clock: Clock, queues: Queues, states: dict[str, Braking]
+    ) -> None:
         """`states` go by `_key_of`."""
-        self._fleet, self._clock, self._queues, self._states = outline.fleet, clock, queues, states
-        self._rules = {name: rule for name, rule in outline.rules.items() if isinstance(rule, Brake)}
+        self._fleet, self._clock, self._queues, self._states = inventory_summary.fleet, clock, queues, states
+        self._rules = {
+            name: rule for name, rule in inventory_summary.rules.items() if isinstance(rule, Brake)
+        }
         self._shares = {name: Fraction(str(rule.min_healthy)) for name, rule in self._rules.items()}
         self._pooled = [name for name, rule in self._rules.items() if rule.per != "fleet"]
         self._resized = set(self._fleet.racks) if self._pooled else set()

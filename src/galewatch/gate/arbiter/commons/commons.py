@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
 from galewatch.gate.arbiter.commons.holdings import Holdings, keep_queue, service_queue
 from galewatch.gate.arbiter.commons.queues import Queues, is_budget_queue
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.targets import Targets, deed_of
-from galewatch.gate.messages import OutlineChange
+from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.schema import Budget, Exclusive, Keep, bears_on
@@ -29,16 +29,21 @@ SOURCE_UNREAD_S_MAX = 60.0
 class Commons:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         clock: Clock,
         controls: Controls,
         targets: Targets,
         silent_hosts: dict[str, None],
     ) -> None:
-        self._outline, self._clock, self._controls, self._targets = outline, clock, controls, targets
+        self._inventory_summary, self._clock, self._controls, self._targets = (
+            inventory_summary,
+            clock,
+            controls,
+            targets,
+        )
         self.queues = Queues()
-        self.holdings = Holdings(outline, targets, silent_hosts, self.queues)
-        rules = outline.rules.items()
+        self.holdings = Holdings(inventory_summary, targets, silent_hosts, self.queues)
+        rules = inventory_summary.rules.items()
         # The fleet's budget goes first, so that an alarm which fills every rack's too is one cause.
         in_order = sorted(
             rules, key=lambda named: not (isinstance(named[1], Budget) and named[1].per == "fleet")
@@ -48,9 +53,9 @@ class Commons:
                 (name, rule)
                 for name, rule in in_order
                 if isinstance(rule, Exclusive | Budget | Keep)
-                and bears_on(rule, kind, outline.rules.values())
+                and bears_on(rule, kind, inventory_summary.rules.values())
             ]
-            for kind in outline.policy.actions
+            for kind in inventory_summary.policy.actions
         }
 
     def ask(self, ask: Ask) -> Block | None:
@@ -94,7 +99,7 @@ class Commons:
         if queues := self.holdings.update(key):
             self.queues.wake(queues)
 
-    def follow(self, change: OutlineChange) -> None:
+    def follow(self, change: InventorySummaryChange) -> None:
         self.queues.wake(self.holdings.follow(change))
 
     def take_called(self, asking: Container[Need]) -> list[Need]:
@@ -127,11 +132,15 @@ class Commons:
 
     def _room(self, rule: str, need: Need, queue: str) -> float:
         """How many of the needs that wait behind this rule, beginning with this one, it could let through."""
-        declared = self._outline.rules.get(rule)  # An edit may have given its name to another.
-        if isinstance(declared, Exclusive) and need.kind in declared.actions and self._outline.knows(need):
+        declared = self._inventory_summary.rules.get(rule)  # An edit may have given its name to another.
+        if (
+            isinstance(declared, Exclusive)
+            and need.kind in declared.actions
+            and self._inventory_summary.knows(need)
+        ):
             block = self._exclusive(rule, declared, need)
             return 0 if block and block.queue == queue else math.inf
-        if not (isinstance(declared, Budget) and self._outline.knows(need)):
+        if not (isinstance(declared, Budget) and self._inventory_summary.knows(need)):
             return math.inf
         if (rule, declared) not in self._rules[need.kind]:
             return math.inf
@@ -152,7 +161,10 @@ class Commons:
         return Block("inventory_source", reason, SOURCE_QUEUE, math.inf, "inventory_source", PAGE_AFTER_S)
 
     def _exclusive(self, name: str, rule: Exclusive, need: Need) -> Block | None:
-        rival, of = rule.actions[rule.actions[0] == need.kind], self._outline.policy.actions[need.kind].target
+        rival, of = (
+            rule.actions[rule.actions[0] == need.kind],
+            self._inventory_summary.policy.actions[need.kind].target,
+        )
         service = self.holdings.service_with_unfinished(rival, of, need.target)
         if service is None:
             return None
@@ -163,10 +175,10 @@ class Commons:
 
     def _counted_for_s(self, rule: Budget, ask: Ask) -> float | None:
         """Returns for how long a timed budget still counts an earlier action of this kind on the target."""
-        policy, kind = self._outline.policy, ask.need.kind
+        policy, kind = self._inventory_summary.policy, ask.need.kind
         if not rule.within_s or ask.params is None:
             return None
-        state, deed = self._targets[self._outline.key_of(ask.need)], deed_of(kind, ask.params)
+        state, deed = self._targets[self._inventory_summary.key_of(ask.need)], deed_of(kind, ask.params)
         earlier = [
             (its_deed, past) for its_deed, past in state.deeds(policy) if its_deed and past.kind == kind
         ]

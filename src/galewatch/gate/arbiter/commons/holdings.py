@@ -16,9 +16,9 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.gate.arbiter.commons.queues import Queues
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.targets import Targets, TargetState
-from galewatch.gate.messages import OutlineChange
+from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.output import BudgetUse
 from galewatch.native import reach as reaches
 from galewatch.native.reach import NO_REACH, Reach, services_in
@@ -51,7 +51,7 @@ class Pool(msgspec.Struct, frozen=True, order=True, gc=False):
 _OUT = Pool("out", "", False), Pool("out", "", True)
 
 
-class Share(msgspec.Struct, frozen=True, gc=False):
+class TargetShare(msgspec.Struct, frozen=True, gc=False):
     """What one target adds to the counts. It is kept, to be taken out after the target has moved."""
 
     pools: frozenset[Pool] = frozenset()
@@ -59,7 +59,7 @@ class Share(msgspec.Struct, frozen=True, gc=False):
     reach: Reach = NO_REACH
 
 
-_NO_SHARE = Share()
+_NO_SHARE = TargetShare()
 
 
 _QUEUE_SORTS = [
@@ -90,7 +90,11 @@ def _both(sort: Sort, name: str, is_shadow: bool, rack: str = "", repeat: int = 
 
 def _held_actions(state: TargetState) -> list[_Held]:
     """Lists the actions that are in force or unfinished on a target."""
-    held = [(kind, force.item, force.shadow) for kind, force in state.forces()] if state.in_force else []
+    held = (
+        [(kind, active_effect.item, active_effect.shadow) for kind, active_effect in state.active_effects()]
+        if state.in_force
+        else []
+    )
     # If its subject has left, the call still runs under this name, and counts as a departure.
     if (act := state.unfinished) and not state.has_left:
         held.append((act.kind, act.item, False))
@@ -115,11 +119,15 @@ def kinds_that_count(kinds: Needs) -> set[str]:
 
 class Holdings:
     def __init__(
-        self, outline: Outline, targets: Targets, silent_hosts: dict[str, None], queues: Queues
+        self,
+        inventory_summary: InventorySummary,
+        targets: Targets,
+        silent_hosts: dict[str, None],
+        queues: Queues,
     ) -> None:
-        self._waited_for, self._policy = queues.subjects, outline.policy
-        self._fleet, self._targets, self._silent_hosts = outline.fleet, targets, silent_hosts
-        actions, rules = outline.policy.actions, outline.rules
+        self._waited_for, self._policy = queues.subjects, inventory_summary.policy
+        self._fleet, self._targets, self._silent_hosts = inventory_summary.fleet, targets, silent_hosts
+        actions, rules = inventory_summary.policy.actions, inventory_summary.rules
         self._budgets = {name: rule for name, rule in rules.items() if isinstance(rule, Budget)}
         self._sorts = {name: actions[rule.action].target for name, rule in self._budgets.items()}
         """Of target that each budget counts."""
@@ -128,7 +136,7 @@ class Holdings:
         for name, rule in self._budgets.items():
             for kind in () if rule.within_s else counted_kinds(rule, rules.values()):
                 self._budgets_of.setdefault(kind, []).append(name)
-        self._takes_out = outline.taking_out
+        self._takes_out = inventory_summary.taking_out
         exclusive = {kind for rule in rules.values() if isinstance(rule, Exclusive) for kind in rule.actions}
         self._unfinished = {kind: array("i") for kind in exclusive}
         """By kind and service: how many of the targets that it touches have that kind unfinished."""
@@ -136,10 +144,14 @@ class Holdings:
         """By service: how many of the hosts where it has a ready instance are out of service."""
         self._used = dict[Pool, int]()
         """How many targets are in each of the other pools."""
-        self._shares: dict[str, Share] = {}
+        self._shares: dict[str, TargetShare] = {}
         self._stirred_racks: set[str] = set()
         self._make_room()
-        hosts = *silent_hosts, *outline.fleet.unready_hosts, *outline.fleet.unlisted["host"]
+        hosts = (
+            *silent_hosts,
+            *inventory_summary.fleet.unready_hosts,
+            *inventory_summary.fleet.unlisted["host"],
+        )
         for key in [*targets.states, *(target_key("host", host) for host in hosts)]:
             self.update(key)
 
@@ -170,25 +182,25 @@ class Holdings:
             if self._sorts[name] == "host":
                 yield from _budget_queues(name, _scope(rule, rack))
 
-    def _share(self, key: str) -> Share:
+    def _share(self, key: str) -> TargetShare:
         (of, target), fleet, state = split_key(key), self._fleet, self._targets[key]
         pools = self._departed_pools(of, state) if state.windows or state.departures else []
         if target not in fleet.targets[of]:
-            return Share(frozenset(pools))
+            return TargetShare(frozenset(pools))
         rack = fleet.rack_of[target] if of == "host" else ""
         pools += self._pools(of, target, rack, state)
         if not pools:
             return _NO_SHARE
         for pool in pools:
             if pool.sort in ("unfinished", "out"):
-                return Share(frozenset(pools), rack, fleet.reach(of, target))
-        return Share(frozenset(pools), rack)
+                return TargetShare(frozenset(pools), rack, fleet.reach(of, target))
+        return TargetShare(frozenset(pools), rack)
 
     def _make_room(self) -> None:
         for counts in *self._out, *self._unfinished.values():
             counts.frombytes(bytes(counts.itemsize * (len(self._fleet.serving_hosts) - len(counts))))
 
-    def _count(self, share: Share, pools: frozenset[Pool], change: int) -> None:
+    def _count(self, share: TargetShare, pools: frozenset[Pool], change: int) -> None:
         for pool in pools:
             if pool.sort == "out":
                 reaches.add(share.reach, self._out[pool.with_shadows], change, only_ready=True)
@@ -200,7 +212,7 @@ class Holdings:
                 if used := self._used.pop(whole, 0) + change:
                     self._used[whole] = used
 
-    def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
+    def _queues_behind(self, share: TargetShare, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
         queues: list[str] = []
         for pool in pools:
@@ -216,7 +228,7 @@ class Holdings:
                 queues += map(keep_queue if is_out else service_queue, self._waited_for.keys() & names)
         return queues
 
-    def follow(self, change: OutlineChange) -> list[str]:
+    def follow(self, change: InventorySummaryChange) -> list[str]:
         """After a patch. Returns the queues that may now move."""
         queues = []
         if change.resized:

@@ -2,16 +2,16 @@
 
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.paging.routing import Routing
+from galewatch.gate.arbiter.paging.routing import PageRouting
 from galewatch.gate.records import Paged, setting_digest
-from galewatch.gate.state.actions import Act
+from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.state.pages import Cause, Notice, Pages, without
+from galewatch.gate.state.pages import ActionNotice, PageRequest, Pages, without
 
 WAITING_MAX = 20_000
 
 
-def _summary(act: Act) -> str:
+def _summary(act: ActionRecord) -> str:
     """Only its parameters tell an action on one unit or instance from that on another."""
     given = ", ".join(
         f"{name}={value if isinstance(value, str) else f'{value:.15g}'}"
@@ -23,17 +23,17 @@ def _summary(act: Act) -> str:
 
 class Notices:
     def __init__(
-        self, waiting: dict[int, Notice], controls: Controls, routing: Routing, pages: Pages
+        self, waiting: dict[int, ActionNotice], controls: Controls, routing: PageRouting, pages: Pages
     ) -> None:
         self._waiting, self._controls, self._routing, self._pages = waiting, controls, routing, pages
 
-    def tell_of(self, act: Act) -> None:
+    def tell_of(self, act: ActionRecord) -> None:
         if act.state not in ("done", "failed") or not self._routing.receivers("notices"):
             return
         labels = self._routing.of_target(act.of, act.target) | {"kind": act.kind, "state": act.state}
         if not (owed := self._routing.matching("notices", [labels])):
             return
-        self._waiting[act.number] = Notice(act.id, _summary(act), labels, tuple(sorted(owed)))
+        self._waiting[act.number] = ActionNotice(act.id, _summary(act), labels, tuple(sorted(owed)))
         self._pages.changed = True
         if len(self._waiting) > WAITING_MAX:
             for name in self._waiting.pop(next(iter(self._waiting))).owed:
@@ -41,7 +41,7 @@ class Notices:
                     f"Over {WAITING_MAX:,} notices wait, so the oldest for the {name} are dropped."
                     " `galewatch decisions` has every action"
                 )
-                self._pages.warn(Cause(f"notices dropped {name}", summary, {}))
+                self._pages.warn(PageRequest(f"notices dropped {name}", summary, {}))
 
     def hear(self, paged: Paged) -> None:
         """An executor's word of what has been delivered, pages too."""

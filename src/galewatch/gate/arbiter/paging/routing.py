@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from functools import lru_cache
 
 from galewatch.actuators.receivers.setting import Receiver, parse
-from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.records import role_of
 from galewatch.gate.state.controls import Controls
@@ -30,9 +30,9 @@ def _parts_of(key: str) -> tuple[str, str, str]:
     return words, second, rest
 
 
-class Routing:
-    def __init__(self, outline: Outline, controls: Controls, targets: Targets) -> None:
-        self._outline, self._controls, self._targets = outline, controls, targets
+class PageRouting:
+    def __init__(self, inventory_summary: InventorySummary, controls: Controls, targets: Targets) -> None:
+        self._inventory_summary, self._controls, self._targets = inventory_summary, controls, targets
 
     def generation(self) -> int:
         return self._controls.generation
@@ -68,7 +68,7 @@ class Routing:
 
     def of_target(self, of: Target, target: str) -> Labels:
         """A label that the message itself gives is missing where it does not apply."""
-        given = self._outline.fleet.labels_of(of, target).items()
+        given = self._inventory_summary.fleet.labels_of(of, target).items()
         return {name: text for name, text in given if name not in ("kind", "state", "page")} | {
             "target": target
         }
@@ -79,7 +79,7 @@ class Routing:
 
     def of_page(self, key: str, source: str) -> Labels:
         """For one of its sources. A page about an event has none, and its key names any target."""
-        actions = self._outline.policy.actions
+        actions = self._inventory_summary.policy.actions
         words, kind, rest = _parts_of(key)
         topic, _, target = source.partition("\n")
         about: Labels = {}
@@ -91,7 +91,7 @@ class Routing:
                 if kind not in actions and (act := self._targets[target_key].unfinished):
                     kind = act.kind
             case ["silence", *_, signal]:
-                kind, declared = "", self._outline.policy.signals.get(signal)
+                kind, declared = "", self._inventory_summary.policy.signals.get(signal)
                 if target and declared:
                     about = self.of_target("service" if declared.of == "instance" else declared.of, target)
             case ["outage", "rack"]:

@@ -17,13 +17,13 @@ from galewatch.evidence.deploys.look_back import look_back_s
 from galewatch.evidence.deploys.releases import UNKNOWN, History, Release
 from galewatch.evidence.premises import window
 from galewatch.gate.arbiter.cases import Blocked, Case, Dismissed, Open
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.outages import Outages
-from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.pages import Cause
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need
 
@@ -41,14 +41,14 @@ class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Empty once its page is over."""
     summary: str = ""
 
-    def cause(self, need: Need) -> Cause:
-        return Cause(self.page_key, self.summary, {"target": need.target}, is_own_incident=True)
+    def cause(self, need: Need) -> PageRequest:
+        return PageRequest(self.page_key, self.summary, {"target": need.target}, is_own_incident=True)
 
 
 class Unremedied:
     def __init__(
         self,
-        outline: Outline,
+        inventory_summary: InventorySummary,
         clock: Clock,
         targets: Targets,
         plans: Plans,
@@ -56,8 +56,8 @@ class Unremedied:
         outages: Outages,
         rows: dict[Need, BadDeploy],
     ) -> None:
-        self._outline, self._clock, self._targets, self._rules, self._rows = (
-            outline,
+        self._inventory_summary, self._clock, self._targets, self._rules, self._rows = (
+            inventory_summary,
             clock,
             targets,
             rules,
@@ -68,29 +68,29 @@ class Unremedied:
     def has_row(self, need: Need) -> bool:
         return need in self._rows
 
-    def review(self, need: Need, case: Case, is_paged: bool) -> tuple[list[Cause], float]:
+    def review(self, need: Need, case: Case, is_paged: bool) -> tuple[list[PageRequest], float]:
         """Returns what a person should hear, and when to look again. `is_paged` is for some other cause."""
-        level, time, row = case.level, self._clock.time, self._rows.get(need)
-        since = min(level.failing_since, level.ailing_since)
-        soonest = since + (WITHHELD_S if level.symptoms else FAILING_S)
-        if not (row or level.is_stalled or is_paged or time >= soonest):
+        status, time, row = case.status, self._clock.time, self._rows.get(need)
+        since = min(status.failing_since, status.ailing_since)
+        soonest = since + (WITHHELD_S if status.symptoms else FAILING_S)
+        if not (row or status.is_stalled or is_paged or time >= soonest):
             return [], soonest
-        action = self._outline.policy.actions.get(need.kind)
-        if not (action and action.reverts_deploy_within_s and self._outline.knows(need)):
+        action = self._inventory_summary.policy.actions.get(need.kind)
+        if not (action and action.reverts_deploy_within_s and self._inventory_summary.knows(need)):
             self._rows.pop(need, None)
             return [], NEVER
-        key, within_s = self._outline.key_of(need), action.reverts_deploy_within_s
+        key, within_s = self._inventory_summary.key_of(need), action.reverts_deploy_within_s
         standing = self._targets.standing_for(need)
-        release = self._plans.release(need, level.notices, standing.rollbacks, standing.unheeded)
+        release = self._plans.release(need, status.notices, standing.rollbacks, standing.unheeded)
         if release.noticed > release.ts:  # That is no date to act on, but enough for a page.
             release = msgspec.structs.replace(release, ts=release.noticed)
         if row and row.position == release.position:
             if (
                 row.page_key
-                and (level.is_stalled or since < NEVER)
-                and release.version == level.notices[-1].version
+                and (status.is_stalled or since < NEVER)
+                and release.version == status.notices[-1].version
             ):
-                if row.page_key == CANNOT_TELL and level.symptoms:  # The doubt may since have been settled.
+                if row.page_key == CANNOT_TELL and status.symptoms:  # The doubt may since have been settled.
                     retold = self._row(need, case, release, window(release, standing.excuse, within_s)[1])
                     self._rows[need] = row = row if retold.page_key == TOO_FEW else retold
                 return [row.cause(need)], NEVER
@@ -113,61 +113,61 @@ class Unremedied:
             return [], NEVER  # A slot ends within seconds, and a block has its own page.
         objection = self._rules.objection(need, by_person=False)
         is_held = objection is not None and not objection.page_key  # By a person, who then knows.
-        if is_held or (not level.is_stalled and self._outages.touch(need.target)):
+        if is_held or (not status.is_stalled and self._outages.touch(need.target)):
             return [], time + FAILING_S
         self._rows[need] = row = self._row(need, case, release, expires)
         return [row.cause(need)], NEVER
 
     def _row(self, need: Need, case: Case, release: Release, expires: float) -> BadDeploy:
         cause, reason = self._why_not(need, case, release, expires)
-        what = "has passed its progress deadline" if case.level.is_stalled else "is failing"
+        what = "has passed its progress deadline" if case.status.is_stalled else "is failing"
         summary = f"The deploy of {release.version} to {need.target} {what}, and is not rolled back: {reason}"
         return BadDeploy(release.position, f"deploy {cause}", summary)
 
     def _why_not(self, need: Need, case: Case, release: Release, expires: float) -> tuple[str, str]:
         """The cause, by which pages are grouped, and its words."""
-        action, level = self._outline.policy.actions[need.kind], case.level
+        action, status = self._inventory_summary.policy.actions[need.kind], case.status
         no_better = (
             one.because for one in action.unless if one.failing_before_deploy in release.failing_before
         )
-        if level.failing_since == NEVER and level.down_since < NEVER:
+        if status.failing_since == NEVER and status.down_since < NEVER:
             return "not ready", "too many of its instances answer no scrape, and so show no errors"
-        if level.failing_since == NEVER and level.notices[-1].unready_since < NEVER:
+        if status.failing_since == NEVER and status.notices[-1].unready_since < NEVER:
             return "not ready", "most of its instances are no longer ready, and they show no errors"
-        if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:
+        if status.failing_since == NEVER and status.notices[-1].cut_short_since < NEVER:
             return "cut short", "its instances keep failing, and are replaced before enough fire at once"
         if release.is_unnamed:
-            return "cannot tell", f"its notice {_flaw_of_last_hole(level.notices)}"
+            return "cannot tell", f"its notice {_flaw_of_last_hole(status.notices)}"
         if release.noticed > -math.inf:
             return (
                 "cannot tell",
                 "since its notice the inventory has shown another version, and then it again",
             )
-        if level.may_be_old:
+        if status.may_be_old:
             return "cannot tell", "the hosts that came with it show no errors, and the others may not run it"
         if release.in_doubt == UNKNOWN:
-            return "cannot tell", f"an earlier deploy's notice {_flaw_of_last_hole(level.notices)}"
+            return "cannot tell", f"an earlier deploy's notice {_flaw_of_last_hole(status.notices)}"
         if release.in_doubt:
-            return "cannot tell", _doubt_of(release.in_doubt, level.notices, self._clock.time)
+            return "cannot tell", _doubt_of(release.in_doubt, status.notices, self._clock.time)
         if release.last_good is None:
             return "no good version", "there is no earlier good version to go back to"
-        if because := level.look_alike or next(no_better, None):
+        if because := status.look_alike or next(no_better, None):
             return "look-alike", because
         if isinstance(case.state, Dismissed):
             return "dismissed", "the replicas do not blame it"
-        if level.unproven_since < NEVER:
+        if status.unproven_since < NEVER:
             return "cut short", "most of its instances fired, and left or fell silent before any recovery"
-        if level.failing_since == NEVER:
+        if status.failing_since == NEVER:
             return "no errors", "too few of its instances show errors"
-        if level.symptoms and level.symptoms.dated < level.notices[-1].counts_from_for(action):
+        if status.symptoms and status.symptoms.dated < status.notices[-1].counts_from_for(action):
             return (
                 "too soon",
                 "a recording rule may still be averaging the errors of the pods that it replaced",
             )
-        looks_back = any(look_back_s(self._outline.policy, one.condition) for one in action.when)
-        if level.symptoms and looks_back and level.symptoms.dated < release.ts:
+        looks_back = any(look_back_s(self._inventory_summary.policy, one.condition) for one in action.when)
+        if status.symptoms and looks_back and status.symptoms.dated < release.ts:
             return "too soon", "its signal's range may still hold the errors of the version before it"
-        if level.symptoms and level.symptoms.came_by < release.ts:
+        if status.symptoms and status.symptoms.came_by < release.ts:
             return "too soon", "its errors began before it did"
         if self._clock.time > expires:
             return "too old", "the time for a rollback has passed"
@@ -176,14 +176,14 @@ class Unremedied:
 
 def _bad_at(case: Case, release: Release, counts_from: float, expires: float) -> float:
     """Errors that begin long after a deploy are not the deploy's."""
-    if release.version != case.level.notices[-1].version or counts_from == NEVER:  # Rolled back, or excused.
+    if release.version != case.status.notices[-1].version or counts_from == NEVER:  # Rolled back, or excused.
         return NEVER
-    if case.level.is_stalled:
+    if case.status.is_stalled:
         return -math.inf
-    if case.level.symptoms and release.ts < counts_from > case.level.symptoms.dated:
+    if case.status.symptoms and release.ts < counts_from > case.status.symptoms.dated:
         return NEVER  # It has had no whole run since its excuse ended.
-    since = max(min(case.level.failing_since, case.level.ailing_since), counts_from)
-    is_withheld = case.level.symptoms and (release.in_doubt or release.is_unnamed)
+    since = max(min(case.status.failing_since, case.status.ailing_since), counts_from)
+    is_withheld = case.status.symptoms and (release.in_doubt or release.is_unnamed)
     return since + (WITHHELD_S if is_withheld else FAILING_S) if since <= expires else NEVER
 
 

@@ -6,7 +6,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.errors import InvalidInput
-from galewatch.gate.view.listings import LIST, OF_INVENTORY, PAGE, ListName, Wanted
+from galewatch.gate.view.listings import LIST, OF_INVENTORY, PAGE, ListingRequest, ListName
 from galewatch.gateway.api.overview import PageView
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, query_limit, query_number
 
@@ -25,7 +25,7 @@ async def get_list(request: web.Request) -> web.Response:
     if bool(id_) != (name in ("page", *OF_INVENTORY)):
         raise InvalidInput(f"the list {name} takes no id" if id_ else f"give id: that of the {name}")
     part = query_number(request, "offset", 0, 0, 2**32), query_limit(request, 50, LIMIT_MAX)
-    wanted = Wanted(head_of(request).index, cast(ListName, name), id_, *part)
+    wanted = ListingRequest(head_of(request).index, cast(ListName, name), id_, *part)
     return json_response(await request.app[BACKEND].gates.ask_any(LIST, wanted))
 
 

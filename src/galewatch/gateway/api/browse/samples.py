@@ -10,7 +10,7 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.portrait import SERIES_SHOWN_MAX, Point, Portrait, SeriesView
 from galewatch.gate import api
-from galewatch.gateway.api.scan import STEP_POSITIONS, Found, Sought, read_labels, scan
+from galewatch.gateway.api.scan import STEP_POSITIONS, ScanResult, Sought, read_labels, scan
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, query_number
 from galewatch.policy.catalog import Key
@@ -77,9 +77,11 @@ def _plotted(portrait: Portrait, policy: Policy) -> dict[str, list[SeriesView]]:
     return found
 
 
-async def _read_back(backend: Backend, sought: list[Sought], start: int, end: int) -> tuple[list[Found], int]:
+async def _read_back(
+    backend: Backend, sought: list[Sought], start: int, end: int
+) -> tuple[list[ScanResult], int]:
     """The samples, newest first, and the earliest position that they cover."""
-    found, reached = list[Found](), start + 1
+    found, reached = list[ScanResult](), start + 1
     async with backend.log_readers, aclosing(scan(backend, sought, start, end, SPAN_S)) as steps:
         async for step in steps:
             found += step
@@ -89,8 +91,8 @@ async def _read_back(backend: Backend, sought: list[Sought], start: int, end: in
     return found, reached
 
 
-async def _lines(backend: Backend, found: list[Found]) -> list[Line]:
-    series: dict[tuple[Key, str | None, int], list[Found]] = {}
+async def _lines(backend: Backend, found: list[ScanResult]) -> list[Line]:
+    series: dict[tuple[Key, str | None, int], list[ScanResult]] = {}
     for one in reversed(found):
         if math.isfinite(one.value):
             series.setdefault((one.key, one.instance, one.variant), []).append(one)

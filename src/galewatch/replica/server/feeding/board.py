@@ -5,20 +5,20 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import Standing
-from galewatch.gate.api import Question, Update
+from galewatch.gate.api import CaseQuestion, FeedUpdate
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, target_key
 
 _UNTOUCHED = Standing()
 
 
-class Board:
+class FeederCache:
     def __init__(self) -> None:
         self._standings: dict[str, Standing] = {}
         self._shadow_standings: dict[str, dict[str, Standing]] = {}
-        self._questions: dict[Need, Question] = {}
+        self._questions: dict[Need, CaseQuestion] = {}
 
-    def take(self, update: Update) -> None:
+    def take(self, update: FeedUpdate) -> None:
         for key, standing in update.standings.items():
             self._shadow_standings.pop(key, None)
             if standing == _UNTOUCHED and key not in update.shadow_standings:
@@ -27,7 +27,7 @@ class Board:
                 self._standings[key] = standing
         self._shadow_standings.update(update.shadow_standings)
         for question in update.questions:
-            if question == Question(question.need):
+            if question == CaseQuestion(question.need):
                 self._questions.pop(question.need, None)
             else:
                 self._questions[question.need] = question
@@ -41,12 +41,12 @@ class Board:
                 for need in world.needs_on_all([(of, name)]):
                     self._questions.pop(need, None)
 
-    def everything(self, at: Update) -> Update:
+    def everything(self, at: FeedUpdate) -> FeedUpdate:
         questions, shadows = list(self._questions.values()), self._shadow_standings
         return replace(at, standings=self._standings, questions=questions, shadow_standings=shadows)
 
-    def about(self, services: Iterable[str], world: World, at: Update) -> Update:
-        standings, questions = dict[str, Standing](), list[Question]()
+    def about(self, services: Iterable[str], world: World, at: FeedUpdate) -> FeedUpdate:
+        standings, questions = dict[str, Standing](), list[CaseQuestion]()
         for name in services:
             if (key := target_key("service", name)) in self._standings:
                 standings[key] = self._standings[key]

@@ -8,17 +8,17 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.evidence.frames.samples import Samples
-from galewatch.gate.api import Update
+from galewatch.gate.api import FeedUpdate
 from galewatch.policy.slices.slice import Slice
-from galewatch.replica.beliefs.steps import Change, Step
+from galewatch.replica.beliefs.steps import BeliefStep, Change
 from galewatch.replica.causes.graph import Graph, StoredGraph
 from galewatch.wire import parcels
 
 
 class Portion(msgspec.Struct, frozen=True, array_like=True):
-    update: Update
+    update: FeedUpdate
     """It has no edits."""
-    steps: list[Step]
+    steps: list[BeliefStep]
     session: str | None
     """The worker's, as the roster has it."""
     is_midway: bool
@@ -28,7 +28,7 @@ class Portion(msgspec.Struct, frozen=True, array_like=True):
 class Delivery(NamedTuple):
     """All that a worker takes in one pass, whether from a feeder or from its own gate and log."""
 
-    update: Update
+    update: FeedUpdate
     runs: list[Samples]
     changes: list[Change]
 

@@ -18,16 +18,16 @@ from msgspec.structs import replace
 
 from galewatch.evidence.frames.dealing import Dealing
 from galewatch.evidence.frames.samples import Samples
-from galewatch.gate.api import Seat, Update
+from galewatch.gate.api import FeedUpdate, WorkerSeat
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.deal import CONSUMERS_MAX
 from galewatch.policy.slices.audience import ByGroup, consumers_in
 from galewatch.policy.slices.cut import Cut
 from galewatch.policy.slices.cutter import Cutter
 from galewatch.policy.world import Edit, World, split_key
-from galewatch.replica.beliefs.steps import Step
+from galewatch.replica.beliefs.steps import BeliefStep
 from galewatch.replica.causes.graph import Graph, Rewirer
-from galewatch.replica.server.feeding.board import Board
+from galewatch.replica.server.feeding.board import FeederCache
 from galewatch.replica.server.feeding.portions import Portion, write_opening
 
 QUEUED_BYTES_MAX = 64 << 20
@@ -40,10 +40,10 @@ MOVED_SERVICES_MAX = 5000
 """A worker that gains and loses more at once opens a new share. A move takes Python for each service, during
 which nobody is fed, and an opening does not."""
 
-_NO_SEAT = Seat(None, [])
+_NO_SEAT = WorkerSeat(None, [])
 
 
-class Share:
+class WorkerShare:
     """What one worker has yet to take."""
 
     def __init__(self, worker: str, start: int, is_far: bool) -> None:
@@ -89,11 +89,11 @@ class Share:
         return encoded
 
 
-class _Table:
+class _RoutingTable:
     """As many shares as one `Cutter` can serve, and what the present pass has for each."""
 
     def __init__(self, world: World) -> None:
-        self.shares: dict[int, Share] = {}
+        self.shares: dict[int, WorkerShare] = {}
         self.cutter = Cutter(world, ByGroup({}))
 
     def reseat(self) -> dict[int, Cut]:
@@ -101,19 +101,21 @@ class _Table:
 
     def begin(self, run: Samples) -> None:
         self.dealing, self.arrived = Dealing(run, self.cutter), list[str]()
-        self.steps = {number: list[Step]() for number in self.shares}
+        self.steps = {number: list[BeliefStep]() for number in self.shares}
 
-    def give_all(self, step: Step) -> None:
-        encoded = cast(Step, msgspec.Raw(msgspec.msgpack.encode(step)))  # Once, and not in every portion.
+    def give_all(self, step: BeliefStep) -> None:
+        encoded = cast(
+            BeliefStep, msgspec.Raw(msgspec.msgpack.encode(step))
+        )  # Once, and not in every portion.
         for steps in self.steps.values():
             steps.append(encoded)
 
-    def give(self, cuts: dict[int, Cut], at: Edit | Update) -> None:
+    def give(self, cuts: dict[int, Cut], at: Edit | FeedUpdate) -> None:
         for number, cut in cuts.items():
-            self.steps[number].append(Step(at.position, at.time, cut))
+            self.steps[number].append(BeliefStep(at.position, at.time, cut))
             self.arrived += cut.arrived
 
-    def tell(self, said: Update, updates: dict[int, Update]) -> None:
+    def tell(self, said: FeedUpdate, updates: dict[int, FeedUpdate]) -> None:
         """Adds each standing and question to the updates of those who read its target."""
         cutter, actions = self.cutter, self.cutter.world.policy.actions
         listeners = sum(1 << number for number in updates)
@@ -131,13 +133,13 @@ class _Table:
                 updates[number].questions.append(question)
 
 
-class Shares:
-    def __init__(self, world: World, first: Update) -> None:
+class WorkerShares:
+    def __init__(self, world: World, first: FeedUpdate) -> None:
         """The world and the update with which a gate's feed opened."""
         self._world, self._graph = world, Graph.of(world.topology)
         self._rewirer = Rewirer(world.topology, self._graph)
-        self._tables: list[_Table] = []
-        self._board, self._seats, self._last = Board(), dict(first.seats), _bare(first)
+        self._tables: list[_RoutingTable] = []
+        self._board, self._seats, self._last = FeederCache(), dict(first.seats), _bare(first)
         self._board.take(first)
         self._has_new_groups = self.is_midway = False
         """The last pass ended short of the gate's update. No share may be added until one reaches it."""
@@ -146,21 +148,21 @@ class Shares:
     def index(self) -> int:
         return self._last.index
 
-    def __iter__(self) -> Iterator[Share]:
+    def __iter__(self) -> Iterator[WorkerShare]:
         return (share for table in self._tables for share in table.shares.values())
 
-    def add(self, worker: str, is_far: bool = False) -> Share:
+    def add(self, worker: str, is_far: bool = False) -> WorkerShare:
         """A share from here on, in place of any that the worker had. One that `is_far` gets fewer bytes."""
         self.close([share for share in self if share.worker == worker])
         if (table := next((one for one in self._tables if len(one.shares) < CONSUMERS_MAX), None)) is None:
-            self._tables.append(table := _Table(self._world))
-        share = Share(worker, self.index, is_far)
+            self._tables.append(table := _RoutingTable(self._world))
+        share = WorkerShare(worker, self.index, is_far)
         share.groups = self._seats.get(worker, _NO_SEAT).groups
         table.shares[min(set(range(CONSUMERS_MAX)) - table.shares.keys())] = share
         table.reseat()
         return share
 
-    def opening(self, share: Share) -> Iterator[bytes]:
+    def opening(self, share: WorkerShare) -> Iterator[bytes]:
         """For a share that has just been added."""
         table, number = next((t, n) for t in self._tables for n, its in t.shares.items() if its is share)
         first = replace(_bare(self._last), groups=share.groups)
@@ -168,7 +170,7 @@ class Shares:
         portion = Portion(first, [], self._seats.get(share.worker, _NO_SEAT).session, False)
         return write_opening(portion, table.cutter.opening(number), self._graph)
 
-    def close(self, shares: Iterable[Share]) -> None:
+    def close(self, shares: Iterable[WorkerShare]) -> None:
         closed = set(shares)
         for table in self._tables:
             if not closed.isdisjoint(table.shares.values()):
@@ -176,7 +178,7 @@ class Shares:
                 table.reseat()
         self._tables = [table for table in self._tables if table.shares]
 
-    def deal(self, update: Update, run: Samples, steady: float, is_midway: bool = False) -> None:
+    def deal(self, update: FeedUpdate, run: Samples, steady: float, is_midway: bool = False) -> None:
         """`run` has the log's events since the last update. `steady` is the steady time at this one."""
         self.close([share for share in self if self._would_move_too_much(share, update)])
         for table in self._tables:
@@ -187,7 +189,7 @@ class Shares:
         if update.edits:
             self._graph.follow(rewiring := self._rewirer.take())
             for table in self._tables:
-                table.give_all(Step(update.position, update.time, rewiring=rewiring))
+                table.give_all(BeliefStep(update.position, update.time, rewiring=rewiring))
         self._board.take(update)
         self._seats.update(update.seats)
         self._last, self.is_midway = self._last.then(_bare(update)), is_midway
@@ -196,7 +198,7 @@ class Shares:
         self._has_new_groups &= is_midway
         self.close([share for share in self if share.is_overdue])
 
-    def _would_move_too_much(self, share: Share, update: Update) -> bool:
+    def _would_move_too_much(self, share: WorkerShare, update: FeedUpdate) -> bool:
         if (seat := update.seats.get(share.worker)) is None:
             return False
         moved, world = len(set(seat.groups) ^ set(share.groups)), self._world
@@ -208,14 +210,14 @@ class Shares:
             table.dealing.route_before(edit.position)
         if isinstance(edit, Retracted):
             for table in self._tables:
-                table.give_all(Step(edit.position, 0, retracted=edit))
+                table.give_all(BeliefStep(edit.position, 0, retracted=edit))
             return False
         if edit.policy:
             self._world.free_dropped_signals(edit.policy, edit.time)
             self._world = self._world.with_policy(edit.policy)
             for table in self._tables:
                 policy, cuts = table.cutter.follow_policy(self._world)
-                table.give_all(Step(edit.position, edit.time, policy=policy))
+                table.give_all(BeliefStep(edit.position, edit.time, policy=policy))
                 table.give(cuts, edit)
         if not edit.patch:
             return False
@@ -227,7 +229,7 @@ class Shares:
             table.give(table.cutter.cut(edit.patch, touched), edit)
         return bool(touched.new_groups and touched.regrouped)
 
-    def _serve(self, table: _Table, update: Update, steady: float, are_deciders_new: bool) -> None:
+    def _serve(self, table: _RoutingTable, update: FeedUpdate, steady: float, are_deciders_new: bool) -> None:
         updates = {number: replace(_bare(update), survey=update.survey) for number in table.shares}
         moved = list[int]()
         for number, share in table.shares.items() if update.seats else ():
@@ -252,6 +254,6 @@ class Shares:
             share.add(Portion(its, table.steps[number], session, self.is_midway), steady)
 
 
-def _bare(update: Update) -> Update:
+def _bare(update: FeedUpdate) -> FeedUpdate:
     """With only what every worker is told alike."""
-    return Update(update.index, update.position, update.time, [], {}, [], unheeded=update.unheeded)
+    return FeedUpdate(update.index, update.position, update.time, [], {}, [], unheeded=update.unheeded)

@@ -24,7 +24,7 @@ def targets_of(part: Slice, groups: Iterable[str]) -> Targets | None:
     return {"service": list(world.targets["service"]), **shared}
 
 
-class Start:
+class SliceStart:
     def __init__(self, part: Slice, graph: Graph | None, first: Delivery) -> None:
         self._part, self._graph, self._groups = part, graph, first.update.groups or []
         self.targets, self.delivery = targets_of(part, self._groups), first
@@ -47,7 +47,7 @@ class Start:
         self.delivery = Delivery(update, later, [one for one in changes if one.position > position])
         beliefs = Beliefs(self._part, zone, self._graph, self._groups)
         for part in past:
-            beliefs.seen.restore(part)
+            beliefs.observations.restore(part)
         for of, names in (targets_of(self._part, self._groups) or {}).items():
             beliefs.unseen.names[of] = set(names).difference((self.targets or {})[of])
         return beliefs

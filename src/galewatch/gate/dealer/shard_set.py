@@ -1,0 +1,75 @@
+"""The dealer's way to all its shards at once."""
+
+from typing import Protocol
+
+from galewatch.evidence.frames.resolver import Resolver
+from galewatch.evidence.frames.samples import Samples
+from galewatch.gate import messages as commands
+from galewatch.gate.messages import PartLink, ShardCommand, ShardReply
+from galewatch.gate.shard.end import ShardEnd
+from galewatch.gate.shard.shard import LastLook, readable
+from galewatch.gate.state.clock import Clock
+from galewatch.log.entries import Entry
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Policy
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import World
+
+
+class ShardSet(PartLink[ShardCommand, ShardReply], Protocol):
+    def take(self, samples: Samples) -> Samples:
+        """Takes the next entries' rows. What it returns is resolved as far as the shards have come."""
+
+    def reach(self, clock: Clock) -> None:
+        """What follows takes effect here, after the rows so far."""
+
+    def before_edit(self, edit: Policy | Patch) -> None:
+        """The world is about to take it."""
+
+    def follow_policy(self, world: World) -> None: ...
+
+    def follow_patch(self, patch: Patch, touched: Touched) -> None: ...
+
+    def after_round(self) -> None: ...
+
+    def salvage(self, entry: Entry) -> bool:
+        """As `Shard.salvage`."""
+
+
+class LocalShard(ShardSet):
+    """One shard that shares the dealer's world and samples, and so must follow each command at once."""
+
+    def __init__(self, end: ShardEnd) -> None:
+        self._end, self._resolver = end, Resolver(Samples.read([]))
+        self._last_look = LastLook()
+
+    def take(self, samples: Samples) -> Samples:
+        self._resolver = Resolver(samples)
+        self._end.take(self._resolver.samples)
+        return self._resolver.samples
+
+    def reach(self, clock: Clock) -> None:
+        self._resolver.resolve_before(clock.position + 1, self._end.shard.observations.world)
+        self._end.ask(commands.Reach(clock.position, clock.time, clock.steady))
+
+    def tell(self, command: ShardCommand) -> None:
+        self._end.ask(command)
+
+    def ask(self, command: ShardCommand) -> ShardReply:
+        return self._end.ask(command)
+
+    def before_edit(self, edit: Policy | Patch) -> None:
+        if isinstance(edit, Patch):
+            self._last_look = self._end.shard.before_patch(edit)
+
+    def follow_policy(self, world: World) -> None:
+        self._end.shard.follow_policy(world)
+
+    def follow_patch(self, patch: Patch, touched: Touched) -> None:
+        self._end.shard.follow(touched, self._last_look)
+
+    def after_round(self) -> None:
+        return
+
+    def salvage(self, entry: Entry) -> bool:
+        return self._end.shard.salvage(readable([entry]), entry.first)

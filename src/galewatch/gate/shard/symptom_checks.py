@@ -1,0 +1,95 @@
+"""What an action's outcome is judged by: whether its symptom fires, and how new its last bad sample is.
+
+The fold announces no sample that changes no state, and a shard knows of no action. So it looks again, now
+and then, at every need whose symptom fires.
+"""
+
+import math
+from collections.abc import Container
+
+from galewatch.evidence import symptom
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
+from galewatch.evidence.deploys.census import Census
+from galewatch.evidence.premises import Premises
+from galewatch.native.layouts import DEPTH, FIRES
+from galewatch.native.table import ConditionTable
+from galewatch.policy.schema import share_of
+
+CLOSE_EVERY_S = 1.0, 5.0
+OTHER_EVERY_S = 10.0, 60.0
+"""The shortest and the longest time between looks, for kinds that are `closely_judged` and others."""
+SERIES_EXAMINED_MAX = 32
+
+
+def shown(found: Premises, has_gone: bool) -> State:
+    """The state of the symptom, on instances of all versions."""
+    each = [_shown_by(census, found, has_gone) for census in symptom.censuses(found)]
+    lasts_with_any = not has_gone and symptom.must_all_clear(found.action)
+    return (max if lasts_with_any else min)(each, key=(CLEAR, UNKNOWN, FIRING).index)
+
+
+def _shown_by(census: Census, found: Premises, has_gone: bool) -> State:
+    too_few = share_of(census.premise.on_more_than, census.total)
+    if census.agreeing + census.unknown <= too_few:
+        # A series starts clear, which shows no recovery. A rollback's deploy does end its symptom.
+        is_reset = found.notices and census.total
+        if has_gone or is_reset or any(map(census.was_heard, census.instances)):
+            return CLEAR
+    return UNKNOWN if census.agreeing <= too_few else FIRING
+
+
+def last_heard(found: Premises) -> float:
+    """As `Status.last_heard`."""
+    if found.action.target != "host" or found.action.undoes:
+        return -math.inf
+    each = (
+        found.observations.newest(series, census.premise.condition)
+        for census in symptom.censuses(found)
+        for series in census.instances
+    )
+    return max((ts for ts in each if not math.isnan(ts)), default=math.inf)
+
+
+def next_look(found: Premises, fired_at: float, ailed_ts: float) -> float:
+    """For a symptom that has fired since then. Where nothing waits for it, rare samples mean rare looks."""
+    time, fired_s = found.time, found.time - fired_at
+    if found.need.kind in found.observations.world.closely_judged:
+        return time + min(max(CLOSE_EVERY_S[0], fired_s / 30), CLOSE_EVERY_S[1])
+    if fired_s < found.action.settling_s:
+        return fired_at + found.action.settling_s + OTHER_EVERY_S[0]
+    unsampled_s = time - max(ailed_ts, fired_at)
+    return time + max(OTHER_EVERY_S[0], min(fired_s / 5, OTHER_EVERY_S[1]), unsampled_s / 2)
+
+
+def ailed_ts(found: Premises) -> float:
+    """Of the newest sample that does not meet `clears`, among the series that have fired longest."""
+    tables, newest = found.observations.tables, -math.inf
+    for census in symptom.censuses(found):
+        if census.premise.state != "firing":
+            return found.time
+        members = tables.of_members(census.table_name)
+        for table in (table for table in members if table.rule.silent_for_s):
+            # A subject that is back still fires until it has sent a whole run, but its silence is over.
+            slots = tables.slots_of(list(census.instances))
+            rows = table.first[slots[table.firing[slots] != 0]]
+            if (table.rows["value"][rows, -1] > table.rule.fires).any():
+                return found.time
+        firing = [one for its in census.instances.values() for one in its if one.state is FIRING]
+        cut = max(sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX], default=0)
+        own = None if found.variants is None else found.variants[census.premise.condition]
+        for series in {one.series for one in firing if one.since <= cut}:
+            newest = max(newest, *(_ailed_ts(table, tables.slots.item(series), own) for table in members))
+    return newest
+
+
+def _ailed_ts(table: ConditionTable, slot: int, variants: Container[tuple[int, int]] | None) -> float:
+    rule, number, newest = table.rule_at(slot), table.first.item(slot), -math.inf
+    while number:
+        row = table.rows[number]
+        samples = zip(row["ts"][-DEPTH:].tolist(), row["value"].tolist(), strict=True)
+        counts = row["flags"] & FIRES and (variants is None or (row["variant"], row["pod"]) in variants)
+        for ts, value in samples if counts else ():
+            if value * rule.clears_sign <= rule.clears:
+                newest = max(newest, ts)
+        number = row["next"]
+    return newest

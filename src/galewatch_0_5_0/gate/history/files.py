@@ -1,1 +1,0 @@
-from galewatch_0_5_0.pipe import Files

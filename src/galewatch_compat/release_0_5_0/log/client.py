@@ -1,0 +1,1 @@
+from galewatch_compat.release_0_5_0.pipe import LogClient

@@ -1,0 +1,109 @@
+"""How the machines of one benchmark agree on its start, and exchange the files of its record.
+
+The first load machine serves its record's folder over HTTP, from a process of its own. Every other machine
+puts what it has there, and waits for the files that it needs:
+
+    meeting/ready-N    load machine N could begin
+    meeting/start      the `Start`, once all of them could
+    meeting/done-N     load machine N has delivered all that it saw
+    seen/, sent/, slices/, replayed/, usage/    the parts of the record
+
+There is no authentication, so the address must be a private one.
+"""
+
+import asyncio
+import contextlib
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import uvloop
+from aiohttp import web
+
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch_lab.check.record import DELIVERY_S_MAX, LOOK_EVERY_S, write_whole
+
+_ROUTE = r"/{part:meeting|seen|sent|slices|replayed|usage}/{name:\w[\w.-]*}"
+_FILE_BYTES_MAX = 1 << 30
+_REQUEST_TIMEOUT_S = 60.0
+START = "meeting/start"
+
+
+class Start(msgspec.Struct, frozen=True):
+    time: float
+    """The Unix time at which the load begins."""
+    duration_s: float
+    plan: str = ""
+    """A description of the workload and the shards, in which every load machine must agree."""
+
+
+class Meeting(NamedTuple):
+    """The address at which the first load machine serves its record."""
+
+    host: str
+    port: int
+
+    def get(self, name: str) -> bytes:
+        """Waits until that file is there."""
+        return self._insist("GET", name, None)
+
+    def put(self, name: str, content: bytes) -> None:
+        self._insist("PUT", name, content)
+
+    def await_start(self) -> Start:
+        return msgspec.json.decode(self.get(START), type=Start)
+
+    def _insist(self, method: str, name: str, content: bytes | None) -> bytes:
+        request = urllib.request.Request(f"http://{self.host}:{self.port}/{name}", content, method=method)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        deadline = time.monotonic() + DELIVERY_S_MAX
+        while True:
+            try:
+                with opener.open(request, timeout=_REQUEST_TIMEOUT_S) as response:
+                    return bytes(response.read())
+            except OSError as error:
+                if time.monotonic() > deadline:
+                    raise Unavailable(f"{method} {request.full_url} still fails: {error}") from None
+            time.sleep(LOOK_EVERY_S)
+
+    @contextlib.contextmanager
+    def serving(self, record: Path) -> Iterator[None]:
+        try:
+            listener = socket.create_server(self)
+        except OSError as error:
+            raise InvalidInput(f"the record cannot be served on {self.host}:{self.port}: {error}") from None
+        record.mkdir(exist_ok=True)
+        command = [sys.executable, "-m", __name__, str(record), str(listener.fileno())]
+        with listener, subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=[listener.fileno()]):
+            yield
+
+
+async def _serve(record: Path, listener: socket.socket) -> None:
+    """Serves until its input ends."""
+
+    def path_of(request: web.Request) -> Path:
+        return record / request.match_info["part"] / request.match_info["name"]
+
+    async def get(request: web.Request) -> web.FileResponse:
+        return web.FileResponse(path_of(request))
+
+    async def put(request: web.Request) -> web.Response:
+        write_whole(path_of(request), await request.read())
+        return web.Response()
+
+    app = web.Application(client_max_size=_FILE_BYTES_MAX)
+    app.add_routes([web.get(_ROUTE, get), web.put(_ROUTE, put)])
+    await (runner := web.AppRunner(app, access_log=None)).setup()
+    await web.SockSite(runner, listener).start()
+    await asyncio.to_thread(sys.stdin.read)
+    await runner.cleanup()
+
+
+if __name__ == "__main__":
+    uvloop.run(_serve(Path(sys.argv[1]), socket.socket(fileno=int(sys.argv[2]))))

@@ -1,0 +1,86 @@
+"""Whatever needs a person reaches the pager, under a key that names its cause.
+
+Pages with one cause are grouped, and a page stays up while its cause lasts. So an earlier page with a fitting
+key will do, and a key need name only the rule or the kind of action, not each target.
+"""
+
+from collections.abc import Iterator
+from math import inf
+
+from galewatch_lab.check.promises import Check, Findings, OwedPage
+from galewatch_lab.check.reading.history import History
+from galewatch_lab.check.reading.log import LOG_TIME_ERROR_S, Log
+from galewatch_lab.check.reading.outages import Outages
+from galewatch_lab.check.record import ActionRead, PagerCall, Record
+
+PAGE_S = 45.0
+"""Time to notice that the executor whose turn it was is gone, and to try again after some refusals."""
+STANDS_S = 3600.0
+
+
+def check_paged(
+    record: Record, log: Log, history: History, owed: list[OwedPage], outages: Outages, findings: Findings
+) -> None:
+    if not record.run.pager:
+        return
+    taken = [(call.time, set(call.key.split())) for call in record.all(PagerCall) if call.taken]
+    _check_shadows(record, log, outages, findings)
+    for check, since, about in (*owed, *_for_decisions(log, history), *_for_actions(record, log, history)):
+        deadline = outages.deadline(since, PAGE_S) if since < outages.log_time_right_until else inf
+        times = [time for time, words in taken if any(wanted <= words for wanted in about)]
+        paged = any(since - STANDS_S <= time <= deadline for time in times)
+        if paged or deadline < history.complete_until:
+            findings.expect(
+                check,
+                paged,
+                lambda: f"a page on {list(map(sorted, about))} was due from {since}, and came at {times}",
+            )
+
+
+def _check_shadows(record: Record, log: Log, outages: Outages, findings: Findings) -> None:
+    """Goes by the kind that a page's key names, from the log's first event until that kind leaves shadow."""
+    first = log.contents.first_event
+    in_shadow: set[str] = set()
+    real_from: dict[str, float] = {}
+    for controls in log.orders.during(first, log.head):
+        policy = log.edits.policy_at(position := max(first, controls.position))
+        for kind in policy.actions.keys() - policy.signals.keys() - policy.conditions.keys():
+            if controls.mode(kind) == "shadow":
+                in_shadow.add(kind)
+            else:
+                real_from.setdefault(
+                    kind, log.time_at(position) - LOG_TIME_ERROR_S - record.run.clock_error_s
+                )
+    for kind in sorted(in_shadow):
+        until = min(real_from.get(kind, inf), outages.log_time_right_until)
+        keys = [call.key for call in record.all(PagerCall) if call.time < until and kind in call.key.split()]
+        findings.expect(Check.QUIET_SHADOW, not keys, lambda: f"{kind} was in shadow, and paged as {keys}")
+
+
+def _for_decisions(log: Log, history: History) -> Iterator[OwedPage]:
+    decided = {decision.about for decision in history.decisions}
+    for decision in history.decisions:
+        if log.orders.at(decision.position).mode(decision.kind or "") == "shadow":
+            continue
+        if decision.cause and decision.cause.name not in decided:  # Otherwise an action may fit the cause.
+            yield OwedPage(Check.OUTAGE_PAGES, history.first_seen[decision.number], [{"outage"}])
+        if decision.outcome == "escalated" and decision.number not in history.requests:
+            about = [{"escalated", decision.kind or ""}]
+            yield OwedPage(Check.ESCALATION_PAGES, history.first_seen[decision.number], about)
+
+
+def _for_actions(record: Record, log: Log, history: History) -> Iterator[OwedPage]:
+    unknown: dict[str, float] = {}
+    for read in record.all(ActionRead):
+        if read.view and read.view.state == "unknown":
+            unknown[read.id] = min(read.returned, unknown.get(read.id, inf))
+    for id_, (decision, action) in history.acts.items():
+        view = history.states.get(id_)
+        waits = log.orders.at(decision.position).mode(action.kind) == "approve"
+        if waits and decision.number not in history.requests and view and view.state != "shadow":
+            yield OwedPage(Check.APPROVAL_PAGES, history.first_seen[decision.number], [{"approve", id_}])
+        if id_ in unknown:
+            yield OwedPage(Check.OUTCOME_PAGES, unknown[id_], [{"unknown", id_}])
+        elif view and view.state == "failed" and not log.orders.resolved_as(id_, view.finished_position):
+            since = log.time_at(view.finished_position or 0)
+            yield OwedPage(Check.OUTCOME_PAGES, since, [{"failed", action.kind}])

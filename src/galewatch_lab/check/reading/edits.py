@@ -1,0 +1,95 @@
+"""The policies and inventories that the log puts in force: which of its records took effect, and where."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from typing import NamedTuple
+
+from galewatch_lab.check.api import Change, Configure, Follow, Patch
+from galewatch_lab.check.caps import with_caps
+from galewatch_lab.check.fleet import Fleet, Subject, Touched, as_patch
+from galewatch_lab.check.policy import Policy
+from galewatch_lab.check.record import Patched, Reconfigured, Record
+
+
+class Edit(NamedTuple):
+    position: int
+    policy: Policy | None
+    patch: Patch | None
+
+
+class Edits:
+    def __init__(self, record: Record) -> None:
+        self.all: list[Edit] = []
+        self.configured_at: dict[int, int] = {}
+        """For each version of the policy and inventory, the position at which it was replaced."""
+        self.patched_at: dict[tuple[str, int], int] = {}
+        """Where each producer's each patch took effect."""
+        self.unsent: list[int] = []
+        """The positions of patches that no client sent."""
+        self._puts = {put.replaces: put for put in record.all(Reconfigured)}
+        self._sent: dict[tuple[str | None, int], list[Patch]] = defaultdict(list)
+        for sent in record.all(Patched):
+            self._sent[sent.producer, sent.seq].append(sent.patch)
+        puts = self._puts.values()
+        self.policies = [record.run.policy, *(put.policy for put in puts if put.policy)]
+        """All that may come to be in force. So are the next."""
+        self.patches = [as_patch(record.run.inventory), *(as_patch(p.inventory) for p in puts if p.inventory)]
+        self.patches += [sent.patch for sent in record.all(Patched)]
+        self.fleet = Fleet(record.run.inventory)
+        """As of the last edit that was read."""
+        self._in_force = [(0, with_caps(record.run.policy))]
+        self._last_seq: dict[str, int] = defaultdict(int)
+        self._came_or_went: dict[Subject, list[int]] = defaultdict(list)
+        self._following: str | None = None
+
+    def follow(self, note: Follow) -> None:
+        if note.replaces == self._following:
+            self._following = note.session
+
+    def read(self, position: int, note: Configure | Change) -> tuple[Edit, Touched | None] | None:
+        """Returns what it did, if anything. A refused record, or a repeat, is in the log too."""
+        edit = self._put(position, note) if isinstance(note, Configure) else self._patch(position, note)
+        if edit is None:
+            return None
+        self.all.append(edit)
+        if edit.policy:
+            self._in_force.append((position, edit.policy))
+        if touched := self.fleet.apply(edit.patch) if edit.patch else None:
+            for of in self.fleet.ids:
+                for name in touched.left[of] + touched.joined[of]:
+                    self._came_or_went[Subject(of, str(name))].append(position)
+        return edit, touched
+
+    def _put(self, position: int, note: Configure) -> Edit | None:
+        if self.configured_at.setdefault(note.replaces, position) != position:
+            return None
+        if (put := self._puts.get(note.replaces)) is None:
+            return None
+        return Edit(
+            position,
+            put.policy and with_caps(put.policy),
+            Patch.between(self.fleet.inventory(), put.inventory) if put.inventory else None,
+        )
+
+    def _patch(self, position: int, note: Change) -> Edit | None:
+        if note.producer is None or note.patch not in self._sent[note.producer, note.seq]:
+            self.unsent.append(position)
+            return None
+        is_due = note.seq == self._last_seq[note.producer] + 1 and note.session in ("", self._following)
+        if not (is_due and (patch := self.fleet.spelt_out(note.patch)) and self.fleet.fits(patch)):
+            return None
+        self._last_seq[note.producer] = note.seq
+        self.patched_at[note.producer, note.seq] = position
+        return Edit(position, None, patch)
+
+    def policy_at(self, position: int) -> Policy:
+        return self._in_force[bisect_right(self._in_force, position, key=lambda pair: pair[0]) - 1][1]
+
+    def knows(self, subject: Subject, position: int) -> bool:
+        """Whether the inventory had it there."""
+        later = sum(at > position for at in self._came_or_went.get(subject, ()))
+        return self.fleet.knows(subject) != bool(later % 2)
+
+    def incarnation(self, subject: Subject, position: int) -> int:
+        """A subject that is removed and added again is a new one, and this differs between them."""
+        return bisect_right(self._came_or_went.get(subject, ()), position)

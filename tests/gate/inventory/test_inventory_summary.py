@@ -1,0 +1,68 @@
+"""After any patches, the arbiter's inventory summary says of the fleet what the whole world does."""
+
+import contextlib
+
+import msgspec
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.causes import Culprit
+from galewatch.gate.arbiter.inventory_summary import FleetSummary
+from galewatch.gate.dealer import summarize_inventory
+from galewatch.gate.messages import InventorySummaryChange
+from galewatch.gate.state.clock import Clock
+from galewatch.native.reach import services_in
+from galewatch.policy import slots
+from galewatch.policy.world import World
+from tests.policy.test_slices import Editor
+
+
+def sent(change):
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(change), type=InventorySummaryChange)
+
+
+def assert_agrees(fleet, world):
+    topology, inventory = world.topology, world.topology.inventory()
+    assert fleet.targets == world.targets
+    assert +fleet.ready_in_rack == topology.ready_in_rack
+    assert fleet.unready_hosts == {host.id for host in inventory.hosts if not host.ready}
+    assert fleet.tenants_by_label == {tenant.id for tenant in inventory.tenants if tenant.by_label}
+    assert fleet.unconfirmed == {one.id for one in inventory.services if one.unconfirmed}
+    assert fleet.redundant == {one.id for one in inventory.services if one.redundant}
+    for of, targets in world.targets.items():
+        assert fleet.protected[of] == set(topology.protected[of])
+        assert fleet.unlisted[of] == set(topology.unlisted[of])
+        for name, slot in targets.items():
+            served = topology.services_served_by(name) if of == "host" else ()
+            assert services_in(fleet.reach(of, name)) == list(topology.services_of(of, name))
+            assert services_in(fleet.reach(of, name), only_ready=True) == list(served)
+            assert fleet.owner(of, name) == world.groups[topology.deciders(of)[0][slot]]
+            assert fleet.labels_of(of, name) == topology.labels_of(of, name)
+    for service in inventory.services:
+        slot, details = world.targets["service"][service.id], fleet.details("service", service.id)
+        assert (fleet.service_names[slot], fleet.serving_hosts[slot]) == (
+            service.id,
+            topology.serving_hosts[slot],
+        )
+        assert (details.depends_on, details.templates) == (service.depends_on, service.templates)
+        racks = {
+            host.rack for host in inventory.hosts if fleet.touches(Culprit("rack", host.rack), service.id)
+        }
+        assert racks == set(map(topology.rack_of, service.hosts))
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_an_outline_follows_patches_through_epochs(seed, monkeypatch):
+    monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 3))
+    monkeypatch.setattr(summarize_inventory, "TARGETS_PER_PIECE", 4)
+    editor, world, fleet, epochs = Editor(seed), World.empty(), FleetSummary([]), 0
+    for editor.turn in range(400):
+        touched = None
+        with contextlib.suppress(InvalidInput, ValueError):
+            touched = world.apply(patch := editor.patch(world))
+        if touched:
+            epochs += bool(touched.closed)
+            fleet.follow(sent(summarize_inventory.change(world, patch, touched, Clock())))
+            assert_agrees(fleet, world)
+    assert_agrees(FleetSummary(map(sent, summarize_inventory.pieces(world))), world)
+    assert epochs
