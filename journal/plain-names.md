@@ -10,7 +10,7 @@ Other names had too many meanings. `Answer` named seven classes, and `Table` and
 A class is named for what it is, in the field's words. No two public classes of the product share a name. Where several did, the one that the API or a stored record uses keeps it.
 Nothing that another program or another release can see changes.
 
-A script, `experiments/renames/apply.py`, makes the whole change in one commit, from tables. A branch with these edits would have conflicted with every fix that was under way, while a script runs on whatever the code has become.
+A script (`apply.py` under experiments/renames, deleted in the commit after it ran) made the whole change in one commit, from tables. A branch with these edits would have conflicted with every fix that was under way, while a script runs on whatever the code has become.
 Entries in this journal from before that commit keep the old words. Only their paths change, and the tables below translate the rest.
 
 ## The packages
