@@ -185,3 +185,11 @@ Of bug 2122, three leniencies stay: an episode that may be over, a joint symptom
 
 **Cost.** On a chaos record of 87,222 entries it makes 6,294,896 calls, where 0.9.0's checker makes 6,297,696. With ten rehearsals besides, it took 5.7 and 5.6 s of CPU, against 5.3 and 6.2 s, at a load of about 90. No full-size record was judged.
 The sieve now keeps every sample that is over 15 s late, so a run with a long backlog takes longer to judge.
+
+## A request in the round of a result
+
+The test of hung processes failed once in CI, after passing in every earlier run: "decision 40 has no claim to helped". Its record was not kept, so the cause was found by reading.
+That message needs an action that has an outcome, although it was cancelled, was a shadow, or was a person's. The chaos operator repeats one of the last five actions every second or so, and such a request is merged into the action.
+A request ends its round, and results take effect at a round's end. So if the action's result is in that round, both have the same position. The gate hears the result first, and judges the action as the agent's. The checker counted a merge *at* that position as earlier.
+
+`tests/check/test_merges.py` stages that round with the real gate, and gave the same message. The checker now counts only merges before the position. That holds for claims too, where the old reading was lenient: a claim in the request's round escaped the checks of its premises and holds.

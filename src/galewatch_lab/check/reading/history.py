@@ -100,15 +100,18 @@ class History:
         )
         """The position up to which decisions are known. The log may go on beyond it."""
 
-    def operator_asked(self, act: Decision, until: int) -> bool:
-        """Whether this action is an operator's, or an operator's request was merged into it by then."""
+    def operator_asked(self, act: Decision, before: int) -> bool:
+        """Whether this action is an operator's, or a request was merged into it before that position.
+
+        A request ends its round, so it follows the claims and results that take effect at its own position.
+        """
         merges = self._merges.get((act.action.kind, act.action.target), []) if act.action else []
-        return act.number in self.requests or any(act.position < position <= until for position in merges)
+        return act.number in self.requests or any(act.position < position < before for position in merges)
 
     def approval_late_s(self, log: Log, act: Decision, action: Action, position: int) -> float | None:
         """How long after its expiry this action was approved, up to there. None if it needs no approval."""
         controls = log.orders.at(position)
-        if controls.mode(action.kind) != "approve" or self.operator_asked(act, position):
+        if controls.mode(action.kind) != "approve" or self.operator_asked(act, position + 1):
             return None
         set_at, mode = controls.modes[action.kind]
         since = max(set_at, act.position)
