@@ -21,7 +21,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from galewatch.cluster.config import INSTANCE, Site
+from galewatch.cluster.config import INSTANCE, LocalMachine
 from galewatch.cluster.folder import prepare_certificates
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
@@ -81,7 +81,7 @@ async def read(client, start, options):
 
 
 def run(job, folder, name, start, options):
-    return uvloop.run(job(LogClient(Site.load(folder, name)), start, options))
+    return uvloop.run(job(LogClient(LocalMachine.load(folder, name)), start, options))
 
 
 async def main(options, folder):

@@ -18,7 +18,7 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from galewatch.cluster.config import ZONES, Cluster, Machine, Site
+from galewatch.cluster.config import ZONES, Cluster, LocalMachine, Machine
 from galewatch.cluster.folder import write_cluster
 from galewatch_lab.bench import figures
 from galewatch_lab.bench.assignment import Share, processes_needed
@@ -132,7 +132,7 @@ def write_keys(folder):
     """A cluster's own certificates, so that the load pays for the same ciphers."""
     machines = [Machine(f"n{zone + 1}", "127.0.0.1", 7100 + 100 * zone, zone, True) for zone in range(ZONES)]
     write_cluster(folder / "keys", Cluster(1, "id", machines, "t", "s", tls=True))
-    return Site.load(folder / "keys", "n1").identity
+    return LocalMachine.load(folder / "keys", "n1").identity
 
 
 if __name__ == "__main__":

@@ -23,7 +23,7 @@ from types import SimpleNamespace
 import msgspec
 import uvloop
 
-from galewatch.cluster.config import Cluster, Machine, Port, Site
+from galewatch.cluster.config import Cluster, LocalMachine, Machine, Port
 from galewatch.cluster.folder import write_cluster
 from galewatch.errors import Unavailable
 from galewatch.gate import api, server
@@ -40,9 +40,9 @@ SPENT = Method("spent", None, tuple[float, float, float])
 class WithWorkers:
     """A gate, as its feeds and errands see it."""
 
-    def __init__(self, gate, site, count):
+    def __init__(self, gate, local_machine, count):
         self._gate, self._roster = gate, Roster()
-        self._names, self._site = [f"w{number}" for number in range(count)], site
+        self._names, self._local_machine = [f"w{number}" for number in range(count)], local_machine
 
     def __getattr__(self, name):
         return getattr(self._gate, name)
@@ -53,13 +53,18 @@ class WithWorkers:
         if not self._roster.workers and len(groups) > 1:
             for number, name in enumerate(self._names):
                 share = dict.fromkeys(groups[number :: len(self._names)])
-                self._roster.workers[name] = Worker(self._site.machine, "s", groups=share)
+                self._roster.workers[name] = Worker(self._local_machine.machine, "s", groups=share)
         kept = {name: getattr(memory, name) for name in ("dossiers", "totals", "controls")}
         return SimpleNamespace(roster=self._roster, **kept)
 
 
 def be_the_gate(folder, count):
-    site, deciding, control, on = Site.load(Path(folder), "n1"), [0.0], Gate._control, Server.serve
+    local_machine, deciding, control, on = (
+        LocalMachine.load(Path(folder), "n1"),
+        [0.0],
+        Gate._control,
+        Server.serve,
+    )
 
     def timed(gate, entry):
         start = time.thread_time()
@@ -75,15 +80,15 @@ def be_the_gate(folder, count):
 
     Gate._control, Server.serve = timed, serve
     feeds, errands = server.Feeds, server.Errands
-    server.Feeds = lambda gate: feeds(WithWorkers(gate, site, count))
-    server.Errands = lambda gate: errands(WithWorkers(gate, site, count))
+    server.Feeds = lambda gate: feeds(WithWorkers(gate, local_machine, count))
+    server.Errands = lambda gate: errands(WithWorkers(gate, local_machine, count))
     server.GateServer._check = lambda self, session: self._reach(session.index)
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)
-    uvloop.run(server.serve(site))
+    uvloop.run(server.serve(local_machine))
 
 
-async def be_the_rest(site, gate, entries, count):
+async def be_the_rest(local_machine, gate, entries, count):
     first = next(number for number, entry in enumerate(entries) if entry.kind is Kind.EVENTS)
     times, start, waits, lost = [entry.steady - entries[first].steady for entry in entries], None, [], set()
 
@@ -106,10 +111,10 @@ async def be_the_rest(site, gate, entries, count):
         return LogStatus(True, "n1", 1, Head(head(), entries[head() - 1].last))
 
     async def view(_):
-        return log_api.View(1, "n1", Members(site.cluster.machines), None)
+        return log_api.View(1, "n1", Members(local_machine.cluster.machines), None)
 
     async def members(_):
-        return log_api.FromLeader(members=Members(site.cluster.machines))
+        return log_api.FromLeader(members=Members(local_machine.cluster.machines))
 
     async def worker(link, name, index):
         try:
@@ -145,15 +150,21 @@ async def be_the_rest(site, gate, entries, count):
                     sys.exit("the gate has stopped")
                 await asyncio.sleep(0.05)
 
-    log = Server(site)
+    log = Server(local_machine)
     log.on(log_api.READ, read)
     log.on(log_api.STATUS, status)
     log.on(log_api.VIEW, view)
     log.on(log_api.LEADER, members)
-    tasks, own = [asyncio.create_task(log.serve(Port.LOG))], Link(site, site.machine, Port.GATE)
+    tasks, own = (
+        [asyncio.create_task(log.serve(Port.LOG))],
+        Link(local_machine, local_machine.machine, Port.GATE),
+    )
     jobs, remote = [], {"remote": True} if "REMOTE" in os.environ else {}
     for name in (f"w{number}" for number in range(count)):
-        link, other = Link(site, site.machine, Port.GATE), Link(site, site.machine, Port.GATE)
+        link, other = (
+            Link(local_machine, local_machine.machine, Port.GATE),
+            Link(local_machine, local_machine.machine, Port.GATE),
+        )
         opening = await ask(link, api.OPEN_FEED, api.Session(name, "s", first, **remote))
         jobs += [worker(link, name, opening.index), executor(other, name), follower(other), pacer(other)]
     before, start = await ask(own, SPENT, None), time.monotonic()
@@ -180,7 +191,7 @@ def main(log, count, port="14000"):
         write_cluster(Path(folder), Cluster(1, "lone", machines, "token", "secret", True))
         with subprocess.Popen([sys.executable, __file__, "gate", folder, count]) as gate:
             try:
-                uvloop.run(be_the_rest(Site.load(Path(folder), "n1"), gate, entries, int(count)))
+                uvloop.run(be_the_rest(LocalMachine.load(Path(folder), "n1"), gate, entries, int(count)))
             finally:
                 gate.kill()
 

@@ -42,17 +42,17 @@ class Port(enum.IntEnum):
 
 
 class Vault:
-    def __init__(self, site):
-        self._site = site
-        self._file = os.open(site.data / "vault", os.O_RDWR | os.O_CREAT)
+    def __init__(self, local_machine):
+        self._local_machine = local_machine
+        self._file = os.open(local_machine.data / "vault", os.O_RDWR | os.O_CREAT)
         self._end = os.fstat(self._file).st_size
-        self._links = {m.name: Link(site, m, Port.VAULT) for m in site.cluster.machines}
+        self._links = {m.name: Link(local_machine, m, Port.VAULT) for m in local_machine.cluster.machines}
         self._shunned_until = {}
-        zones = [[m for m in site.cluster.machines if m.zone == zone] for zone in range(ZONES)]
+        zones = [[m for m in local_machine.cluster.machines if m.zone == zone] for zone in range(ZONES)]
         self._zones = [[m.name for m in zone if not m.holds_log] or [zone[0].name] for zone in zones]
 
     async def serve(self):
-        listener = Server(self._site)
+        listener = Server(self._local_machine)
         listener.on(PUT, self._put)
         listener.on(GET, lambda span: asyncio.to_thread(os.pread, self._file, *span))
         await listener.serve(Port.VAULT)
@@ -69,7 +69,7 @@ class Vault:
         return offset
 
     async def store(self, details):
-        blob, here = zstandard.compress(msgspec.msgpack.encode(details), 1), self._site.machine
+        blob, here = zstandard.compress(msgspec.msgpack.encode(details), 1), self._local_machine.machine
         others = [random.choice(names) for zone, names in enumerate(self._zones) if zone != here.zone]
         random.shuffle(others)
         others.sort(key=lambda name: self._shunned_until.get(name, 0) < time.monotonic())
@@ -103,10 +103,10 @@ class Vault:
 def install():
     serve, store_rows, vault = server.serve, Intake.store_rows, None
 
-    async def serve_with_vault(site):
+    async def serve_with_vault(local_machine):
         nonlocal vault
-        vault = Vault(site)
-        await asyncio.gather(serve(site), vault.serve())
+        vault = Vault(local_machine)
+        await asyncio.gather(serve(local_machine), vault.serve())
 
     async def store_text_first(intake, sender, rows, batch, size):
         valueless = set(np.flatnonzero(np.isnan(rows.value)).tolist())  # Deploys are among them.

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import zstandard
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.storage.disk import Folder
@@ -54,13 +54,15 @@ def checkpoint_index(data: Path) -> int:
     return memory.clock.index if memory else 0
 
 
-def check(site: Site) -> None:
+def check(local_machine: LocalMachine) -> None:
     """Refuses a folder that is too old. Call it before the log starts, while 0.4.0 can still open it."""
-    memory = _read(site.data)
+    memory = _read(local_machine.data)
     if memory and memory.cluster and memory.rules < RULES:  # Before its first policy, it names no cluster.
         raise InvalidInput(
-            f"{site.data} is under version {memory.rules} of the gate's rules, which this release cannot "
-            f"open. {EARLIER_RULES} If the other members have been upgraded, delete {site.data / 'gate'} "
+            f"{local_machine.data} is under version {memory.rules} of the gate's rules, which "
+            "this release cannot "
+            f"open. {EARLIER_RULES} If the other members have been upgraded, delete "
+            f"{local_machine.data / 'gate'} "
             "instead."
         )
 
@@ -78,17 +80,17 @@ def shut_out_earlier_releases(data: Path) -> None:
         folder.sync_folder()
 
 
-async def clear_once_converted(site: Site) -> None:
+async def clear_once_converted(local_machine: LocalMachine) -> None:
     """0.4.0 made no seals, so the first one shows that three members hold the converted state."""
-    if not _old_files(site.data):
+    if not _old_files(local_machine.data):
         return
-    with contextlib.closing(LogClient(site)) as log:
+    with contextlib.closing(LogClient(local_machine)) as log:
         while True:
             with contextlib.suppress(Unavailable):
                 if (await log.attested(0)).seals:
                     break
             await asyncio.sleep(POLL_S)
-    for path in _old_files(site.data):
+    for path in _old_files(local_machine.data):
         with contextlib.suppress(OSError):  # The next start tries again.
             path.unlink()
 

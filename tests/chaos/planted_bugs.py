@@ -43,7 +43,9 @@ BUGS = {
     "full cluster": Bug(
         "gateway/api/controls.py", "log.append(Kind.STOP,", "log.append(Kind.RECORD,", "took no stop"
     ),
-    "twin": Bug("wire/server.py", 'hello.instance in ("", site.instance)', "True", "should only refuse"),
+    "twin": Bug(
+        "wire/server.py", 'hello.instance in ("", local_machine.instance)', "True", "should only refuse"
+    ),
     "move actuator": Bug(
         "executor/core.py",
         "Call(verb, attempt, self._actuator_of(act),",

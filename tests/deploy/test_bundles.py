@@ -14,7 +14,7 @@ from cryptography import x509
 from galewatch.cli.init import init
 from galewatch.cli.machine.bundle import renew, secrets
 from galewatch.cluster.bundle import unpack_bundle
-from galewatch.cluster.config import Chart, Site
+from galewatch.cluster.config import Chart, LocalMachine
 from galewatch.cluster.rotation import Rotation
 from galewatch.errors import InvalidInput
 from galewatch.node import pod
@@ -52,11 +52,11 @@ def test_renewed_and_rotated_keys_reach_a_worker_and_keep_their_names(folder, mo
     for change in [lambda: None, lambda: renew(folder), *[rotation.advance] * 3]:
         change()
         unpack_bundle(mounted(folder, "gw-worker"), tmp_path / "pod")
-        site = Site.load(tmp_path / "pod", "gw-worker-17")
-        extensions = x509.load_pem_x509_certificate(site.identity.read_bytes()).extensions
+        local_machine = LocalMachine.load(tmp_path / "pod", "gw-worker-17")
+        extensions = x509.load_pem_x509_certificate(local_machine.identity.read_bytes()).extensions
         names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
         assert [name.value for name in names] == ["*.gw-worker.ops.svc", "gw.ops.svc"]
-        seen.add(site.fingerprint())
+        seen.add(local_machine.fingerprint())
     assert len(seen) == 5
 
 

@@ -31,7 +31,7 @@ class Executor:
     def __init__(self, world, zone):
         self._world, self.name = world, f"n{zone + 1}"
         (data := world.folder / self.name).mkdir()
-        self._site = SimpleNamespace(
+        self._local_machine = SimpleNamespace(
             machine=Machine(self.name, "localhost", 1, zone, True),
             folder=world.folder,
             data=data,
@@ -43,7 +43,7 @@ class Executor:
         self.is_cut_off, self.holds_groups, self.troubles, self._task = False, True, [], None
 
     def move_to(self, host):
-        self._site.machine = replace(self._site.machine, host=host)
+        self._local_machine.machine = replace(self._local_machine.machine, host=host)
 
     def restart(self):
         self.kill()
@@ -55,7 +55,7 @@ class Executor:
 
     async def _run(self):
         _CALLER.set(self)
-        self.paging = pages = paging.Paging(self._site, self, self, self._settings)
+        self.paging = pages = paging.Paging(self._local_machine, self, self, self._settings)
         async with asyncio.TaskGroup() as tasks:
             for job in (
                 pages.follow_gate(lambda _: self._world.turns.index(self)),

@@ -8,7 +8,7 @@ from unittest import mock
 
 import pytest
 
-from galewatch.cluster.config import Cluster, Machine, Site
+from galewatch.cluster.config import Cluster, LocalMachine, Machine
 from galewatch.executor import former_members
 from galewatch.gate import api, records
 from galewatch.gate.gate import Gate
@@ -44,7 +44,7 @@ def written_to_former_members(rig):
         0, controls, [], 0, rig.gate.arbiter.inventory_summary.policy, ""
     )
     cluster = Cluster(1, "c", [], "token", "secret", False, generation=controls.generation)
-    watcher = former_members.FormerMembers(Site(None, cluster, OLD[0], None), own_log, gates)
+    watcher = former_members.FormerMembers(LocalMachine(None, cluster, OLD[0], None), own_log, gates)
     with mock.patch.object(former_members, "Link", return_value=link), contextlib.suppress(TimeoutError):
         run_in_virtual_time(asyncio.wait_for(watcher.watch(), 10))
     assert not own_log.append.called

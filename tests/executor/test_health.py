@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import Unavailable
 from galewatch.executor import health
-from tests.executor.test_settings import site_in
+from tests.executor.test_settings import local_machine_in
 
 
 def answering(**fields):
@@ -32,7 +32,7 @@ def test_a_silent_discovery_is_named_unless_something_else_explains_it(
         raise Unavailable("no answer")
 
     async def scenario():
-        watch = health.MachineHealth(site_in(tmp_path), answering(leader=leader), answering())
+        watch = health.MachineHealth(local_machine_in(tmp_path), answering(leader=leader), answering())
         watch._supervisor = watch._replicas = answering()
         watch._discovery = SimpleNamespace(call=silence)
         return await watch.troubles(discovers)
@@ -44,7 +44,7 @@ def test_a_silent_discovery_is_named_unless_something_else_explains_it(
 @pytest.mark.parametrize("hung", ["worker", "supervisor"])
 def test_a_first_worker_or_a_supervisor_that_does_not_answer_is_named(tmp_path, monkeypatch, hung):
     async def scenario():
-        watch = health.MachineHealth(site_in(tmp_path), answering(leader="n1"), answering())
+        watch = health.MachineHealth(local_machine_in(tmp_path), answering(leader="n1"), answering())
         silent = SimpleNamespace(call=mock.AsyncMock(side_effect=Unavailable("no answer")))
         links = {"worker": answering(), "supervisor": answering(), hung: silent}
         watch._replicas, watch._supervisor._link = links.values()
@@ -61,9 +61,11 @@ def test_a_machine_with_no_log_says_when_it_reaches_no_majority(tmp_path, monkey
             raise Unavailable("no answer")
 
     async def scenario():
-        site = site_in(tmp_path)
-        site = dataclasses.replace(site, machine=replace(site.machine, holds_log=False))
-        watch = health.MachineHealth(site, SimpleNamespace(barrier=barrier), answering())
+        local_machine = local_machine_in(tmp_path)
+        local_machine = dataclasses.replace(
+            local_machine, machine=replace(local_machine.machine, holds_log=False)
+        )
+        watch = health.MachineHealth(local_machine, SimpleNamespace(barrier=barrier), answering())
         watch._supervisor = watch._replicas = answering()
         return await watch.troubles(False)
 

@@ -26,9 +26,9 @@ def test_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delive
             Machine("n1", "localhost", 1, 0, True),
             SimpleNamespace(id="c", name="", alertname=None, generation=0),
         )
-        site = SimpleNamespace(machine=machine, folder=tmp_path, data=tmp_path, cluster=cluster)
+        local_machine = SimpleNamespace(machine=machine, folder=tmp_path, data=tmp_path, cluster=cluster)
         pages = paging.Paging(
-            site,
+            local_machine,
             SimpleNamespace(barrier=barrier),
             SimpleNamespace(append=append, ask=ask),
             SimpleNamespace(receivers={}, console="", pager=f"{pager.url}/api/v2/alerts"),

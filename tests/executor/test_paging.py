@@ -42,13 +42,15 @@ def run_executor(folder, pager, present, until, settings=None):
 
     async def scenario():
         machine = Machine("n1", "localhost", 1, 0, True)
-        site = SimpleNamespace(
+        local_machine = SimpleNamespace(
             machine=machine,
             folder=folder,
             data=folder,
             cluster=SimpleNamespace(id="c", name="", alertname="", generation=0, machines=[]),
         )
-        pages = paging.Paging(site, None, None, settings or settings_of(f"{pager.url}/api/v2/alerts"))
+        pages = paging.Paging(
+            local_machine, None, None, settings or settings_of(f"{pager.url}/api/v2/alerts")
+        )
         async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:
             jobs = (
                 pages.follow_machine(gather),

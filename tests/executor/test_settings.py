@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.actuators import api, credentials
-from galewatch.cluster.config import Cluster, Machine, Port, ReasonerSettings, Site
+from galewatch.cluster.config import Cluster, LocalMachine, Machine, Port, ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import ExecutorSettings
 from galewatch.gate.records import Setting
@@ -24,10 +24,10 @@ POLICY = parse_policy(default_policy_text())
 SECRET_URL = "https://ann:hunter2@target.example/hook?token=swordfish"
 
 
-def site_in(folder, name="n1", machines=None, **fields):
+def local_machine_in(folder, name="n1", machines=None, **fields):
     machines = machines or [Machine("n1", "127.0.0.1", 1, 0, True)]
     cluster = Cluster(format=1, id="c", machines=machines, token="t", secret="s", tls=False, **fields)
-    return Site(folder, cluster, cluster.machine(name), folder)
+    return LocalMachine(folder, cluster, cluster.machine(name), folder)
 
 
 @pytest.mark.parametrize(
@@ -92,35 +92,43 @@ def test_a_setting_cannot_send_credentials_to_another_address(tmp_path):
 
 def test_a_key_in_a_pagers_path_reaches_neither_the_log_nor_status(tmp_path):
     url = "https://chat.example/services/T1/B2/hunter2"
-    site = site_in(tmp_path, pager=url)
-    logged = settings.founding(site)["pager"]
+    local_machine = local_machine_in(tmp_path, pager=url)
+    logged = settings.founding(local_machine)["pager"]
     assert "hunter2" not in logged
-    assert str(credentials.resolve(site.folder, logged)) == url
-    assert settings.differences(site.cluster, Controls(settings={"pager": Setting("pager", logged)})) == []
-    (difference,) = settings.differences(site.cluster, Controls())
+    assert str(credentials.resolve(local_machine.folder, logged)) == url
+    assert (
+        settings.differences(local_machine.cluster, Controls(settings={"pager": Setting("pager", logged)}))
+        == []
+    )
+    (difference,) = settings.differences(local_machine.cluster, Controls())
     assert "hunter2" not in difference.summary
 
 
 def test_a_password_in_cluster_json_reaches_neither_the_log_nor_status(tmp_path):
-    site = site_in(tmp_path, actuator=SECRET_URL)
-    logged = settings.founding(site)["actuator"]
+    local_machine = local_machine_in(tmp_path, actuator=SECRET_URL)
+    logged = settings.founding(local_machine)["actuator"]
     assert "hunter2" not in logged and "swordfish" not in logged
     assert (
-        settings.differences(site.cluster, Controls(settings={"actuator": Setting("actuator", logged)})) == []
+        settings.differences(
+            local_machine.cluster, Controls(settings={"actuator": Setting("actuator", logged)})
+        )
+        == []
     )
-    (difference,) = settings.differences(site.cluster, Controls())
+    (difference,) = settings.differences(local_machine.cluster, Controls())
     assert "galewatch settings set actuator" in difference.summary and "hunter2" not in difference.summary
 
 
 def test_only_an_edit_of_cluster_json_is_named(tmp_path):
     controls = Controls(settings={"pager": Setting("pager", "http://b")}, founded_with={"pager": "http://a"})
-    files = [site_in(tmp_path, pager=f"http://{name}").cluster for name in "abc"]
+    files = [local_machine_in(tmp_path, pager=f"http://{name}").cluster for name in "abc"]
     assert [len(settings.differences(file, controls)) for file in files] == [0, 0, 1]
 
 
 def test_a_machine_fetches_credentials_that_it_missed_and_remembers_its_pager(tmp_path):
     machines = [Machine(name, "127.0.0.1", free_port() - Port.EXECUTOR, 0, False) for name in ("n1", "n2")]
-    has, lacks = (site_in(tmp_path / m.name, m.name, machines, pager="http://founded-with") for m in machines)
+    has, lacks = (
+        local_machine_in(tmp_path / m.name, m.name, machines, pager="http://founded-with") for m in machines
+    )
     lacks.folder.mkdir()
     pager = settings.prepare(has.folder, "pager", SECRET_URL, POLICY)
 
@@ -152,7 +160,7 @@ def test_the_pager_may_list_alertmanagers_each_with_its_own_password(tmp_path, b
     setting = settings.prepare(tmp_path, "pager", between.join(urls), POLICY)
     assert "hunter" not in setting
     assert list(map(str, credentials.resolve_all(tmp_path, setting))) == urls
-    assert settings.founding(site_in(tmp_path, pager=setting))["pager"] == setting
+    assert settings.founding(local_machine_in(tmp_path, pager=setting))["pager"] == setting
     with pytest.raises(InvalidInput, match="must hold"):
         credentials.resolve_all(tmp_path, setting.replace("am2.", "other."))
 
@@ -169,7 +177,7 @@ def test_the_reasoner_errs_only_when_asked_to(tmp_path):
 
 
 def test_errors_that_were_turned_on_after_init_are_named(tmp_path):
-    erring, cluster = '{"error": 0.05}', site_in(tmp_path).cluster
+    erring, cluster = '{"error": 0.05}', local_machine_in(tmp_path).cluster
     controls = Controls(settings={"reasoner": Setting("reasoner", erring)})
     assert [warning.key for warning in settings.differences(cluster, controls)] == ["reasoner_errs"]
     assert settings.differences(cluster, replace(controls, founded_with={"reasoner": erring})) == []

@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
 from galewatch.gate.history import snapshot as today
 from galewatch.gate.history.files import Files
@@ -55,9 +55,9 @@ class Converted:
     """`gate` and `history` are 0.5.0's, and `decisions` is their JSON Lines."""
 
     def __init__(self, folder, name, log=None):
-        site, log = Site.load(folder, name), log or Log(folder)
-        self._files = Files(site.data)
-        self.snapshot = asyncio.run(convert(site, log, self._files, self, log.attested()))
+        local_machine, log = LocalMachine.load(folder, name), log or Log(folder)
+        self._files = Files(local_machine.data)
+        self.snapshot = asyncio.run(convert(local_machine, log, self._files, self, log.attested()))
         self.history, checkpoint = snapshot.parse(self.snapshot)
         self.gate = Gate(checkpoint)
         self.decisions, self.actions = self._lines(self.history.decisions), self._lines(self.history.actions)

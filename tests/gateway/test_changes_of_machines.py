@@ -8,12 +8,12 @@ import pytest
 
 from galewatch.cli.machine import grow
 from galewatch.cluster.bundle import write_bundle
-from galewatch.cluster.config import Machine, Site, load_cluster
+from galewatch.cluster.config import LocalMachine, Machine, load_cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.errors import InvalidInput
 from galewatch.gateway.api import machines
 from galewatch_compat.release_0_5_0.cluster import config as config_of_0_5_0
-from tests.executor.test_settings import site_in
+from tests.executor.test_settings import local_machine_in
 
 MEMBERS = [Machine(f"n{zone + 1}", "127.0.0.1", 5000 + 100 * zone, zone, True) for zone in range(5)]
 SUCCESSOR = Machine("n6", "127.0.0.1", 5500, 1, True)
@@ -22,7 +22,7 @@ SUCCESSOR = Machine("n6", "127.0.0.1", 5500, 1, True)
 @pytest.fixture
 def request_with(tmp_path, monkeypatch):
     def make(listed, in_log, body=None):
-        backend = mock.AsyncMock(site=site_in(tmp_path))
+        backend = mock.AsyncMock(local_machine=local_machine_in(tmp_path))
         backend.log.membership.return_value.machines = in_log
         answers = {"read_json": body, "_enlisted": {one.name: one for one in listed}}
         for name in *answers, "obey", "refuse", "_wait_until_unlisted":
@@ -63,9 +63,9 @@ def test_a_replacement_finishes_although_an_add_crossed_with_it_but_none_begins_
 
 
 def test_0_5_0_reads_the_folder_and_its_bundles_afterwards(tmp_path):
-    write_cluster(tmp_path, site_in(tmp_path, machines=MEMBERS).cluster)
+    write_cluster(tmp_path, local_machine_in(tmp_path, machines=MEMBERS).cluster)
     grow._rewrite(tmp_path, {one.name: one for one in MEMBERS})
-    write_bundle(Site.load(tmp_path, "n1"), tmp_path / "bundle")
+    write_bundle(LocalMachine.load(tmp_path, "n1"), tmp_path / "bundle")
     for folder in tmp_path, tmp_path / "bundle":
         old = msgspec.json.decode((folder / "cluster.json").read_bytes(), type=config_of_0_5_0.Cluster)
         assert old.reasoner.error == load_cluster(folder).reasoner.error == 0

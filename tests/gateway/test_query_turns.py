@@ -43,7 +43,7 @@ class Cluster:
         return HttpResponse(200, json.dumps(body).encode(), 0, url)
 
     async def _store(self, backend, _intake, _sender, collected):
-        if backend.site.machine.name in self.refused:
+        if backend.local_machine.machine.name in self.refused:
             raise Unavailable("the intake is full")
         self.stored.append((self.now, collected.series[-1].text))
         self.pages.update(collected.notices)
@@ -60,7 +60,7 @@ class Cluster:
             return SimpleNamespace(leader=LEADER)
 
         return SimpleNamespace(
-            site=SimpleNamespace(machine=machine, folder=machine.name),
+            local_machine=SimpleNamespace(machine=machine, folder=machine.name),
             settings=SimpleNamespace(
                 policy=POLICY, machines=MEMBERS, controls=SimpleNamespace(setting={"prometheus": "set"}.get)
             ),

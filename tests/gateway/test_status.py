@@ -34,7 +34,7 @@ def read(monkeypatch):
         executor=(),
     ):
         backend = SimpleNamespace(
-            site=SimpleNamespace(machine=SimpleNamespace(name="n1"), cluster=None),
+            local_machine=SimpleNamespace(machine=SimpleNamespace(name="n1"), cluster=None),
             configured=True,
             is_unlisted=False,
             tokens=SimpleNamespace(is_loaded=True),

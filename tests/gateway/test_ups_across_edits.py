@@ -22,7 +22,7 @@ class Gateway:
     def __init__(self):
         self.settings = SimpleNamespace(policy=POLICY, controls=Controls())
         self.names = SimpleNamespace(directory=new_reader()._directory)
-        self.siblings, self.site = SimpleNamespace(ups=Ups()), SimpleNamespace(number=0)
+        self.siblings, self.local_machine = SimpleNamespace(ups=Ups()), SimpleNamespace(number=0)
 
     def host_under_test(self, up=None, labels="host=h3"):
         """None if it is disputed."""

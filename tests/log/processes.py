@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from galewatch.cluster.config import Cluster, Machine, Port, Site
+from galewatch.cluster.config import Cluster, LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.entries import BatchStored, FrameBatch, Kind
@@ -114,7 +114,7 @@ class Processes:
 
     def client(self, name="outside"):
         if name not in self.clients:
-            self.clients[name] = LogClient(Site.load(self.folder, name))
+            self.clients[name] = LogClient(LocalMachine.load(self.folder, name))
         return self.clients[name]
 
     async def settled(self):
@@ -132,4 +132,4 @@ class Processes:
 if __name__ == "__main__":
     folder, name, settings = sys.argv[1:]
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(message)s")
-    uvloop.run(serve(Site.load(Path(folder), name), LogSettings(**json.loads(settings))))
+    uvloop.run(serve(LocalMachine.load(Path(folder), name), LogSettings(**json.loads(settings))))

@@ -7,7 +7,7 @@ import signal
 import msgspec
 import pytest
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.entries import BatchStored, FrameBatch, Kind
@@ -77,7 +77,9 @@ def test_a_client_that_cannot_reach_the_leader_goes_through_a_member_that_can(tm
                 free_machine(m.name, m.zone) if m.name == leader else m for m in cluster.cluster.machines
             ]
             misled = msgspec.structs.replace(cluster.cluster, machines=machines)
-            client = cluster.clients["misled"] = LogClient(Site(tmp_path, misled, machines[-1], tmp_path))
+            client = cluster.clients["misled"] = LogClient(
+                LocalMachine(tmp_path, misled, machines[-1], tmp_path)
+            )
             producer = Producer(client, "p")
             await producer.send(20)
             await producer.check()

@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.cli.machine.bundle import renew
 from galewatch.cluster.bundle import write_bundle
-from galewatch.cluster.config import Cluster, Site
+from galewatch.cluster.config import Cluster, LocalMachine
 from galewatch.cluster.folder import parse_machines, write_cluster
 from galewatch.cluster.rotation import Rotation
 from galewatch.errors import InvalidInput
@@ -26,12 +26,12 @@ def cluster_folder(path, name="c"):
 def test_a_bundle_may_replace_its_own_machines_and_no_others(tmp_path):
     home, out = cluster_folder(tmp_path / "dir"), tmp_path / "out"
     for _ in range(2):
-        write_bundle(Site.load(home, "n1"), out)
+        write_bundle(LocalMachine.load(home, "n1"), out)
     with pytest.raises(InvalidInput, match=r"n1\.pem must not go to n2"):
-        write_bundle(Site.load(home, "n2"), out)
+        write_bundle(LocalMachine.load(home, "n2"), out)
     assert [path.name for path in out.glob("machines/*")] == ["n1.pem"]
     with pytest.raises(InvalidInput, match="another cluster's"):
-        write_bundle(Site.load(cluster_folder(tmp_path / "other", "d"), "n1"), out)
+        write_bundle(LocalMachine.load(cluster_folder(tmp_path / "other", "d"), "n1"), out)
 
 
 @pytest.mark.parametrize("name", ["ca.key", "client.json"])
@@ -40,7 +40,7 @@ def test_a_bundle_is_not_written_beside_the_operators_keys(tmp_path, name):
     out.mkdir()
     shutil.copy(home / name, out)
     with pytest.raises(InvalidInput, match=f"{name} must not go to n1"):
-        write_bundle(Site.load(home, "n1"), out)
+        write_bundle(LocalMachine.load(home, "n1"), out)
 
 
 @pytest.mark.parametrize(
@@ -80,7 +80,7 @@ def test_a_key_in_the_archive_of_cluster_json_is_not_logged_either(tmp_path):
     machines = parse_machines([f"n{number}=127.0.0.{number}:7100" for number in range(1, 6)])
     cluster = Cluster(1, "c", machines, "first", "secret", False, archive="s3://bucket/logs?sig=hunter2")
     with pytest.raises(InvalidInput, match="AWS_ACCESS_KEY_ID"):
-        settings.founding(Site(tmp_path, cluster, machines[0], tmp_path))
+        settings.founding(LocalMachine(tmp_path, cluster, machines[0], tmp_path))
 
 
 def test_renewing_does_not_break_off_a_rotation(tmp_path):

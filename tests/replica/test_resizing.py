@@ -18,14 +18,16 @@ def seconds_until_it_leaves_its_session(zone, series, had_fleet=True):
     async def sleep(seconds):
         slept.append(seconds)
 
-    slept, site = [], SimpleNamespace(machine=Machine("n", "localhost", 1, zone, True), fixed={})
+    slept, local_machine = [], SimpleNamespace(machine=Machine("n", "localhost", 1, zone, True), fixed={})
     with (
         mock.patch.object(worker_pool, "MachineClient"),
         mock.patch.object(sizing, "usable_cores", return_value=8),
         mock.patch.object(serving, "time", SimpleNamespace(monotonic=lambda: sum(slept))),
         mock.patch.object(serving, "asyncio", SimpleNamespace(sleep=sleep)),
     ):
-        worker = mock.AsyncMock(_site=site, _crew=worker_pool.WorkerPool(site), _had_fleet=had_fleet)
+        worker = mock.AsyncMock(
+            _local_machine=local_machine, _crew=worker_pool.WorkerPool(local_machine), _had_fleet=had_fleet
+        )
         worker._gates.ask.return_value = Assignment(1200, [], crew=1, series=series, share=1.0, position=1)
         with pytest.raises(Unavailable, match="another number of workers"):
             asyncio.run(serving.Worker._keep_asking(worker, has_groups=True))

@@ -102,7 +102,7 @@ import sys
 if "replicas" in sys.orig_argv:
     from galewatch.cluster import sizing
     from galewatch.replica.server import worker_pool, worker
-    sizing.UNDIVIDED_SERIES_MAX, sizing.SERIES_PER_WORKER, sizing.usable_cores = 8000, 1, lambda site: 4
+    sizing.UNDIVIDED_SERIES_MAX, sizing.SERIES_PER_WORKER, sizing.usable_cores = 8000, 1, lambda _: 4
     worker_pool.OUTAGE_S = worker.OUTAGE_S = worker.RESIZE_TURN_S = 1
 """
 

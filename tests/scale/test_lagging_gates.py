@@ -8,14 +8,14 @@ import pytest
 from galewatch.errors import Unavailable
 from galewatch.gate import api, client
 from tests.scale.test_pace import turns
-from tests.scale.test_sizing import site_of
+from tests.scale.test_sizing import local_machine_of
 
 
 class Gates(client.GateClient):
     def __init__(self):
-        super().__init__(site := site_of(["a"] * 5), mock.AsyncMock())
-        self._log.members.return_value = site.cluster.machines
-        self.own, self.behind, self.asked = site.machine, set(), []
+        super().__init__(local_machine := local_machine_of(["a"] * 5), mock.AsyncMock())
+        self._log.members.return_value = local_machine.cluster.machines
+        self.own, self.behind, self.asked = local_machine.machine, set(), []
 
     def _link(self, member, port=None):
         async def call(method, *_):

@@ -13,7 +13,7 @@ from galewatch.gateway.intake.intake import FRAME_EVENTS_MAX
 from galewatch.gateway.intake.pace import WATCH_EVERY_S, WIDE_EVENTS, InFlightWindow, IntakePace
 from galewatch.notifier import Notifier
 from galewatch.replica.server.worker import Worker
-from tests.wire.test_rpc import make_site
+from tests.wire.test_rpc import make_local_machine
 
 STEP_S, STORM_AT_S, END_S = 0.02, 5, 25
 
@@ -59,7 +59,7 @@ def test_the_window_slides(slow, monkeypatch):
 
 def test_gateways_wait_for_a_members_own_worker_while_it_follows_the_log(tmp_path):
     async def scene():
-        worker = Worker(make_site(tmp_path), mock.Mock())
+        worker = Worker(make_local_machine(tmp_path), mock.Mock())
         worker._stances = SimpleNamespace(index=1)
         await worker._feeder._reach(5)
         worker._is_following = True

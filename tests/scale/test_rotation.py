@@ -14,7 +14,7 @@ from cryptography import x509
 
 from galewatch.client import Client, Producer, Rejected
 from galewatch.cluster.config import Cluster as Settings
-from galewatch.cluster.config import Machine, Port, Site, load_cluster
+from galewatch.cluster.config import LocalMachine, Machine, Port, load_cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.cluster.rotation import Rotation
 from galewatch.errors import Unavailable
@@ -38,8 +38,8 @@ def said(command, start):
 
 
 async def ask_as_a_peer(folder):
-    site = Site.load(folder, "n1")
-    with closing(Link(site, site.cluster.machine("n2"), Port.LOG)) as link:
+    local_machine = LocalMachine.load(folder, "n1")
+    with closing(Link(local_machine, local_machine.cluster.machine("n2"), Port.LOG)) as link:
         return await link.call(api.STATUS, None, 30)
 
 
@@ -123,8 +123,10 @@ def test_a_rotation_goes_on_from_wherever_it_was_killed(tmp_path, monkeypatch):
         monkeypatch.undo()
         authority = x509.load_pem_x509_certificates(trusted := (folder / "ca.pem").read_bytes())
         assert len(authority) == 1 and trusted != old
-        for site in rotation.sites:
-            x509.load_pem_x509_certificate(site.identity.read_bytes()).verify_directly_issued_by(*authority)
+        for local_machine in rotation.local_machines:
+            x509.load_pem_x509_certificate(local_machine.identity.read_bytes()).verify_directly_issued_by(
+                *authority
+            )
         if not killed:
             break
     assert lives > len(machines)

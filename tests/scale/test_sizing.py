@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from galewatch.cluster import sizing
-from galewatch.cluster.config import Cluster, Machine, Site, parse_processes
+from galewatch.cluster.config import Cluster, LocalMachine, Machine, parse_processes
 from galewatch.errors import InvalidInput
 from galewatch.gate.api import Assignment
 from galewatch.node import children
@@ -16,9 +16,9 @@ from tests.policy.test_topology import founded
 NORTHGALE = 292_000
 
 
-def site_of(hosts, **fixed):
+def local_machine_of(hosts, **fixed):
     machines = [Machine(f"n{n}", host, 7100 + 20 * n, n % 5, n < 5) for n, host in enumerate(hosts)]
-    return Site(Path(), Cluster(1, "c", machines, "t", "s", False), machines[0], Path(), fixed=fixed)
+    return LocalMachine(Path(), Cluster(1, "c", machines, "t", "s", False), machines[0], Path(), fixed=fixed)
 
 
 def test_a_small_fleet_keeps_one_of_each_however_many_cores_there_are():
@@ -45,7 +45,7 @@ def test_spare_slots_do_not_count_toward_a_fleet_s_size():
 
 def test_running_workers_are_not_started_over_for_a_fleet_that_has_barely_grown(monkeypatch):
     monkeypatch.setattr(sizing, "usable_cores", lambda _: 32)
-    crew, full = WorkerPool(site_of(["a"] * 5)), 4 * sizing.SERIES_PER_WORKER
+    crew, full = WorkerPool(local_machine_of(["a"] * 5)), 4 * sizing.SERIES_PER_WORKER
     crew._running = 5  # With the feeder.
     sizes = [
         crew.wanted(Assignment(1, [], 5, series, 1, 0, ""))
@@ -55,13 +55,13 @@ def test_running_workers_are_not_started_over_for_a_fleet_that_has_barely_grown(
 
 
 def test_machines_on_one_host_share_its_cores():
-    apart = sizing.usable_cores(site_of([f"10.0.0.{n}" for n in range(5)]))
-    assert sizing.usable_cores(site_of([f"127.0.0.{n + 1}" for n in range(5)])) == apart / 5
+    apart = sizing.usable_cores(local_machine_of([f"10.0.0.{n}" for n in range(5)]))
+    assert sizing.usable_cores(local_machine_of([f"127.0.0.{n + 1}" for n in range(5)])) == apart / 5
 
 
 def test_the_option_overrides_the_choice():
-    site = site_of(["a"] * 5, **parse_processes("workers=3, gateways=2"))
-    assert sizing.processes(site, 100, 1) == sizing.Processes(0, 3, 2)
+    local_machine = local_machine_of(["a"] * 5, **parse_processes("workers=3, gateways=2"))
+    assert sizing.processes(local_machine, 100, 1) == sizing.Processes(0, 3, 2)
 
 
 @pytest.mark.parametrize("text", ["worker=2", "workers=0", "workers=9", "workers", "gateways=two"])
@@ -73,17 +73,17 @@ def test_a_bad_option_is_refused(text):
 def test_a_crew_starts_and_ends_processes_as_it_is_resized(monkeypatch):
     running, starts = set(), []
 
-    async def run(_, site, *watching):
-        assert site.number not in running
-        running.add(site.number)
-        starts.append(site.number)
+    async def run(_, local_machine, *watching):
+        assert local_machine.number not in running
+        running.add(local_machine.number)
+        starts.append(local_machine.number)
         try:
             await asyncio.Event().wait()
         finally:
-            running.remove(site.number)
+            running.remove(local_machine.number)
 
     async def main():
-        crew = children.ChildGroup("replicas", site_of(["a"] * 5))
+        crew = children.ChildGroup("replicas", local_machine_of(["a"] * 5))
         task = asyncio.create_task(crew.keep_running())
         for count in 1, 4, 2, 3:
             crew.resize(count)

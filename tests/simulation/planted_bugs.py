@@ -472,7 +472,7 @@ BUGS = [
         "twins_outrun_executors",
         "an outsider acted",
         "wire/server.py",
-        {'elif caller is None or hello.instance in ("", site.instance):': "elif True:"},
+        {'elif caller is None or hello.instance in ("", local_machine.instance):': "elif True:"},
     ),
     Bug(
         "send every kind to the default actuator",

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from galewatch.cluster.config import ReasonerSettings, Site
+from galewatch.cluster.config import LocalMachine, ReasonerSettings
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Join
@@ -63,13 +63,13 @@ class HeldReplica:
     """A real worker's core, which this test feeds by hand in the place of a paused worker."""
 
     def __init__(self, cluster, name):
-        self.name, self.site, self.seq = name, Site.load(cluster.folder, name), 0
-        self.log = LogClient(self.site)
-        self.gates = GateClient(self.site, self.log)
+        self.name, self.local_machine, self.seq = name, LocalMachine.load(cluster.folder, name), 0
+        self.log = LogClient(self.local_machine)
+        self.gates = GateClient(self.local_machine, self.log)
 
     async def catch_up_and_reason(self):
         session = api.Session(self.name, "held", (await self.gates.append(Join(self.name, "held"))).index)
-        self.stances = Stances(self.site.machine.zone)
+        self.stances = Stances(self.local_machine.machine.zone)
         await load(self.stances, WholeStream(LogSource(self.gates, self.log, session), "held"), self.gates)
         for question in filter(None, self.stances.calls.values()):
             self.stances.conclude(question, SeededReasoner(QUICK).think(question)[1])

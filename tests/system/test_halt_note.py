@@ -20,7 +20,7 @@ class Machine:
 
     def __init__(self, folder, monkeypatch):
         self.is_full, self.has_quorum, self.logged = False, False, []
-        self.site = SimpleNamespace(
+        self.local_machine = SimpleNamespace(
             witness=folder / "witness/n1",
             cluster=SimpleNamespace(id=str(folder)),
             machine=SimpleNamespace(name="n1", host="localhost", port=1),
@@ -51,7 +51,7 @@ class Machine:
 
     def run(self, scenario):
         async def started():
-            self.has_started, switch = asyncio.Event(), stop_switch.StopSwitch(self.site)
+            self.has_started, switch = asyncio.Event(), stop_switch.StopSwitch(self.local_machine)
             serving = asyncio.create_task(switch.serve())
             try:
                 async with asyncio.timeout(30):
@@ -67,7 +67,7 @@ class Machine:
 
     @property
     def would_start_halted(self):
-        return stop_switch.StopSwitch(self.site).halted.is_set()
+        return stop_switch.StopSwitch(self.local_machine).halted.is_set()
 
 
 @pytest.mark.parametrize("reason", ["", "ends\0", "\U0001f6d1" * local_stop.REASON_MAX], ids=len)

@@ -9,7 +9,7 @@ from itertools import pairwise
 
 from ruamel.yaml import YAML
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Join, Proposal, Report
 from galewatch.log.client import LogClient
@@ -61,8 +61,8 @@ def taken_in_turn(cluster, target, count):
 
 async def lobby(cluster, target):
     """In the place of two workers: each group's replicas vote for its own action alone, again and again."""
-    site, seq = Site.load(cluster.folder, "n1"), 0
-    gates = GateClient(site, LogClient(site))
+    local_machine, seq = LocalMachine.load(cluster.folder, "n1"), 0
+    gates = GateClient(local_machine, LogClient(local_machine))
     for worker in "n1", "n2":
         await gates.append(Join(worker, "held"))
     while len(target.executed) < 3:

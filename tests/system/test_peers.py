@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
+from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, LocalMachine, Machine, Port
 from galewatch.cluster.roster import RosterFile
 from galewatch.gateway.api import machines
 from galewatch.node.peers import ANSWER_S, REVIEW_EVERY_S, PeerMachines
@@ -36,15 +36,21 @@ class Scene:
             for n, name in enumerate(names)
         }
         cluster = Cluster(1, "c", self.listing(*FOUNDERS, "n6").machines, "token", "secret", False)
-        self.sites = {name: Site(folder, cluster, one, folder) for name, one in self.machines.items()}
-        roster.write(self.sites["n1"], self.listing(*FOUNDERS, "n6"))
+        self.local_machines = {
+            name: LocalMachine(folder, cluster, one, folder) for name, one in self.machines.items()
+        }
+        roster.write(self.local_machines["n1"], self.listing(*FOUNDERS, "n6"))
 
     def listing(self, *names, index=1):
         return RosterFile(index, [self.machines[name] for name in names])
 
     def answer(self, tasks, name, generation=0, listed=None, sighting=None, called=None):
-        site = self.sites[name]
-        server = Server(replace(site, machine=msgspec.structs.replace(site.machine, name=called or name)))
+        local_machine = self.local_machines[name]
+        server = Server(
+            replace(
+                local_machine, machine=msgspec.structs.replace(local_machine.machine, name=called or name)
+            )
+        )
         server.generation = generation
         server.on(
             machine.STATUS,
@@ -59,11 +65,11 @@ class Scene:
             tasks = []
             for name in others:
                 self.answer(tasks, name, listed=listed)
-            peers = PeerMachines(self.sites["n1"])
+            peers = PeerMachines(self.local_machines["n1"])
             tasks.append(asyncio.create_task(peers.watch()))
             if meanwhile:
                 await asyncio.sleep(0.3)
-                roster.write(self.sites["n1"], meanwhile)
+                roster.write(self.local_machines["n1"], meanwhile)
                 await asyncio.sleep(0.3)
             self.answer(tasks, recovered, RECOVERED, called=called)
             with contextlib.suppress(TimeoutError):
@@ -107,7 +113,7 @@ def test_nor_by_a_member_that_was_away_when_it_was_retired(scene):
 
 
 def test_nor_on_the_folders_list_which_is_all_that_an_upgraded_member_has(scene):
-    scene.sites["n1"].roster.unlink()
+    scene.local_machines["n1"].roster.unlink()
     assert scene.hears(recovered="n6", others=["n3", "n4"], within_s=ANSWER_S + 1) is None
 
 
@@ -120,7 +126,7 @@ def test_another_name_at_a_listed_address_counts_once_a_majority_lists_it_too(sc
 
 def test_standing_down_outlasts_a_restart_and_ends_only_when_a_newer_list_refutes_it(scene):
     assert scene.hears(recovered="n6", within_s=60) == RECOVERED
-    peers = PeerMachines(scene.sites["n1"])
+    peers = PeerMachines(scene.local_machines["n1"])
     assert peers.superseded_by == RECOVERED
 
     async def run():
@@ -129,13 +135,13 @@ def test_standing_down_outlasts_a_restart_and_ends_only_when_a_newer_list_refute
         await until(lambda: not peers.superseded_by)
 
     asyncio.run(run())
-    assert PeerMachines(scene.sites["n1"]).sighting is None
+    assert PeerMachines(scene.local_machines["n1"]).sighting is None
 
 
 @pytest.mark.parametrize(("own", "wanted"), [(FOUNDERS, 0), ((*FOUNDERS, "n6"), RECOVERED)])
 def test_a_peers_sighting_is_judged_by_the_newest_list(scene, own, wanted):
-    roster.write(scene.sites["n1"], scene.listing(*own, index=2))
-    peers = PeerMachines(scene.sites["n1"])
+    roster.write(scene.local_machines["n1"], scene.listing(*own, index=2))
+    peers = PeerMachines(scene.local_machines["n1"])
     seen = machine.LaterGeneration(RECOVERED, scene.machines["n6"], 1, is_borne_out=True)
 
     async def run():
@@ -149,7 +155,7 @@ def test_a_peers_sighting_is_judged_by_the_newest_list(scene, own, wanted):
 
 
 def test_while_all_peers_answer_alike_it_rests_until_one_has_seen_a_recovery(scene, monkeypatch):
-    peers, listed = PeerMachines(scene.sites["n1"]), scene.listing(*FOUNDERS, "n6")
+    peers, listed = PeerMachines(scene.local_machines["n1"]), scene.listing(*FOUNDERS, "n6")
     seen = machine.LaterGeneration(RECOVERED, scene.machines["n6"], 1, is_borne_out=True)
     status, rests, wait = [machine.MachineStatus(roster=listed)], [], peers.notifier.wait
     monkeypatch.setattr(Link, "call", lambda *_: asyncio.sleep(0, status[-1]))
@@ -166,9 +172,11 @@ def test_while_all_peers_answer_alike_it_rests_until_one_has_seen_a_recovery(sce
 
 
 def test_a_machine_that_was_added_counts_only_once_it_has_answered_as_this_clusters(scene, monkeypatch):
-    site, listed = scene.sites["n1"], scene.listing(*FOUNDERS, "n6").machines
+    local_machine, listed = scene.local_machines["n1"], scene.listing(*FOUNDERS, "n6").machines
     added = msgspec.structs.replace(scene.machines["n7"], holds_log=False)
-    backend = SimpleNamespace(site=site, settings=SimpleNamespace(index=5, machines=[*listed, added]))
+    backend = SimpleNamespace(
+        local_machine=local_machine, settings=SimpleNamespace(index=5, machines=[*listed, added])
+    )
     monkeypatch.setattr(machines, "ROSTER_EVERY_S", 0.05)
     monkeypatch.setattr(machines, "settings_at_head", lambda _: asyncio.sleep(0, backend.settings))
 
@@ -176,7 +184,7 @@ def test_a_machine_that_was_added_counts_only_once_it_has_answered_as_this_clust
         tasks = [asyncio.create_task(machines.keep_roster(backend))]
         scene.answer(tasks, "n7", generation)
         async with asyncio.timeout(60):
-            while (found := roster.read(site)).index != 5 or found.unmet != wanted:
+            while (found := roster.read(local_machine)).index != 5 or found.unmet != wanted:
                 await asyncio.sleep(0.05)
 
     asyncio.run(unmet_while_n7_is_in(RECOVERED, [added]))
@@ -187,20 +195,20 @@ def test_a_machine_that_was_added_counts_only_once_it_has_answered_as_this_clust
 
 def test_a_removal_is_acknowledged_only_once_a_majority_would_refute_a_drill_at_its_address(tmp_path):
     def listing_it():
-        return [one for one in sites if any(m.name == "n6" for m in roster.read(one).machines)]
+        return [one for one in local_machines if any(m.name == "n6" for m in roster.read(one).machines)]
 
     async def supervisors_listing_it():
         """Each reads its roster a moment after that is written."""
-        with contextlib.closing(Fanout(sites[0], Port.SUPERVISOR)) as supervisors:
-            told = await supervisors.ask([one.machine for one in sites], machine.STATUS, None)
+        with contextlib.closing(Fanout(local_machines[0], Port.SUPERVISOR)) as supervisors:
+            told = await supervisors.ask([one.machine for one in local_machines], machine.STATUS, None)
         return sum(any(m.name == "n6" for m in one.roster.machines) for one in told.values())
 
     with running_cluster(tmp_path) as cluster:
-        sites = [Site.load(cluster.folder, name) for name in cluster.names]
+        local_machines = [LocalMachine.load(cluster.folder, name) for name in cluster.names]
         cluster.json(
             "POST", "/v1/machines", {"machine": f"n6=127.0.0.1:{new_ports(['n6'])['n6']}", "zone": 0}
         )
-        eventually(lambda: asyncio.run(supervisors_listing_it()) == len(sites), "rosters with n6")
+        eventually(lambda: asyncio.run(supervisors_listing_it()) == len(local_machines), "rosters with n6")
         with cluster.paused("gateway", "n3", "n4", "n5"):  # It is they that write the rosters.
             assert cluster.http("DELETE", "/v1/machines/n6", on="n1", timeout=PATIENCE_S)[0] == 503
         cluster.json("DELETE", "/v1/machines/n6")
@@ -211,11 +219,16 @@ def test_a_removal_is_acknowledged_only_once_a_majority_would_refute_a_drill_at_
 def test_a_removal_that_is_sent_again_gets_its_first_answer_though_the_machine_is_back(tmp_path):
     with running_cluster(tmp_path) as cluster:
         n6 = {"machine": f"n6=127.0.0.1:{new_ports(['n6'])['n6']}", "zone": 0}
-        sites, key = [Site.load(cluster.folder, name) for name in cluster.names], {"Idempotency-Key": "k"}
+        local_machines, key = (
+            [LocalMachine.load(cluster.folder, name) for name in cluster.names],
+            {"Idempotency-Key": "k"},
+        )
         cluster.json("POST", "/v1/machines", n6)
         eventually(lambda: cluster.http("DELETE", "/v1/machines/n6", headers=key)[0] == 200, "the removal")
         cluster.json("POST", "/v1/machines", n6)
-        eventually(lambda: all(len(roster.read(one).machines) == 6 for one in sites), "rosters with n6")
+        eventually(
+            lambda: all(len(roster.read(one).machines) == 6 for one in local_machines), "rosters with n6"
+        )
         assert cluster.ask("DELETE", "/v1/machines/n6", headers=key)[0] == 200
         assert "n6" in str(cluster.json("GET", "/v1/machines"))
 

@@ -7,7 +7,7 @@ import os
 import shutil
 from pathlib import Path
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Kind
 from galewatch.log.storage.tail import SEGMENT_END
@@ -31,7 +31,7 @@ class Clocks:
 
 def ask_the_log(cluster, question):
     async def ask():
-        with contextlib.closing(LogClient(Site.load(cluster.folder, "n1"))) as log:
+        with contextlib.closing(LogClient(LocalMachine.load(cluster.folder, "n1"))) as log:
             return await processes.eventually(lambda: question(log))
 
     return asyncio.run(ask())

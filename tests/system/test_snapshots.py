@@ -10,7 +10,7 @@ import time
 import pytest
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.gate.state.clock import DOWN_S
 from galewatch.log import records
 from galewatch.log.archive import sightings
@@ -35,7 +35,7 @@ def add_worker(cluster):
     succeeds("machine", "add", f"n6=127.0.0.1:{new_ports(['n6'])['n6']}", "-c", cluster.folder)
     cluster.start("n6")
     cluster.wait_ready()
-    return Site.load(cluster.folder, "n6")
+    return LocalMachine.load(cluster.folder, "n6")
 
 
 def take_snapshots(cluster, folder):
@@ -86,11 +86,11 @@ def test_what_outlives_the_snapshots_stops_the_cluster_and_pages(tmp_path, outli
 
 
 @contextlib.contextmanager
-def worker_whose_lookout_is_late(site, seen):
+def worker_whose_lookout_is_late(local_machine, seen):
     """It tells what it saw if it is asked, and never gets round to looking for itself."""
 
     async def serve():
-        server = Server(site)
+        server = Server(local_machine)
         server.on(sightings.LAST, lambda _: asyncio.sleep(0, seen))
         server.on(machine.STATUS, lambda _: asyncio.sleep(0, machine.MachineStatus()))
         serving = asyncio.create_task(server.serve(Port.SUPERVISOR))
@@ -99,7 +99,9 @@ def worker_whose_lookout_is_late(site, seen):
 
     def is_listening():
         with socket.socket() as probe:
-            return not probe.connect_ex((site.machine.host, site.machine.port + Port.SUPERVISOR))
+            return not probe.connect_ex(
+                (local_machine.machine.host, local_machine.machine.port + Port.SUPERVISOR)
+            )
 
     ended = threading.Event()
     (thread := threading.Thread(target=lambda: asyncio.run(serve()))).start()
@@ -114,7 +116,7 @@ def worker_whose_lookout_is_late(site, seen):
 def test_no_action_gets_ahead_of_a_workers_memory_and_a_dead_worker_prevents_none(tmp_path):
     with webhook() as target, running_cluster(tmp_path, actuator=target.url) as cluster:
         worker = add_worker(cluster)
-        members = [Site.load(cluster.folder, name) for name in cluster.names if name != "n6"]
+        members = [LocalMachine.load(cluster.folder, name) for name in cluster.names if name != "n6"]
         eventually(lambda: all(worker.machine in roster.read(one).machines for one in members), "rosters")
         kill_all(cluster)
         asyncio.run(cluster.start_all())

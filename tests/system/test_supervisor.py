@@ -14,7 +14,7 @@ import pytest
 
 from galewatch.cluster import certificates
 from galewatch.cluster.bundle import write_bundle
-from galewatch.cluster.config import Site, load_cluster
+from galewatch.cluster.config import LocalMachine, load_cluster
 from galewatch.cluster.folder import prepare_certificates, write_cluster
 from galewatch.node import children
 from tests.cluster import QUICK, Cluster, running_cluster, small_inventory, webhook
@@ -116,7 +116,7 @@ def test_bundles_run_and_can_be_stopped_and_renewed_after_their_certificates_exp
 
     def start_from_bundles():
         for name in cluster.names:
-            write_bundle(Site.load(cluster.folder, name), tmp_path / name)
+            write_bundle(LocalMachine.load(cluster.folder, name), tmp_path / name)
             cluster.start(name, tmp_path / name)
         cluster.wait_ready()
 
@@ -136,7 +136,7 @@ def test_bundles_run_and_can_be_stopped_and_renewed_after_their_certificates_exp
         kill_all(cluster)
         monkeypatch.setattr(certificates, "LIFETIME", timedelta(seconds=10 + 3 * start_s))
         prepare_certificates(cluster.folder, load_cluster(cluster.folder), renew=True)
-        expires = certificates.expiry(Site.load(cluster.folder, "n1"))
+        expires = certificates.expiry(LocalMachine.load(cluster.folder, "n1"))
         start_from_bundles()
         time.sleep(max(0, (expires - datetime.now(UTC)).total_seconds() + 2))
         assert "Stopped." in succeeds("stop", "--local", "-c", tmp_path / "n2")

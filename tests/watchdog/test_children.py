@@ -9,7 +9,7 @@ import sys
 import psutil
 import pytest
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.node.children import Child
 from galewatch.watchdog import pulse, watch
 from tests.cluster import QUICK, Cluster, small_inventory
@@ -20,8 +20,8 @@ IMPOSTOR = """
 import asyncio, os, signal, sys, time, types
 from galewatch.watchdog import pulse
 
-async def serve(site):
-    with open(site.data / "pids", "a") as pids:
+async def serve(local_machine):
+    with open(local_machine.data / "pids", "a") as pids:
         print(os.getpid(), file=pids)
     {}
 
@@ -38,22 +38,22 @@ def folder(tmp_path_factory):
 
 
 @pytest.fixture
-def site(folder, tmp_path, monkeypatch):
+def local_machine(folder, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     monkeypatch.setattr(watch, "LOOK_EVERY_S", 0.05)
     (tmp_path / "pids").touch()
-    return Site.load(folder, "n1", tmp_path)
+    return LocalMachine.load(folder, "n1", tmp_path)
 
 
-def pids(site):
-    return list(map(int, (site.data / "pids").read_text().split()))
+def pids(local_machine):
+    return list(map(int, (local_machine.data / "pids").read_text().split()))
 
 
-def supervise(site, body, is_over):
+def supervise(local_machine, body, is_over):
     """Runs an executor whose work is `body`, and returns its troubles once `is_over` says so of them."""
 
     async def scenario():
-        running = asyncio.create_task((child := Child("executor", site)).keep_running())
+        running = asyncio.create_task((child := Child("executor", local_machine)).keep_running())
         async with asyncio.timeout(PATIENCE_S):
             while not is_over(troubles := child.troubles):
                 await asyncio.sleep(0.01)
@@ -61,7 +61,7 @@ def supervise(site, body, is_over):
         await asyncio.wait([running])
         return troubles
 
-    (site.data / "sitecustomize.py").write_text(IMPOSTOR.format(body))
+    (local_machine.data / "sitecustomize.py").write_text(IMPOSTOR.format(body))
     return asyncio.run(scenario())
 
 
@@ -77,39 +77,49 @@ def supervise(site, body, is_over):
     ],
     ids=["stopped", "blocked", "polling", "spinning", "spinning in C", "dead task"],
 )
-def test_a_child_that_hangs_is_replaced_and_is_a_trouble(site, body, cause):
-    trouble = supervise(site, body, lambda _: len(pids(site)) > 1)[-1]
+def test_a_child_that_hangs_is_replaced_and_is_a_trouble(local_machine, body, cause):
+    trouble = supervise(local_machine, body, lambda _: len(pids(local_machine)) > 1)[-1]
     assert trouble.key == "executor_silent" and trouble.summary.startswith(f"n1's executor process {cause}")
 
 
-def test_a_child_that_gets_no_core_is_left_alone(site):
+def test_a_child_that_gets_no_core_is_left_alone(local_machine):
     """In three times its limit for being blocked, it gets about 3% of a core."""
     core = max(os.sched_getaffinity(0))
     body = f"""os.sched_setaffinity(0, [{core}]); pulse.limit_to(pulse.Limits(1, 60)); os.nice(15)
     until = time.monotonic() + 3
     while time.monotonic() < until: pass
-    pulse.limit_to(pulse.USUAL); (site.data / "done").touch(); await asyncio.Future()"""
+    pulse.limit_to(pulse.USUAL); (local_machine.data / "done").touch(); await asyncio.Future()"""
     with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as hog:
         try:
             os.sched_setaffinity(hog.pid, [core])
-            assert not supervise(site, body, lambda troubles: troubles or (site.data / "done").exists())
+            assert not supervise(
+                local_machine, body, lambda troubles: troubles or (local_machine.data / "done").exists()
+            )
         finally:
             hog.kill()
 
 
-def test_a_start_that_is_taken_for_a_hang_gets_longer_each_time(site, monkeypatch):
+def test_a_start_that_is_taken_for_a_hang_gets_longer_each_time(local_machine, monkeypatch):
     monkeypatch.setattr(watch, "START_LIMITS", pulse.Limits(0.5, 120))
-    body = 'time.sleep(1.5); (site.data / "done").touch(); await asyncio.Future()'
-    supervise(site, body, lambda _: (site.data / "done").exists())
+    body = 'time.sleep(1.5); (local_machine.data / "done").touch(); await asyncio.Future()'
+    supervise(local_machine, body, lambda _: (local_machine.data / "done").exists())
 
 
-def test_a_child_that_hangs_ends_with_its_parent(site):
-    (site.data / "sitecustomize.py").write_text(IMPOSTOR.format("sum(range(10**15))"))
-    child = [sys.executable, "-m", "galewatch.node", "executor", str(site.folder), "n1", str(site.data)]
+def test_a_child_that_hangs_ends_with_its_parent(local_machine):
+    (local_machine.data / "sitecustomize.py").write_text(IMPOSTOR.format("sum(range(10**15))"))
+    child = [
+        sys.executable,
+        "-m",
+        "galewatch.node",
+        "executor",
+        str(local_machine.folder),
+        "n1",
+        str(local_machine.data),
+    ]
     program = f"import subprocess; subprocess.Popen({child}, stdin=subprocess.PIPE).wait()"
     with subprocess.Popen([sys.executable, "-c", program]) as parent:
         try:
-            hung = psutil.Process(*eventually(lambda: pids(site), "the child to start"))
+            hung = psutil.Process(*eventually(lambda: pids(local_machine), "the child to start"))
         finally:
             parent.kill()
     try:

@@ -9,7 +9,7 @@ import pytest
 
 from galewatch.cluster import roster
 from galewatch.cluster.certificates import make_authority, make_identity
-from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
+from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.wire import instances
 from galewatch.wire.machine import STATUS, MachineStatus
@@ -21,7 +21,7 @@ PATIENCE_S = 30
 
 
 @pytest.fixture
-def sites(tmp_path, monkeypatch):
+def local_machines(tmp_path, monkeypatch):
     """A server's, a caller's, and one for the caller's name at another port."""
     monkeypatch.setattr(instances, "_live", {})
     first = free_ports(3 * PORTS_PER_MACHINE)
@@ -30,7 +30,7 @@ def sites(tmp_path, monkeypatch):
         for number, name in enumerate(["n1", "n2", "n2"])
     )
     cluster = Cluster(1, "test", [n1, n2], "token", "secret", False)
-    return [Site(tmp_path, cluster, one, tmp_path, f"at {one.port}") for one in (n1, n2, copy)]
+    return [LocalMachine(tmp_path, cluster, one, tmp_path, f"at {one.port}") for one in (n1, n2, copy)]
 
 
 async def is_listening(machine):
@@ -42,13 +42,13 @@ async def is_listening(machine):
 
 
 @contextlib.asynccontextmanager
-async def serving(site, listed=None, log_members=()):
-    server = Server(site)
+async def serving(local_machine, listed=None, log_members=()):
+    server = Server(local_machine)
     server.dial_back.log_members = lambda: list(log_members)
     server.on(STATUS, lambda _: asyncio.sleep(0, MachineStatus(roster=listed)))
     server.on(PING, lambda _: asyncio.sleep(0))
     task = asyncio.create_task(server.serve(Port.SUPERVISOR))
-    while not (task.done() or await is_listening(site.machine)):
+    while not (task.done() or await is_listening(local_machine.machine)):
         await asyncio.sleep(0.01)
     try:
         yield
@@ -66,8 +66,8 @@ async def ping(caller, callee):
         await one.call(PING, None, PATIENCE_S)
 
 
-def test_only_the_instance_at_the_known_address_is_let_in(sites):
-    server, real, copy = sites
+def test_only_the_instance_at_the_known_address_is_let_in(local_machines):
+    server, real, copy = local_machines
 
     async def run():
         async with serving(server), serving(copy):
@@ -83,8 +83,8 @@ def test_only_the_instance_at_the_known_address_is_let_in(sites):
     asyncio.run(run())
 
 
-def test_a_successor_at_the_same_address_ends_its_predecessors_connections(sites):
-    server, old, _ = sites
+def test_a_successor_at_the_same_address_ends_its_predecessors_connections(local_machines):
+    server, old, _ = local_machines
     new = dataclasses.replace(old, instance="successor")
 
     async def run():
@@ -101,8 +101,8 @@ def test_a_successor_at_the_same_address_ends_its_predecessors_connections(sites
     asyncio.run(run())
 
 
-def test_a_machine_that_was_added_later_is_looked_for_where_the_log_has_it(sites):
-    server, real, copy = sites
+def test_a_machine_that_was_added_later_is_looked_for_where_the_log_has_it(local_machines):
+    server, real, copy = local_machines
     server = dataclasses.replace(
         server, cluster=msgspec.structs.replace(server.cluster, machines=[server.machine])
     )
@@ -117,15 +117,19 @@ def test_a_machine_that_was_added_later_is_looked_for_where_the_log_has_it(sites
     asyncio.run(run())
 
 
-def listing(site, *machines):
-    return dataclasses.replace(site, cluster=msgspec.structs.replace(site.cluster, machines=list(machines)))
+def listing(local_machine, *machines):
+    return dataclasses.replace(
+        local_machine, cluster=msgspec.structs.replace(local_machine.cluster, machines=list(machines))
+    )
 
 
-def test_a_removed_worker_that_boots_again_is_refused_and_its_successor_is_not(sites):
-    server, *workers = sites
+def test_a_removed_worker_that_boots_again_is_refused_and_its_successor_is_not(local_machines):
+    server, *workers = local_machines
     old, new = (
-        dataclasses.replace(site, machine=msgspec.structs.replace(site.machine, holds_log=False))
-        for site in workers
+        dataclasses.replace(
+            local_machine, machine=msgspec.structs.replace(local_machine.machine, holds_log=False)
+        )
+        for local_machine in workers
     )
     server = listing(server, server.machine, old.machine)
     for index, worker in enumerate([old, new], 1):
@@ -144,9 +148,11 @@ def test_a_removed_worker_that_boots_again_is_refused_and_its_successor_is_not(s
 
 
 @pytest.mark.parametrize("who_knows", ["a peer", "its log"])
-def test_a_name_that_it_has_no_list_for_is_looked_for_where_others_have_it(sites, who_knows, monkeypatch):
+def test_a_name_that_it_has_no_list_for_is_looked_for_where_others_have_it(
+    local_machines, who_knows, monkeypatch
+):
     monkeypatch.setattr("galewatch.wire.fanout.PATIENCE_S", PATIENCE_S)
-    server, real, copy = sites
+    server, real, copy = local_machines
     n3 = Machine("n3", "127.0.0.1", free_ports(PORTS_PER_MACHINE), 1, True)
     server, peer = listing(server, server.machine, n3), dataclasses.replace(server, machine=n3)
     listed, members = ([real.machine], []) if who_knows == "a peer" else ([], [real.machine])
@@ -165,8 +171,8 @@ def test_a_name_that_it_has_no_list_for_is_looked_for_where_others_have_it(sites
     asyncio.run(run())
 
 
-def test_a_worker_that_nobody_lists_is_heard_since_snapshots_may_be_older_than_it(sites):
-    server, worker, _ = sites
+def test_a_worker_that_nobody_lists_is_heard_since_snapshots_may_be_older_than_it(local_machines):
+    server, worker, _ = local_machines
     server = listing(server, server.machine)
     worker = dataclasses.replace(worker, machine=msgspec.structs.replace(worker.machine, holds_log=False))
 
@@ -177,8 +183,8 @@ def test_a_worker_that_nobody_lists_is_heard_since_snapshots_may_be_older_than_i
     asyncio.run(run())
 
 
-def test_another_generation_is_refused_and_told_which_it_met(sites):
-    server, old, _ = sites
+def test_another_generation_is_refused_and_told_which_it_met(local_machines):
+    server, old, _ = local_machines
     server = dataclasses.replace(server, cluster=msgspec.structs.replace(server.cluster, generation=7))
 
     async def run():
@@ -192,15 +198,17 @@ def test_another_generation_is_refused_and_told_which_it_met(sites):
     asyncio.run(run())
 
 
-def test_with_tls_a_copy_on_another_host_is_refused_though_nobody_lists_its_name(sites):
-    server, real, copy = sites
+def test_with_tls_a_copy_on_another_host_is_refused_though_nobody_lists_its_name(local_machines):
+    server, real, copy = local_machines
     cluster = msgspec.structs.replace(server.cluster, machines=[server.machine], tls=True)
-    server, real, copy = (dataclasses.replace(site, cluster=cluster) for site in sites)
+    server, real, copy = (
+        dataclasses.replace(local_machine, cluster=cluster) for local_machine in local_machines
+    )
     authority = make_authority("test")
     server.authority.write_bytes(authority[0])
     server.identity.parent.mkdir()
-    for site in server, real:
-        site.identity.write_bytes(make_identity(site.machine, *authority))
+    for local_machine in server, real:
+        local_machine.identity.write_bytes(make_identity(local_machine.machine, *authority))
     copy = dataclasses.replace(copy, machine=msgspec.structs.replace(copy.machine, host="127.0.0.2"))
 
     async def run():
@@ -212,8 +220,8 @@ def test_with_tls_a_copy_on_another_host_is_refused_though_nobody_lists_its_name
     asyncio.run(run())
 
 
-def test_a_link_is_kept_only_with_the_name_that_it_dialled(sites):
-    server = sites[0]
+def test_a_link_is_kept_only_with_the_name_that_it_dialled(local_machines):
+    server = local_machines[0]
 
     async def run():
         async with serving(server):

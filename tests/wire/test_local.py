@@ -14,14 +14,14 @@ import uvloop
 from galewatch.cluster.config import Port
 from galewatch.wire import local
 from galewatch.wire.rpc import Link, NotSent
-from tests.wire.test_rpc import ECHO, PATIENCE_S, Service, make_site
+from tests.wire.test_rpc import ECHO, PATIENCE_S, Service, make_local_machine
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="only Linux has abstract sockets")
 
 
 @pytest.fixture
-def site(tmp_path):
-    return dataclasses.replace(make_site(tmp_path, tls=True), instance=secrets.token_hex(8))
+def local_machine(tmp_path):
+    return dataclasses.replace(make_local_machine(tmp_path, tls=True), instance=secrets.token_hex(8))
 
 
 def uses_tls(link):
@@ -29,10 +29,13 @@ def uses_tls(link):
 
 
 @pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
-def test_a_machines_own_process_needs_no_tls_and_a_tool_does(site, run):
+def test_a_machines_own_process_needs_no_tls_and_a_tool_does(local_machine, run):
     async def scene():
-        async with Service(site, Port.LOG) as service:
-            tool, large = Link(dataclasses.replace(site, instance=""), site.machine, Port.LOG), bytes(9 << 20)
+        async with Service(local_machine, Port.LOG) as service:
+            tool, large = (
+                Link(dataclasses.replace(local_machine, instance=""), local_machine.machine, Port.LOG),
+                bytes(9 << 20),
+            )
             for link in service.link, tool:
                 assert await link.call(ECHO, large, PATIENCE_S) == large
             assert uses_tls(tool) and not uses_tls(service.link)
@@ -40,35 +43,37 @@ def test_a_machines_own_process_needs_no_tls_and_a_tool_does(site, run):
     run(scene())
 
 
-def test_the_secret_is_still_needed(site):
+def test_the_secret_is_still_needed(local_machine):
     async def scene():
-        async with Service(site, Port.LOG):
-            other = dataclasses.replace(site, cluster=msgspec.structs.replace(site.cluster, secret="wrong"))
+        async with Service(local_machine, Port.LOG):
+            other = dataclasses.replace(
+                local_machine, cluster=msgspec.structs.replace(local_machine.cluster, secret="wrong")
+            )
             with pytest.raises(NotSent, match="another secret"):
-                await Link(other, site.machine, Port.LOG).call(ECHO, b"x", PATIENCE_S)
+                await Link(other, local_machine.machine, Port.LOG).call(ECHO, b"x", PATIENCE_S)
 
     uvloop.run(scene())
 
 
-def test_between_two_users_only_tls_will_do(site, monkeypatch):
+def test_between_two_users_only_tls_will_do(local_machine, monkeypatch):
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
 
     async def scene():
-        async with Service(site, Port.LOG) as service:
+        async with Service(local_machine, Port.LOG) as service:
             assert uses_tls(service.link)
 
     uvloop.run(scene())
 
 
-def test_another_user_that_holds_the_address_is_told_nothing(site, monkeypatch):
+def test_another_user_that_holds_the_address_is_told_nothing(local_machine, monkeypatch):
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
 
     async def scene():
-        async with Service(site, Port.LOG) as service:
+        async with Service(local_machine, Port.LOG) as service:
             assert uses_tls(service.link)
 
     with socket.socket(socket.AF_UNIX) as holder:
-        holder.bind(local._address(site, Port.LOG))
+        holder.bind(local._address(local_machine, Port.LOG))
         holder.listen()
         holder.settimeout(PATIENCE_S)
         uvloop.run(scene())

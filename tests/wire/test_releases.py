@@ -8,7 +8,7 @@ import secrets
 import msgspec
 import pytest
 
-from galewatch.cluster.config import Cluster, Machine, Port, Site
+from galewatch.cluster.config import Cluster, LocalMachine, Machine, Port
 from galewatch.errors import InvalidInput
 from galewatch.wire import frames
 from galewatch.wire.releases import require_no_old_cluster
@@ -20,11 +20,13 @@ EVERY_PORT = Port.LOG, Port.SUPERVISOR, Port.GATE, Port.REPLICAS, Port.EXECUTOR
 
 
 @pytest.fixture
-def site(tmp_path):
+def local_machine(tmp_path):
     """Of n1. Each machine has a loopback address of its own, since a machine takes a range of ports."""
     network, port = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}", free_port()
     machines = [Machine(f"n{zone + 1}", f"{network}.{zone + 1}", port, zone, True) for zone in range(5)]
-    return Site(tmp_path, Cluster(1, "test", machines, "token", "secret", False), machines[0], tmp_path)
+    return LocalMachine(
+        tmp_path, Cluster(1, "test", machines, "token", "secret", False), machines[0], tmp_path
+    )
 
 
 @contextlib.asynccontextmanager
@@ -54,37 +56,37 @@ async def running(release, machines, ports=EVERY_PORT):
         yield instance
 
 
-async def refusal_of(site, machine):
-    with contextlib.closing(Link(site, machine, Port.LOG)) as link:
+async def refusal_of(local_machine, machine):
+    with contextlib.closing(Link(local_machine, machine, Port.LOG)) as link:
         return (await link.greet()).refusal
 
 
 @pytest.mark.parametrize("port", [Port.GATE, Port.REPLICAS, Port.EXECUTOR])
 @pytest.mark.parametrize(("release", "is_refused"), [("0.8.0", True), ("0.9.0", False)])
-def test_any_one_process_shows_whether_a_machine_may_share_the_log(site, release, port, is_refused):
+def test_any_one_process_shows_whether_a_machine_may_share_the_log(local_machine, release, port, is_refused):
     async def scene():
-        async with running(release, [peer := site.cluster.machines[1]], [Port.LOG, port]):
-            return await refusal_of(site, peer)
+        async with running(release, [peer := local_machine.cluster.machines[1]], [Port.LOG, port]):
+            return await refusal_of(local_machine, peer)
 
     assert asyncio.run(scene()) == (f"it runs {frames.TOO_OLD}" if is_refused else None)
 
 
-def test_a_machine_that_shows_no_release_is_not_called(site):
+def test_a_machine_that_shows_no_release_is_not_called(local_machine):
     async def scene():
-        async with running("0.8.0", [peer := site.cluster.machines[1]], [Port.LOG]):
-            return await refusal_of(site, peer)
+        async with running("0.8.0", [peer := local_machine.cluster.machines[1]], [Port.LOG]):
+            return await refusal_of(local_machine, peer)
 
     assert "which release" in asyncio.run(scene())
 
 
 @pytest.mark.parametrize(("release", "is_admitted"), [("0.8.0", False), ("0.9.0", True)])
-def test_the_log_takes_no_call_from_a_machine_that_is_too_old(site, release, is_admitted):
+def test_the_log_takes_no_call_from_a_machine_that_is_too_old(local_machine, release, is_admitted):
     async def scene():
-        own = dataclasses.replace(site, instance="own")
+        own = dataclasses.replace(local_machine, instance="own")
         serving = asyncio.create_task(Server(own).serve(Port.LOG))
-        async with running(release, [peer := site.cluster.machines[1]]) as instance:
-            caller = dataclasses.replace(site, machine=peer, instance=instance)
-            with contextlib.closing(Link(caller, site.machine, Port.LOG)) as link:
+        async with running(release, [peer := local_machine.cluster.machines[1]]) as instance:
+            caller = dataclasses.replace(local_machine, machine=peer, instance=instance)
+            with contextlib.closing(Link(caller, local_machine.machine, Port.LOG)) as link:
                 while not (welcome := await link.greet()):
                     assert not serving.done()
         serving.cancel()
@@ -95,12 +97,14 @@ def test_the_log_takes_no_call_from_a_machine_that_is_too_old(site, release, is_
 
 @pytest.mark.parametrize("release", WIRE_VERSIONS)
 @pytest.mark.parametrize("count", [2, 3, 4])
-def test_a_start_is_refused_only_beside_a_majority_that_is_too_old(site, release, count, monkeypatch):
+def test_a_start_is_refused_only_beside_a_majority_that_is_too_old(
+    local_machine, release, count, monkeypatch
+):
     monkeypatch.setattr("galewatch.wire.releases.PATIENCE_S", 60)
 
     async def scene():
-        async with running(release, site.cluster.machines[1 : 1 + count]):
-            await require_no_old_cluster(site)
+        async with running(release, local_machine.cluster.machines[1 : 1 + count]):
+            await require_no_old_cluster(local_machine)
 
     is_refused = count >= 3 and release != "0.9.0"
     with pytest.raises(InvalidInput, match="Stop every machine") if is_refused else contextlib.nullcontext():

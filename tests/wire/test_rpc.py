@@ -9,7 +9,7 @@ import pytest
 import uvloop
 
 from galewatch.cluster.certificates import make_authority, make_identity
-from galewatch.cluster.config import Cluster, Machine, Port, Site
+from galewatch.cluster.config import Cluster, LocalMachine, Machine, Port
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.wire import connection, frames
 from galewatch.wire import link as link_module
@@ -24,22 +24,24 @@ NEWS = Topic("news", int)
 PATIENCE_S = 30
 
 
-def make_site(folder, tls=False, authority=None):
+def make_local_machine(folder, tls=False, authority=None):
     machine = Machine("n1", "127.0.0.1", free_port(), 0, True)
-    site = Site(folder, Cluster(1, "test", [machine], "token", "secret", tls), machine, folder)
+    local_machine = LocalMachine(
+        folder, Cluster(1, "test", [machine], "token", "secret", tls), machine, folder
+    )
     if tls:
-        site.identity.parent.mkdir(parents=True)
+        local_machine.identity.parent.mkdir(parents=True)
         ours = make_authority("test")
-        site.authority.write_bytes(authority or ours[0])
-        site.identity.write_bytes(make_identity(machine, *ours))
-    return site
+        local_machine.authority.write_bytes(authority or ours[0])
+        local_machine.identity.write_bytes(make_identity(machine, *ours))
+    return local_machine
 
 
 class Service:
-    def __init__(self, site, port=Port.HTTP):
-        self.site, self.port, self.heard, self.released = site, port, [], asyncio.Event()
-        self.link = Link(site, site.machine, port)
-        self.server = Server(site)
+    def __init__(self, local_machine, port=Port.HTTP):
+        self.local_machine, self.port, self.heard, self.released = local_machine, port, [], asyncio.Event()
+        self.link = Link(local_machine, local_machine.machine, port)
+        self.server = Server(local_machine)
         self.server.on(ECHO, self.echo)
         self.server.on(FAIL, self.fail)
         self.server.on(WAIT, self.wait)
@@ -74,8 +76,8 @@ class Service:
 @pytest.mark.parametrize("tls", [False, True])
 def test_calls_run_concurrently_and_start_in_order(tmp_path, tls, run):
     async def scene():
-        async with Service(make_site(tmp_path, tls)) as service:
-            link = Link(service.site, service.site.machine, Port.HTTP)
+        async with Service(make_local_machine(tmp_path, tls)) as service:
+            link = Link(service.local_machine, service.local_machine.machine, Port.HTTP)
             waiting = asyncio.create_task(link.call(WAIT, None, PATIENCE_S))
             sent = [*(b"%d" % number for number in range(200)), None, bytes(40 << 20)]
             assert await asyncio.gather(*(link.call(ECHO, data, PATIENCE_S) for data in sent)) == sent
@@ -88,7 +90,7 @@ def test_calls_run_concurrently_and_start_in_order(tmp_path, tls, run):
 
 def test_expected_errors_reach_the_caller_and_a_bug_ends_the_server(tmp_path):
     async def scene():
-        async with Service(make_site(tmp_path)) as service:
+        async with Service(make_local_machine(tmp_path)) as service:
             with pytest.raises(InvalidInput, match="invalid"):
                 await service.link.call(FAIL, "invalid", PATIENCE_S)
             with pytest.raises(Unavailable, match="unavailable"):
@@ -104,7 +106,7 @@ def test_expected_errors_reach_the_caller_and_a_bug_ends_the_server(tmp_path):
                 await service.serving
             with pytest.raises(NotSent):
                 await service.link.call(ECHO, None, PATIENCE_S)
-            async with Service(service.site):
+            async with Service(service.local_machine):
                 assert await service.link.call(ECHO, b"back", PATIENCE_S) == b"back"
 
     asyncio.run(scene())
@@ -112,8 +114,8 @@ def test_expected_errors_reach_the_caller_and_a_bug_ends_the_server(tmp_path):
 
 def test_a_notice_sent_before_the_first_dial_still_arrives(tmp_path):
     async def scene():
-        async with Service(make_site(tmp_path)) as service:
-            link = Link(service.site, service.site.machine, Port.HTTP)
+        async with Service(make_local_machine(tmp_path)) as service:
+            link = Link(service.local_machine, service.local_machine.machine, Port.HTTP)
             link.notify(NEWS, 7)
             await link.call(ECHO, None, PATIENCE_S)
             assert service.heard == [7, None]
@@ -124,11 +126,13 @@ def test_a_notice_sent_before_the_first_dial_still_arrives(tmp_path):
 @pytest.mark.parametrize("change", [{"id": "another"}, {"secret": "wrong"}])
 def test_another_cluster_is_turned_away(tmp_path, change):
     async def scene():
-        async with Service(make_site(tmp_path)) as service:
-            site = service.site
-            other = dataclasses.replace(site, cluster=msgspec.structs.replace(site.cluster, **change))
+        async with Service(make_local_machine(tmp_path)) as service:
+            local_machine = service.local_machine
+            other = dataclasses.replace(
+                local_machine, cluster=msgspec.structs.replace(local_machine.cluster, **change)
+            )
             with pytest.raises(NotSent, match="another cluster, or has another secret"):
-                await Link(other, site.machine, Port.HTTP).call(ECHO, b"x", PATIENCE_S)
+                await Link(other, local_machine.machine, Port.HTTP).call(ECHO, b"x", PATIENCE_S)
             assert not service.heard
 
     asyncio.run(scene())
@@ -136,12 +140,16 @@ def test_another_cluster_is_turned_away(tmp_path, change):
 
 def test_each_side_needs_a_certificate_from_the_clusters_authority(tmp_path):
     async def scene():
-        async with Service(make_site(tmp_path / "ours", tls=True)) as service:
-            distrusts_us = make_site(tmp_path / "a", tls=True)
-            is_not_trusted = make_site(tmp_path / "b", True, service.site.authority.read_bytes())
-            for site in (distrusts_us, is_not_trusted, make_site(tmp_path)):
+        async with Service(make_local_machine(tmp_path / "ours", tls=True)) as service:
+            distrusts_us = make_local_machine(tmp_path / "a", tls=True)
+            is_not_trusted = make_local_machine(
+                tmp_path / "b", True, service.local_machine.authority.read_bytes()
+            )
+            for local_machine in (distrusts_us, is_not_trusted, make_local_machine(tmp_path)):
                 with pytest.raises(NotSent):
-                    await Link(site, service.site.machine, Port.HTTP).call(ECHO, b"x", PATIENCE_S)
+                    await Link(local_machine, service.local_machine.machine, Port.HTTP).call(
+                        ECHO, b"x", PATIENCE_S
+                    )
             assert not service.heard
 
     asyncio.run(scene())
@@ -149,18 +157,24 @@ def test_each_side_needs_a_certificate_from_the_clusters_authority(tmp_path):
 
 def test_a_bad_certificate_is_not_tried_again_at_once(tmp_path, monkeypatch):
     handshakes, dialling = [], link_module.tls.dialling
-    monkeypatch.setattr(link_module.tls, "dialling", lambda site: handshakes.append(site) or dialling(site))
+    monkeypatch.setattr(
+        link_module.tls,
+        "dialling",
+        lambda local_machine: handshakes.append(local_machine) or dialling(local_machine),
+    )
     monkeypatch.setattr(link_module, "_DISTRUST_S", 3600)
 
     async def scene():
-        async with Service(make_site(tmp_path / "ours", tls=True)) as service:
-            link = Link(make_site(tmp_path / "old", tls=True), service.site.machine, Port.HTTP)
+        async with Service(make_local_machine(tmp_path / "ours", tls=True)) as service:
+            link = Link(
+                make_local_machine(tmp_path / "old", tls=True), service.local_machine.machine, Port.HTTP
+            )
             for _ in range(5):
                 with pytest.raises(NotSent, match="certificate verify failed"):
                     await link.call(ECHO, b"x", PATIENCE_S)
 
     asyncio.run(scene())
-    assert [site.folder.name for site in handshakes].count("old") == 1
+    assert [local_machine.folder.name for local_machine in handshakes].count("old") == 1
 
 
 def test_a_peer_that_is_slow_to_greet_is_still_reached(tmp_path, monkeypatch):
@@ -170,9 +184,11 @@ def test_a_peer_that_is_slow_to_greet_is_still_reached(tmp_path, monkeypatch):
     greet = server_module._Accepted._greet
 
     async def scene():
-        async with Service(make_site(tmp_path)) as service:
+        async with Service(make_local_machine(tmp_path)) as service:
             monkeypatch.setattr(server_module._Accepted, "_greet", greet_late)
-            with contextlib.closing(Link(service.site, service.site.machine, Port.HTTP)) as link:
+            with contextlib.closing(
+                Link(service.local_machine, service.local_machine.machine, Port.HTTP)
+            ) as link:
                 assert await link.call(ECHO, b"x", PATIENCE_S) == b"x"
 
     asyncio.run(scene())
@@ -196,9 +212,9 @@ HELLO = frames.encode(frames.Hello(frames.VERSION, "test", "secret"))
 )
 def test_malformed_bytes_close_one_connection_and_nothing_more(tmp_path, stream):
     async def scene():
-        async with Service(make_site(tmp_path)) as service:
+        async with Service(make_local_machine(tmp_path)) as service:
             waiting = asyncio.create_task(service.link.call(WAIT, None, PATIENCE_S))
-            reader, writer = await asyncio.open_connection("127.0.0.1", service.site.machine.port)
+            reader, writer = await asyncio.open_connection("127.0.0.1", service.local_machine.machine.port)
             writer.write(stream)
             with contextlib.suppress(ConnectionResetError):
                 await asyncio.wait_for(reader.read(), 8)  # Sooner than silence alone would close it.
@@ -214,7 +230,7 @@ def test_a_silent_connection_is_replaced_while_its_calls_wait_on(tmp_path, monke
     monkeypatch.setattr(connection, "BEAT_S", 0.1)
 
     async def scene():
-        async with Service(make_site(tmp_path)) as service, asyncio.timeout(PATIENCE_S):
+        async with Service(make_local_machine(tmp_path)) as service, asyncio.timeout(PATIENCE_S):
             (accepted,) = service.server.connections
             accepted.transport.pause_reading()
             patient = asyncio.create_task(service.link.call(ECHO, b"patient", PATIENCE_S))
@@ -232,7 +248,7 @@ def test_a_connection_outlives_idleness_one_way_traffic_and_a_long_wait(tmp_path
     monkeypatch.setattr(connection, "BEAT_S", 0.005)
 
     async def scene():
-        async with Service(make_site(tmp_path)) as service:
+        async with Service(make_local_machine(tmp_path)) as service:
             before = set(service.server.connections)
             await asyncio.sleep(1)
             for number in range(50):
@@ -248,7 +264,7 @@ def test_a_connection_outlives_idleness_one_way_traffic_and_a_long_wait(tmp_path
 
 def test_a_peer_that_stops_reading_does_not_grow_our_memory(tmp_path):
     async def scene():
-        async with Service(make_site(tmp_path)) as service:
+        async with Service(make_local_machine(tmp_path)) as service:
             (accepted,) = service.server.connections
             accepted.transport.pause_reading()
             calls = [service.link.call(ECHO, bytes(8 << 20), 0.2) for _ in range(20)]
@@ -261,7 +277,7 @@ def test_a_peer_that_stops_reading_does_not_grow_our_memory(tmp_path):
 @pytest.mark.parametrize("beats", [0.1, 2.5])
 def test_a_call_times_out_whether_or_not_a_beat_comes_first(tmp_path, beats):
     async def scenario():
-        async with Service(make_site(tmp_path)) as service:
+        async with Service(make_local_machine(tmp_path)) as service:
             with pytest.raises(Unavailable, match="did not answer within"):
                 await service.link.call(WAIT, None, beats * connection.BEAT_S)
 
@@ -270,8 +286,8 @@ def test_a_call_times_out_whether_or_not_a_beat_comes_first(tmp_path, beats):
 
 def test_a_call_that_is_given_up_before_it_was_sent_is_never_sent(tmp_path):
     async def scenario():
-        async with Service(site := make_site(tmp_path)) as service:
-            with contextlib.closing(Link(site, site.machine, Port.HTTP)) as link:
+        async with Service(local_machine := make_local_machine(tmp_path)) as service:
+            with contextlib.closing(Link(local_machine, local_machine.machine, Port.HTTP)) as link:
                 link.start(ECHO, b"first", PATIENCE_S).cancel()
                 await link.call(ECHO, b"second", PATIENCE_S)
             assert service.heard == [b"second"]
@@ -289,7 +305,7 @@ def test_calls_that_end_together_are_answered_in_one_write(tmp_path, monkeypatch
         send(self, data)
 
     async def scenario():
-        async with Service(make_site(tmp_path)) as service:
+        async with Service(make_local_machine(tmp_path)) as service:
             calls = [service.link.start(WAIT, None, PATIENCE_S) for _ in range(50)]
             await service.link.call(ECHO, None, PATIENCE_S)
             monkeypatch.setattr(server_module._Accepted, "send_encoded", counted)
@@ -308,7 +324,7 @@ def test_calls_that_may_wait_share_a_write_and_are_never_overtaken(tmp_path, mon
         writes.append(sum(isinstance(one, frames.Call) for one in frames.FrameReader().feed(bytes(data))))
 
     async def scenario():
-        async with Service(make_site(tmp_path)) as service:
+        async with Service(make_local_machine(tmp_path)) as service:
             monkeypatch.setattr(link_module._Dialled, "send_encoded", counted)
             sent = [b"%d" % number for number in range(6)]
             await asyncio.gather(*(service.link.start(ECHO, one, PATIENCE_S, one != b"3") for one in sent))

@@ -8,7 +8,7 @@ from typing import Annotated
 from typer import Argument, Option
 
 from galewatch.cluster.bundle import unpack_bundle
-from galewatch.cluster.config import PROCESSES, Site, load_cluster
+from galewatch.cluster.config import PROCESSES, LocalMachine, load_cluster
 from galewatch.node import supervisor
 from galewatch.node.logs import start_logging
 
@@ -28,7 +28,9 @@ def up(folder: Folder, processes: Processes = "") -> None:
     os.environ[PROCESSES] = processes
     start_logging("all", "up")
     asyncio.run(
-        supervisor.serve_all([Site.load(folder, machine.name) for machine in load_cluster(folder).machines])
+        supervisor.serve_all(
+            [LocalMachine.load(folder, machine.name) for machine in load_cluster(folder).machines]
+        )
     )
 
 
@@ -45,9 +47,9 @@ def node(
     if bundle:
         unpack_bundle(bundle, folder)
     os.environ[PROCESSES] = processes
-    site = Site.load(folder, name, data)
+    local_machine = LocalMachine.load(folder, name, data)
     # Leaving the terminal's foreground group would put the machine out of the reach of Ctrl-C.
     if os.getpgrp() != os.getpid() and not os.isatty(0):
         os.setpgrp()
     start_logging(name, "machine")
-    asyncio.run(supervisor.serve(site))
+    asyncio.run(supervisor.serve(local_machine))

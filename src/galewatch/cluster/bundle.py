@@ -9,23 +9,25 @@ from pathlib import Path
 
 import msgspec
 
-from galewatch.cluster.config import Site, load_cluster
+from galewatch.cluster.config import LocalMachine, load_cluster
 from galewatch.cluster.folder import copy_tree, sync, write_client, write_file, write_settings
 from galewatch.errors import InvalidInput
 
 
-def write_bundle(site: Site, target: Path) -> None:
+def write_bundle(local_machine: LocalMachine, target: Path) -> None:
     """It may be copied over the machine's present folder, whose witness and data it leaves alone."""
-    cluster, folder = site.cluster, site.folder
+    cluster, folder = local_machine.cluster, local_machine.folder
     if target.resolve() == folder.resolve():
         raise InvalidInput(f"{target} is the cluster's own folder: choose another for the bundle")
-    needed = [site.authority, site.identity] * cluster.tls
+    needed = [local_machine.authority, local_machine.identity] * cluster.tls
     if missing := [path for path in needed if not path.exists()]:
         raise InvalidInput(f"{missing[0]} does not exist: make the bundle from the folder that `init` wrote")
-    _check_holds_no_more(site, target)
+    _check_holds_no_more(local_machine, target)
     optional = [folder / "policy.yaml", folder / "inventory.json", folder / "secrets"]
-    if site.pending_recovery.exists():
-        optional += [site.recovered / "data"] * site.machine.holds_log + [site.pending_recovery]
+    if local_machine.pending_recovery.exists():
+        optional += [local_machine.recovered / "data"] * local_machine.machine.holds_log + [
+            local_machine.pending_recovery
+        ]
     target.mkdir(mode=0o700, parents=True, exist_ok=True)
     shutil.rmtree(cluster.recovered_in(target).parent, ignore_errors=True)
     for path in filter(Path.exists, needed + optional):
@@ -40,14 +42,14 @@ def write_bundle(site: Site, target: Path) -> None:
     )
 
 
-def pack_bundle(site: Site) -> bytes:
+def pack_bundle(local_machine: LocalMachine) -> bytes:
     """A bundle as one file. Its `client.json` has no token, and lets a person who has one work in the pod."""
     packed = io.BytesIO()
     with tempfile.TemporaryDirectory() as scratch, zipfile.ZipFile(packed, "w", zipfile.ZIP_LZMA) as archive:
-        write_bundle(site, bundle := Path(scratch))
-        write_client(bundle, site.cluster, token="")
+        write_bundle(local_machine, bundle := Path(scratch))
+        write_client(bundle, local_machine.cluster, token="")
         # A packed bundle is unpacked at every start, and a recovered log must be taken only once.
-        shutil.rmtree(site.cluster.recovered_in(bundle).parent, ignore_errors=True)
+        shutil.rmtree(local_machine.cluster.recovered_in(bundle).parent, ignore_errors=True)
         for path in sorted(bundle.rglob("*")):
             archive.write(path, path.relative_to(bundle))
     return packed.getvalue()
@@ -75,12 +77,12 @@ def unpack_bundle(packed: Path, folder: Path) -> None:
                 write_file(copy, path.read_bytes())
 
 
-def _check_holds_no_more(site: Site, target: Path) -> None:
+def _check_holds_no_more(local_machine: LocalMachine, target: Path) -> None:
     """What a used folder holds would be shipped with the bundle. It may be the only copy, so it is left."""
-    keys = [path for path in sorted(target.glob("machines/*")) if path.name != site.identity.name]
+    keys = [path for path in sorted(target.glob("machines/*")) if path.name != local_machine.identity.name]
     if found := [*keys, *filter(Path.exists, (target / "ca.key", target / "client.json"))]:
         raise InvalidInput(
-            f"{found[0]} must not go to {site.machine.name}: delete it, or choose a new folder"
+            f"{found[0]} must not go to {local_machine.machine.name}: delete it, or choose a new folder"
         )
-    if (target / "cluster.json").exists() and load_cluster(target).id != site.cluster.id:
+    if (target / "cluster.json").exists() and load_cluster(target).id != local_machine.cluster.id:
         raise InvalidInput(f"{target} holds another cluster's files: choose a new folder")

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from galewatch.cluster.config import Machine, Site
+from galewatch.cluster.config import LocalMachine, Machine
 from galewatch.trouble import Trouble
 
 LIFETIME = timedelta(days=3650)
@@ -67,11 +67,13 @@ def is_issued_by(identity_pem: bytes, authority_pem: bytes) -> bool:
     return load(identity_pem).issuer == load(authority_pem).subject
 
 
-def expiry(site: Site) -> datetime:
+def expiry(local_machine: LocalMachine) -> datetime:
     """When this machine's certificate, or the authority that signed it, stops being accepted."""
-    own = x509.load_pem_x509_certificate(site.identity.read_bytes())
+    own = x509.load_pem_x509_certificate(local_machine.identity.read_bytes())
     issuers = [
-        a for a in x509.load_pem_x509_certificates(site.authority.read_bytes()) if a.subject == own.issuer
+        a
+        for a in x509.load_pem_x509_certificates(local_machine.authority.read_bytes())
+        if a.subject == own.issuer
     ]
     return min(certificate.not_valid_after_utc for certificate in (own, *issuers))
 
@@ -90,13 +92,13 @@ def has_expired(pem: bytes) -> bool:
     return x509.load_pem_x509_certificate(pem).not_valid_after_utc <= datetime.now(UTC)
 
 
-def is_fit(site: Site) -> bool:
+def is_fit(local_machine: LocalMachine) -> bool:
     """Whether the folder has a certificate for this machine that is valid at its address."""
-    if not (site.identity.exists() and site.authority.exists()):
+    if not (local_machine.identity.exists() and local_machine.authority.exists()):
         return False
-    own = x509.load_pem_x509_certificate(site.identity.read_bytes())
+    own = x509.load_pem_x509_certificate(local_machine.identity.read_bytes())
     names = own.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    return _address(site.machine) in names and expiry(site) > datetime.now(UTC)
+    return _address(local_machine.machine) in names and expiry(local_machine) > datetime.now(UTC)
 
 
 def _address(machine: Machine) -> x509.GeneralName:

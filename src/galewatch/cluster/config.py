@@ -19,7 +19,7 @@ PORTS_PER_MACHINE = 20
 STARTED_WITH = "GALEWATCH_STARTED_WITH"
 """A variable that gives a machine's processes its `fingerprint` from before any of them started."""
 INSTANCE = "GALEWATCH_INSTANCE"
-"""A variable that gives a machine's processes its `Site.instance`."""
+"""A variable that gives a machine's processes its `LocalMachine.instance`."""
 PROCESSES = "GALEWATCH_PROCESSES"
 """A variable that gives a machine's processes its `--processes`."""
 PROCESSES_MAX = {"shards": 64, "workers": 8, "gateways": 6}
@@ -256,7 +256,7 @@ def load_cluster(folder: Path) -> Cluster:
 
 
 @dataclass(frozen=True)
-class Site:
+class LocalMachine:
     """One machine's place in its cluster. Each of the machine's processes starts from this alone."""
 
     folder: Path
@@ -271,7 +271,7 @@ class Site:
     """How many processes of some kinds the operator has asked for. `sizing.py` chooses the rest."""
 
     @classmethod
-    def load(cls, folder: Path, name: str, data: Path | None = None, number: int = 0) -> "Site":
+    def load(cls, folder: Path, name: str, data: Path | None = None, number: int = 0) -> "LocalMachine":
         cluster = load_cluster(folder)
         data = data or folder / "data" / name
         fixed = parse_processes(os.environ.get(PROCESSES, ""))

@@ -10,7 +10,15 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
-from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine, Port, ReasonerSettings, Site
+from galewatch.cluster.config import (
+    PORTS_PER_MACHINE,
+    ZONES,
+    Cluster,
+    LocalMachine,
+    Machine,
+    Port,
+    ReasonerSettings,
+)
 from galewatch.errors import InvalidInput
 from galewatch.json_text import decode_written
 
@@ -105,11 +113,15 @@ def prepare_certificates(folder: Path, cluster: Cluster, renew: bool = False) ->
 
     If that takes the authority's key, and the folder has none, it makes a new authority and returns True.
     """
-    sites = [Site(folder, cluster, machine, folder) for machine in cluster.key_holders if cluster.tls]
+    local_machines = [
+        LocalMachine(folder, cluster, machine, folder) for machine in cluster.key_holders if cluster.tls
+    ]
     # Every process imports this module, and the library behind certificates would cost each of them 8 MB.
     from galewatch.cluster import certificates
 
-    wanting = [site for site in sites if renew or not certificates.is_fit(site)]
+    wanting = [
+        local_machine for local_machine in local_machines if renew or not certificates.is_fit(local_machine)
+    ]
     if not wanting:
         return False
     authority, key = wanting[0].authority, folder / "ca.key"
@@ -124,11 +136,11 @@ def prepare_certificates(folder: Path, cluster: Cluster, renew: bool = False) ->
         )
     if new or renew:
         (folder / "ca.old.pem").unlink(missing_ok=True)  # That ends any rotation that was under way.
-    for site in sites if new else wanting:
+    for local_machine in local_machines if new else wanting:
         made = certificates.make_identity(
-            site.machine, authority.read_bytes(), key.read_bytes(), site.aliases
+            local_machine.machine, authority.read_bytes(), key.read_bytes(), local_machine.aliases
         )
-        write_file(site.identity, made)
+        write_file(local_machine.identity, made)
     return new
 
 

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.cluster.config import Machine, Site
+from galewatch.cluster.config import LocalMachine, Machine
 from galewatch.cluster.folder import write_json
 
 _RETIRED_MAX = 256
@@ -19,29 +19,29 @@ class RosterFile(msgspec.Struct, frozen=True):
     """Entries that the log has listed and no longer does, the oldest first. `write` adds to them."""
 
 
-def read(site: Site) -> RosterFile:
+def read(local_machine: LocalMachine) -> RosterFile:
     try:
-        return msgspec.json.decode(site.roster.read_bytes(), type=RosterFile)
+        return msgspec.json.decode(local_machine.roster.read_bytes(), type=RosterFile)
     except (OSError, msgspec.DecodeError):
-        return RosterFile(0, site.cluster.machines)
+        return RosterFile(0, local_machine.cluster.machines)
 
 
-def write(site: Site, roster: RosterFile) -> None:
-    last = read(site)
+def write(local_machine: LocalMachine, roster: RosterFile) -> None:
+    last = read(local_machine)
     known = [*roster.retired, *last.retired, *last.machines] if last.index else roster.retired
-    listed, in_folder = set(roster.machines), set(site.cluster.machines)
+    listed, in_folder = set(roster.machines), set(local_machine.cluster.machines)
     gone = [one for one in dict.fromkeys(known) if one not in listed]
     retired = [one for one in gone[:-_RETIRED_MAX] if one in in_folder] + gone[-_RETIRED_MAX:]
-    write_json(site.roster, msgspec.structs.replace(roster, retired=retired))
+    write_json(local_machine.roster, msgspec.structs.replace(roster, retired=retired))
 
 
-def locate(site: Site, machine: Machine) -> Machine:
-    """As `Site.locate`, unless the log has retired the folder's entry, and has a worker of that name again.
+def locate(local_machine: LocalMachine, machine: Machine) -> Machine:
+    """As `LocalMachine.locate`, unless the log retired the folder's entry and has that worker again.
 
     A copy of the cluster starts with the original's list, which has this machine at another address.
     """
-    in_folder = site.locate(machine)
+    in_folder = local_machine.locate(machine)
     if in_folder == machine or machine.holds_log:
         return in_folder
-    listed = read(site)
-    return machine if in_folder in listed.retired and site.machine in listed.machines else in_folder
+    listed = read(local_machine)
+    return machine if in_folder in listed.retired and local_machine.machine in listed.machines else in_folder

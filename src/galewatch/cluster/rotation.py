@@ -16,7 +16,7 @@ import secrets
 from pathlib import Path
 
 from galewatch.cluster.certificates import is_issued_by, make_authority, make_identity
-from galewatch.cluster.config import Site, load_cluster
+from galewatch.cluster.config import LocalMachine, load_cluster
 from galewatch.cluster.folder import write_file
 
 LAST_STEP = 3
@@ -25,7 +25,9 @@ LAST_STEP = 3
 class Rotation:
     def __init__(self, folder: Path) -> None:
         cluster = load_cluster(folder)
-        self.sites = [Site(folder, cluster, machine, folder) for machine in cluster.key_holders]
+        self.local_machines = [
+            LocalMachine(folder, cluster, machine, folder) for machine in cluster.key_holders
+        ]
         self._trusted, self._key, self._old = folder / "ca.pem", folder / "ca.key", folder / "ca.old.pem"
 
     @property
@@ -36,20 +38,31 @@ class Rotation:
             return 0
         if not trusted.endswith(old):
             return LAST_STEP
-        return 1 if any(is_issued_by(site.identity.read_bytes(), old) for site in self.sites) else 2
+        return (
+            1
+            if any(
+                is_issued_by(local_machine.identity.read_bytes(), old)
+                for local_machine in self.local_machines
+            )
+            else 2
+        )
 
     def advance(self) -> None:
         trusted = self._trusted.read_bytes()
         match self.step:
             case 0:
-                certificate, key = make_authority(f"{self.sites[0].cluster.id} {secrets.token_hex(4)}")
+                certificate, key = make_authority(
+                    f"{self.local_machines[0].cluster.id} {secrets.token_hex(4)}"
+                )
                 write_file(self._old, trusted)
                 write_file(self._key, key)
                 write_file(self._trusted, certificate + trusted, mode=0o644)
             case 1:
-                for site in self.sites:
-                    made = make_identity(site.machine, trusted, self._key.read_bytes(), site.aliases)
-                    write_file(site.identity, made)
+                for local_machine in self.local_machines:
+                    made = make_identity(
+                        local_machine.machine, trusted, self._key.read_bytes(), local_machine.aliases
+                    )
+                    write_file(local_machine.identity, made)
             case 2:
                 write_file(self._trusted, trusted.removesuffix(self._old.read_bytes()), mode=0o644)
             case _:

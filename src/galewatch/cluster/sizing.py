@@ -9,7 +9,7 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
-from galewatch.cluster.config import PROCESSES_MAX, Site
+from galewatch.cluster.config import PROCESSES_MAX, LocalMachine
 
 UNDIVIDED_SERIES_MAX = 420_000
 """Up to about here, one process of each kind keeps up with a storm, and costs the least."""
@@ -27,9 +27,11 @@ class Processes(NamedTuple):
     gateways: int = 1
 
 
-def processes(site: Site, series: int, share: float) -> Processes:
+def processes(local_machine: LocalMachine, series: int, share: float) -> Processes:
     """`series` counts the live ones. `share` is the part of its zone's groups that this machine holds."""
-    return choose(series, share, usable_cores(site), site.machine.holds_log)._replace(**site.fixed)
+    return choose(series, share, usable_cores(local_machine), local_machine.machine.holds_log)._replace(
+        **local_machine.fixed
+    )
 
 
 def with_slack(series: int) -> int:
@@ -54,10 +56,14 @@ def choose(series: int, share: float, cores: float, holds_log: bool) -> Processe
     )
 
 
-def usable_cores(site: Site) -> float:
+def usable_cores(local_machine: LocalMachine) -> float:
     """What this process may run on, within any quota, shared out among the machines of its host."""
-    here = site.machine
-    beside = [m for m in site.cluster.machines if m.host == here.host or (m.on_loopback and here.on_loopback)]
+    here = local_machine.machine
+    beside = [
+        m
+        for m in local_machine.cluster.machines
+        if m.host == here.host or (m.on_loopback and here.on_loopback)
+    ]
     return min(len(os.sched_getaffinity(0)), _quota()) / max(1, len(beside))
 
 

@@ -9,7 +9,7 @@ from functools import partial
 from typing import NoReturn
 
 from galewatch.actuators import credentials
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.discovery import api
 from galewatch.discovery.follower import SourceFollower
 from galewatch.discovery.open import open_source
@@ -38,16 +38,16 @@ SLOW_STEP_S, HUNG_STEP_S = 50.0, 180.0
 """A step that takes so long is a trouble, and then ends the turn. A large cluster is slow to list."""
 
 
-async def serve(site: Site) -> None:
-    await DiscoveryServer(site).run()
+async def serve(local_machine: LocalMachine) -> None:
+    await DiscoveryServer(local_machine).run()
 
 
 class DiscoveryServer:
-    def __init__(self, site: Site) -> None:
-        self._site, self._name = site, site.machine.name
-        self._log = LogClient(site)
-        self._gates = GateClient(site, self._log)
-        self._peers = Fanout(site, Port.DISCOVERY)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine, self._name = local_machine, local_machine.machine.name
+        self._log = LogClient(local_machine)
+        self._gates = GateClient(local_machine, self._log)
+        self._peers = Fanout(local_machine, Port.DISCOVERY)
         self._settings: gate_api.ClusterSettings
         self._turns = FollowerTurns(self._name, time.monotonic())
         self._follower: SourceFollower | None = None
@@ -57,7 +57,7 @@ class DiscoveryServer:
     async def run(self) -> None:
         self._settings = await self._next_settings(None)
         self._turns = FollowerTurns(self._name, time.monotonic())
-        server = Server(self._site)
+        server = Server(self._local_machine)
         server.on(api.STATUS, self._status)
         server.on(api.ACCEPT, self._accept)
         async with asyncio.TaskGroup() as tasks:
@@ -103,7 +103,7 @@ class DiscoveryServer:
         """Returns once the log names another follower, or this one gives way."""
         log.info("%s now follows %s", self._name, credentials.address_of(turn.source))
         self._turns.see(turn, time.monotonic())
-        url = partial(credentials.resolve, self._site.folder, turn.source)
+        url = partial(credentials.resolve, self._local_machine.folder, turn.source)
         now = self._log.clock.time
         follower = self._follower = SourceFollower(
             turn.session, self._settings.controls.source_notes, self._log, self._gates, now

@@ -4,7 +4,7 @@ import contextlib
 import math
 import time
 
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.client import LogClient
@@ -17,8 +17,8 @@ ABSENT_S = 30.0
 
 
 class AbsentMembers:
-    def __init__(self, site: Site, log: LogClient) -> None:
-        self._machine, self._log, self._logs = site.machine, log, Fanout(site, Port.LOG)
+    def __init__(self, local_machine: LocalMachine, log: LogClient) -> None:
+        self._machine, self._log, self._logs = local_machine.machine, log, Fanout(local_machine, Port.LOG)
         self._asked_at = -math.inf
         self._absent_since: dict[Machine, float] = {}
 

@@ -20,7 +20,7 @@ from galewatch.actuators.receivers.messages import Identity, NoticeMessage, Page
 from galewatch.actuators.receivers.open import open_sender
 from galewatch.actuators.receivers.sender import NotTaken, Sender
 from galewatch.actuators.receivers.setting import parse
-from galewatch.cluster.config import ZONES, Site
+from galewatch.cluster.config import ZONES, LocalMachine
 from galewatch.errors import InvalidInput
 from galewatch.executor.deliveries import UNLISTED_PATIENCE_S, Deliveries, PageDelivery, Step
 from galewatch.executor.notices import NoticeQueue
@@ -52,19 +52,25 @@ class _Unsent(NotTaken):
 class Channel:
     def __init__(
         self,
-        site: Site,
+        local_machine: LocalMachine,
         name: str,
         place: str,
         save: Callable[[ReceiverTrace], Awaitable[None]],
         on_paged: Callable[["Channel", PageMessage], None],
     ) -> None:
         """`name` is a receiver's or `pager`. A pager whose `place` is empty takes every page."""
-        self._site, self.name, self.place, self._save, self._on_paged = site, name, place, save, on_paged
+        self._local_machine, self.name, self.place, self._save, self._on_paged = (
+            local_machine,
+            name,
+            place,
+            save,
+            on_paged,
+        )
         self.setting: str | None = None
         """None if the receiver is no longer at this place."""
         self._is_pager = name == "pager"
         self._keeps_incidents = not self._is_pager and parse(place).keeps_incidents
-        self._of_gate = Deliveries((site.machine.zone + 1) / ZONES)
+        self._of_gate = Deliveries((local_machine.machine.zone + 1) / ZONES)
         self._leftovers = Deliveries(1, needs_listing=True)
         """It sends each resolve once, as its first step. A leftover's id stands in for its number."""
         self._leftover_pages: dict[int, PageMessage] = {}
@@ -95,7 +101,10 @@ class Channel:
     def _sender(self) -> Sender:
         try:
             return open_sender(
-                self._site.folder, self.name, self.place, self._site.cluster.alertname or "shared"
+                self._local_machine.folder,
+                self.name,
+                self.place,
+                self._local_machine.cluster.alertname or "shared",
             )
         except InvalidInput as error:
             raise NotTaken(str(error)) from None
@@ -121,7 +130,9 @@ class Channel:
         return (page.key, page.episode) if self._keeps_incidents else page.identity
 
     def _name_of(self, episode: Episode) -> str:
-        return "" if episode.generation == UNRECORDED else episode_name(self._site.cluster.id, *episode)
+        return (
+            "" if episode.generation == UNRECORDED else episode_name(self._local_machine.cluster.id, *episode)
+        )
 
     def _may_be_originals(self, page: PageMessage) -> bool:
         """A copy may send a page of the gate's that it inherited, but must not take that back."""
@@ -232,7 +243,7 @@ class Channel:
         for page in pages if self._keeps_incidents else ():
             if page.episode:
                 yield TroubleIncident(
-                    self._site.machine.name, page.key, self.name, self.place, *_episode_of(page)
+                    self._local_machine.machine.name, page.key, self.name, self.place, *_episode_of(page)
                 )
 
     def show_troubles(self, standing: list[PageMessage], console: str, now: float, *, is_all: bool) -> None:
@@ -339,7 +350,7 @@ class Channel:
         return now - self._shown_at <= FRESH_S or (opens and now - self._stale_since >= UNLISTED_PATIENCE_S)
 
     async def _try(self, step: Step, page: PageMessage) -> NotTaken | None:
-        if cluster_name := self._site.cluster.name:
+        if cluster_name := self._local_machine.cluster.name:
             page = replace(page, summary=f"[{cluster_name}] {page.summary}")
         try:
             sender = self._sender

@@ -14,7 +14,7 @@ from typing import NoReturn
 
 import msgspec
 
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Malformed, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
@@ -29,8 +29,8 @@ CALL_EVERY_S = 0.5
 
 
 class FormerMembers:
-    def __init__(self, site: Site, own_log: LogClient, gates: GateClient) -> None:
-        self._site, self._log, self._gates = site, own_log, gates
+    def __init__(self, local_machine: LocalMachine, own_log: LogClient, gates: GateClient) -> None:
+        self._local_machine, self._log, self._gates = local_machine, own_log, gates
         self._settings: api.ClusterSettings | None = None
         self._callers: dict[Machine, asyncio.Task[None]] = {}
 
@@ -54,7 +54,7 @@ class FormerMembers:
         self._settings = await self._gates.ask(api.SETTINGS, known) or last
 
     async def _call_until_stopped(self, member: Machine) -> None:
-        visitor = _Visitor(self._site, member)
+        visitor = _Visitor(self._local_machine, member)
         while True:
             with contextlib.closing(visitor), contextlib.suppress(Unavailable, Malformed):
                 if await visitor.is_let_in() and await self._stop(visitor):
@@ -64,7 +64,7 @@ class FormerMembers:
 
     async def _stop(self, visitor: "_Visitor") -> bool:
         """Returns whether their log has taken both the stop and its page."""
-        generation = self._site.cluster.generation
+        generation = self._local_machine.cluster.generation
         key = f"recovered {generation}"
         cause = f"a recovery elsewhere has taken over from this cluster, as generation {generation}"
         stop = records.Stop(True, author="the recovered cluster", reason=cause, key=key)
@@ -75,22 +75,22 @@ class FormerMembers:
 class _Visitor:
     """Calls on the log of one former member."""
 
-    def __init__(self, site: Site, member: Machine) -> None:
-        self._own, self._member = site.cluster.generation, member
-        self._site = dataclasses.replace(site, instance="")
-        self._link = Link(self._site, member, Port.LOG, is_foreign=True)
+    def __init__(self, local_machine: LocalMachine, member: Machine) -> None:
+        self._own, self._member = local_machine.cluster.generation, member
+        self._local_machine = dataclasses.replace(local_machine, instance="")
+        self._link = Link(self._local_machine, member, Port.LOG, is_foreign=True)
 
     def close(self) -> None:
         self._link.close()
-        self._link = Link(self._site, self._member, Port.LOG, is_foreign=True)
+        self._link = Link(self._local_machine, self._member, Port.LOG, is_foreign=True)
 
     async def is_let_in(self) -> bool:
         while (welcome := await self._link.greet()) and welcome.name and welcome.generation < self._own:
-            if welcome.generation == self._site.cluster.generation:
+            if welcome.generation == self._local_machine.cluster.generation:
                 return True
             # It lets in only callers of its own generation, which its refusal names.
-            theirs = msgspec.structs.replace(self._site.cluster, generation=welcome.generation)
-            self._site = dataclasses.replace(self._site, cluster=theirs)
+            theirs = msgspec.structs.replace(self._local_machine.cluster, generation=welcome.generation)
+            self._local_machine = dataclasses.replace(self._local_machine, cluster=theirs)
             self.close()
         return False
 

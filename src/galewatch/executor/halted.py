@@ -7,7 +7,7 @@ claims no action, so the halt rests on no check.
 import asyncio
 
 from galewatch.actuators import api
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.executor.health import MachineHealth
 from galewatch.executor.paging import Paging
 from galewatch.executor.settings import ExecutorSettings
@@ -20,11 +20,11 @@ from galewatch.watchdog import pulse
 from galewatch.wire.rpc import Server
 
 
-async def serve(site: Site) -> None:
-    gates = GateClient(site, log := LogClient(site))
-    settings, health = ExecutorSettings(site, log), MachineHealth(site, log, gates)
-    paging = Paging(site, log, gates, settings)
-    server = Server(site)
+async def serve(local_machine: LocalMachine) -> None:
+    gates = GateClient(local_machine, log := LogClient(local_machine))
+    settings, health = ExecutorSettings(local_machine, log), MachineHealth(local_machine, log, gates)
+    paging = Paging(local_machine, log, gates, settings)
+    server = Server(local_machine)
 
     def see(told: ExecutorWork) -> None:
         settings.see(told)
@@ -42,8 +42,8 @@ async def serve(site: Site) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(server.serve(Port.EXECUTOR))
         for vital_job in (
-            ExecutorView(site.machine.name, log, gates).follow(list, see),
-            paging.follow_gate(lambda _: site.machine.zone),
+            ExecutorView(local_machine.machine.name, log, gates).follow(list, see),
+            paging.follow_gate(lambda _: local_machine.machine.zone),
             paging.follow_machine(troubles),
             paging.keep_sending(tasks),
         ):

@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.discovery import api as discovery_api
 from galewatch.errors import Unavailable
 from galewatch.executor.absent_members import AbsentMembers
@@ -29,12 +29,12 @@ _DISCOVERY_SILENT = Trouble("discovery_silent", "Its discovery process does not 
 
 
 class MachineHealth:
-    def __init__(self, site: Site, log: LogClient, gates: GateClient) -> None:
-        self._site, self._log, self._gates = site, log, gates
-        self._supervisor = MachineClient(site)
-        self._replicas = Link(site, site.machine, Port.REPLICAS)
-        self._discovery = Link(site, site.machine, Port.DISCOVERY)
-        self._absent_members = AbsentMembers(site, log)
+    def __init__(self, local_machine: LocalMachine, log: LogClient, gates: GateClient) -> None:
+        self._local_machine, self._log, self._gates = local_machine, log, gates
+        self._supervisor = MachineClient(local_machine)
+        self._replicas = Link(local_machine, local_machine.machine, Port.REPLICAS)
+        self._discovery = Link(local_machine, local_machine.machine, Port.DISCOVERY)
+        self._absent_members = AbsentMembers(local_machine, log)
         self._outages: dict[Trouble, float] = {}
 
     async def troubles(self, discovers: bool) -> list[Trouble]:
@@ -46,7 +46,7 @@ class MachineHealth:
         except Unavailable:
             silent.add(_WORKER_SILENT)
         # Without a log of its own, it would be told another machine's troubles.
-        outages = {_LOG_SILENT} if self._site.machine.holds_log else set()
+        outages = {_LOG_SILENT} if self._local_machine.machine.holds_log else set()
         if outages:
             with contextlib.suppress(Unavailable):
                 status = await self._log.status()

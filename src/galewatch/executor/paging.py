@@ -14,7 +14,7 @@ from galewatch.actuators import api
 from galewatch.actuators.receivers.messages import Identity, PageMessage, episode_name
 from galewatch.actuators.receivers.sender import Sender
 from galewatch.actuators.receivers.setting import place_of
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Unavailable
 from galewatch.executor import troubles
 from galewatch.executor.channel import Channel
@@ -46,17 +46,27 @@ CLOSE_AFTER_S = 120.0
 
 class Paging:
     def __init__(
-        self, site: Site, log_client: LogClient, gates: GateClient, settings: ExecutorSettings
+        self,
+        local_machine: LocalMachine,
+        log_client: LogClient,
+        gates: GateClient,
+        settings: ExecutorSettings,
     ) -> None:
-        self._site, self._log, self._gates, self._settings = site, log_client, gates, settings
+        self._local_machine, self._log, self._gates, self._settings = (
+            local_machine,
+            log_client,
+            gates,
+            settings,
+        )
         self._by_place: dict[tuple[str, str], Channel] = {}
         self._retired: list[tuple[float, Sender]] = []
         self._peer_troubles: list[Trouble] = []
         self.trouble_pages = troubles.TroublePages(
-            site.machine.name, partial(episode_name, site.cluster.id, site.cluster.generation)
+            local_machine.machine.name,
+            partial(episode_name, local_machine.cluster.id, local_machine.cluster.generation),
         )
-        address = f"{site.machine.host}:{site.machine.port}"
-        self._unresolved = Unresolved(site.data / "troubles", address, self._traces)
+        address = f"{local_machine.machine.host}:{local_machine.machine.port}"
+        self._unresolved = Unresolved(local_machine.data / "troubles", address, self._traces)
         self._logged_troubles: set[TroubleIncident] = set()
         self._is_enlisted = False
         self.paged_index = 0
@@ -92,7 +102,9 @@ class Paging:
 
     def _channel(self, name: str, place: str) -> Channel:
         if (name, place) not in self._by_place:
-            self._by_place[name, place] = Channel(self._site, name, place, self._save, self._note_paged)
+            self._by_place[name, place] = Channel(
+                self._local_machine, name, place, self._save, self._note_paged
+            )
             self._listed_index = 0
         return self._by_place[name, place]
 
@@ -133,7 +145,7 @@ class Paging:
 
     def _has_ended(self, incident: TroubleIncident) -> bool:
         """While its trouble stands, a receiver that is set again would get the same episode."""
-        episode = episode_name(self._site.cluster.id, incident.generation, incident.number)
+        episode = episode_name(self._local_machine.cluster.id, incident.generation, incident.number)
         return not self.trouble_pages.stands(incident.key, episode)
 
     def _has_settings_of(self, listing: work.ExecutorPages) -> bool:
@@ -160,15 +172,19 @@ class Paging:
     async def _pages_at(self, index: int) -> work.ExecutorPages:
         """It waits for this one index, since a gate that lags might never reach the newest."""
         keys = sorted({one.page.key for one in self._traces() if not one.is_trouble})
-        wanted = work.PagesWanted(self._site.machine.name, index, keys)
+        wanted = work.PagesWanted(self._local_machine.machine.name, index, keys)
         while True:
             with contextlib.suppress(Unavailable):
                 return await self._gates.ask(work.PAGES, wanted)
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def follow_machine(self, gather: Callable[[], Awaitable[list[Trouble]]]) -> NoReturn:
-        executors = Fanout(self._site, Port.EXECUTOR)
-        others = [machine for machine in self._site.cluster.machines if machine != self._site.machine]
+        executors = Fanout(self._local_machine, Port.EXECUTOR)
+        others = [
+            machine
+            for machine in self._local_machine.cluster.machines
+            if machine != self._local_machine.machine
+        ]
         started = time.monotonic()
         while True:
             present = await gather()

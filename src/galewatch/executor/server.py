@@ -11,7 +11,7 @@ from typing import NoReturn
 from galewatch.actuators import api as executor_api
 from galewatch.actuators import wall_time
 from galewatch.actuators.base import ActuatorReply, Lease, Outcome
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Malformed, Unavailable
 from galewatch.executor import lease
 from galewatch.executor.core import ActuatorCall, Executor
@@ -44,23 +44,23 @@ LEASE_S = 2.0
 """A call to `execute` begins to leave within this long of the last check for new orders, or never."""
 
 
-async def serve(site: Site) -> None:
-    await ExecutorServer(site).run()
+async def serve(local_machine: LocalMachine) -> None:
+    await ExecutorServer(local_machine).run()
 
 
 class ExecutorServer:
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        self._log = LogClient(site)
-        self._gates = GateClient(site, self._log)
-        self._core = Executor(site.machine, secrets.token_hex(8))
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine = local_machine
+        self._log = LogClient(local_machine)
+        self._gates = GateClient(local_machine, self._log)
+        self._core = Executor(local_machine.machine, secrets.token_hex(8))
         self._tasks = asyncio.TaskGroup()
-        recognises = partial(recognise, site.cluster.id, self._log, self._gates)
-        self._targets = OpenActuators(site.folder, self._tasks, recognises, self._core.hear_start)
-        self._settings = ExecutorSettings(site, self._log)
-        self._health = MachineHealth(site, self._log, self._gates)
-        self._paging = Paging(site, self._log, self._gates, self._settings)
-        self._view = ExecutorView(site.machine.name, self._log, self._gates)
+        recognises = partial(recognise, local_machine.cluster.id, self._log, self._gates)
+        self._targets = OpenActuators(local_machine.folder, self._tasks, recognises, self._core.hear_start)
+        self._settings = ExecutorSettings(local_machine, self._log)
+        self._health = MachineHealth(local_machine, self._log, self._gates)
+        self._paging = Paging(local_machine, self._log, self._gates, self._settings)
+        self._view = ExecutorView(local_machine.machine.name, self._log, self._gates)
         self._stranded = Stranded()
         self._tending = ActionReconciler(self._log, self._gates, self._view, self._settings, self._targets)
         self._notifier, self._news = Notifier(), False
@@ -69,11 +69,11 @@ class ExecutorServer:
 
     async def run(self) -> None:
         wall_time.clock.set(self._log.median_clock.time)
-        server = Server(self._site)
+        server = Server(self._local_machine)
         server.on(executor_api.TROUBLES, self._tell_troubles)
         server.on(executor_api.CREDENTIALS, self._settings.give_credentials)
         server.on(executor_api.KEEP_CREDENTIALS, self._settings.keep_credentials)
-        server.on(executor_api.PROBE, partial(probe_all, self._site.folder))
+        server.on(executor_api.PROBE, partial(probe_all, self._local_machine.folder))
         async with self._tasks:
             self._tasks.create_task(server.serve(Port.EXECUTOR))
             for vital_job in (
@@ -85,7 +85,7 @@ class ExecutorServer:
                 self._paging.follow_gate(self._core.turn),
                 self._paging.follow_machine(self._troubles),
                 self._stranded.watch(
-                    lambda: self._settings.actuators.values() if self._site.machine.holds_log else ()
+                    lambda: self._settings.actuators.values() if self._local_machine.machine.holds_log else ()
                 ),
                 self._paging.keep_sending(self._tasks),
             ):
@@ -99,8 +99,8 @@ class ExecutorServer:
                 self._paging.keep_resolving(),
             ):
                 self._tasks.create_task(job)
-            if self._site.cluster.generation:
-                self._tasks.create_task(FormerMembers(self._site, self._log, self._gates).watch())
+            if self._local_machine.cluster.generation:
+                self._tasks.create_task(FormerMembers(self._local_machine, self._log, self._gates).watch())
 
     def _see(self, told: work.ExecutorWork) -> None:
         self._core.see(told, time.monotonic())

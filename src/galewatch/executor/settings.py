@@ -9,7 +9,7 @@ import msgspec
 
 from galewatch.actuators import api, credentials
 from galewatch.actuators.receivers import setting as receiver
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.cluster.folder import gateway_url, write_file
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.records import SettingName, role_of
@@ -34,19 +34,19 @@ def credential_files(settings: Mapping[Any, str | None]) -> dict[str, str]:
 
 
 class ExecutorSettings:
-    def __init__(self, site: Site, log_client: LogClient) -> None:
-        self._site, self._log = site, log_client
+    def __init__(self, local_machine: LocalMachine, log_client: LogClient) -> None:
+        self._local_machine, self._log = local_machine, log_client
         self._values: dict[SettingName, str] = {}
         self._position: int | None = None
         self.actuators: dict[SettingName, str] = {}
         self.actuator_for: Callable[[str], str] = lambda kind: ""
-        self._pager_file = site.data / "pager"
+        self._pager_file = local_machine.data / "pager"
         """A machine that starts without a quorum cannot read the log, and has the most need to page."""
         try:
             self.pager = self._saved_pager = self._pager_file.read_text(errors="replace")
         except OSError:
-            self.pager = self._saved_pager = site.cluster.pager or ""
-        self._receivers_file = site.data / "receivers"
+            self.pager = self._saved_pager = local_machine.cluster.pager or ""
+        self._receivers_file = local_machine.data / "receivers"
         self._for_receivers: dict[SettingName, str] = {}
         with contextlib.suppress(OSError, msgspec.DecodeError, InvalidInput):
             saved = msgspec.json.decode(self._receivers_file.read_bytes(), type=dict[str, str])
@@ -60,13 +60,13 @@ class ExecutorSettings:
 
     @property
     def console(self) -> str:
-        cluster = self._site.cluster
+        cluster = self._local_machine.cluster
         return self._for_receivers.get("console") or gateway_url(cluster, cluster.machines[0])
 
     @property
     def discovers(self) -> bool:
         """Whether this machine takes turns to follow a source of the inventory."""
-        return "inventory" in self._values and self._site.machine.holds_log
+        return "inventory" in self._values and self._local_machine.machine.holds_log
 
     def see(self, work: ExecutorWork) -> None:
         if work.machines:  # Until the cluster is founded, the log has no settings.
@@ -80,7 +80,7 @@ class ExecutorSettings:
             }
 
     async def keep_applied(self) -> NoReturn:
-        executors, supervisor = Fanout(self._site, Port.EXECUTOR), MachineClient(self._site)
+        executors, supervisor = Fanout(self._local_machine, Port.EXECUTOR), MachineClient(self._local_machine)
         told: bool | None = None
         while True:
             for name in credential_files({**self._values, **self.receivers, "pager": self.pager}):
@@ -93,7 +93,7 @@ class ExecutorSettings:
                     await asyncio.to_thread(write_file, self._receivers_file, msgspec.json.encode(latest))
                     self._saved_for_receivers = latest
             with contextlib.suppress(Unavailable):
-                if self._position is not None and self._site.machine.holds_log:
+                if self._position is not None and self._local_machine.machine.holds_log:
                     await self._log.set_archive(self._values.get("archive"), self._position)
                     kept = self._values.get("retention_s")
                     await self._log.set_retention(int(kept) if kept else None, self._position)
@@ -105,18 +105,20 @@ class ExecutorSettings:
             await asyncio.sleep(TEND_EVERY_S)
 
     async def give_credentials(self, name: str) -> api.CredentialsRequest:
-        return credentials.read(self._site.folder, name)
+        return credentials.read(self._local_machine.folder, name)
 
     async def keep_credentials(self, given: api.CredentialsRequest) -> None:
         try:
-            await asyncio.to_thread(credentials.keep, self._site.folder, given)
+            await asyncio.to_thread(credentials.keep, self._local_machine.folder, given)
         except OSError as error:
-            raise Unavailable(f"{self._site.machine.name} cannot keep the credentials: {error}") from None
+            raise Unavailable(
+                f"{self._local_machine.machine.name} cannot keep the credentials: {error}"
+            ) from None
 
     async def _fetch(self, name: str, executors: Fanout) -> None:
         """For a machine that was down when they were handed out, or that joined later."""
         with contextlib.suppress(InvalidInput):
-            credentials.read(self._site.folder, name)
+            credentials.read(self._local_machine.folder, name)
             return
         with contextlib.suppress(Unavailable, InvalidInput):
             found = await executors.ask(await self._log.members(), api.CREDENTIALS, name)

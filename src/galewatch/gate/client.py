@@ -15,7 +15,7 @@ from functools import partial
 
 import xxhash
 
-from galewatch.cluster.config import ZONES, Machine, Port, Site
+from galewatch.cluster.config import ZONES, LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.patch_answers import RETRY_S, PatchAnswerStream
@@ -39,10 +39,10 @@ _CURRENT_WITHIN_S = 0.4
 
 
 class GateClient:
-    def __init__(self, site: Site, log: LogClient) -> None:
-        self._site, self._log = site, log
+    def __init__(self, local_machine: LocalMachine, log: LogClient) -> None:
+        self._local_machine, self._log = local_machine, log
         self._links: dict[tuple[Machine, Port], Link] = {}
-        self._members = self._nearest_first(site.cluster.log_machines)
+        self._members = self._nearest_first(local_machine.cluster.log_machines)
         self._current = self._members[0]
         self._review: asyncio.Task[None] | None = None
         self._reviewed_at = time.monotonic()
@@ -102,7 +102,7 @@ class GateClient:
     async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
         """Asks this machine's gate, which stays the same for as long as it answers."""
         gate = self._current
-        if self._site.machine.holds_log:
+        if self._local_machine.machine.holds_log:
             return await _if_in_service(self._link(gate).start(method, request, timeout_s))
         if gate != self._members[0]:
             self._start_review()
@@ -192,11 +192,11 @@ class GateClient:
 
     def peers(self) -> list[Machine]:
         self._start_review()
-        return [gate for gate in self._members if gate.name != self._site.machine.name]
+        return [gate for gate in self._members if gate.name != self._local_machine.machine.name]
 
     async def file_of(self, gate: Machine, name: str) -> bytes | None:
         """The probes have their own connection, where they do not queue behind a large file."""
-        with contextlib.closing(Link(self._site, gate, Port.GATE)) as probes:
+        with contextlib.closing(Link(self._local_machine, gate, Port.GATE)) as probes:
             lookout, pieces = LivenessProbe(partial(_probe, probes)), list[bytes]()
             while not pieces or len(pieces[-1]) == api.FILE_PIECE_BYTES:
                 wanted = name, len(pieces) * api.FILE_PIECE_BYTES
@@ -224,7 +224,7 @@ class GateClient:
             raise
 
     def _leave(self, gate: Machine) -> None:
-        if gate == self._current and not self._site.machine.holds_log:
+        if gate == self._current and not self._local_machine.machine.holds_log:
             later = self._members[self._members.index(gate) + 1 :] if gate in self._members else []
             self._current = (later or self._members)[0]
         self._start_review()
@@ -240,13 +240,13 @@ class GateClient:
         """Learns of replaced members, and goes back to this zone's gate once that has reached the head."""
         with contextlib.suppress(Unavailable):
             self._members = self._nearest_first(await self._log.members())
-            if self._current != (home := self._members[0]) and not self._site.machine.holds_log:
+            if self._current != (home := self._members[0]) and not self._local_machine.machine.holds_log:
                 await self._link(home).call(api.REACH, (await self._log.barrier()).index, SILENT_AFTER_S)
                 self._current = home
 
     def _nearest_first(self, members: list[Machine]) -> list[Machine]:
         """Each machine has its own order of the other zones, which spreads a dead gate's load."""
-        here = self._site.machine
+        here = self._local_machine.machine
 
         def distance(gate: Machine) -> tuple[bool, bool, int]:
             return (
@@ -255,11 +255,11 @@ class GateClient:
                 xxhash.xxh32_intdigest((here.name + gate.name).encode()),
             )
 
-        return sorted(map(self._site.locate, members), key=distance)
+        return sorted(map(self._local_machine.locate, members), key=distance)
 
     def _link(self, member: Machine, port: Port = Port.GATE) -> Link:
         if (member, port) not in self._links:
-            self._links[member, port] = Link(self._site, member, port)
+            self._links[member, port] = Link(self._local_machine, member, port)
         return self._links[member, port]
 
 

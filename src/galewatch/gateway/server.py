@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from galewatch.cluster import sizing
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Unavailable
 from galewatch.gateway import console
 from galewatch.gateway.api import (
@@ -79,7 +79,7 @@ LATER_GATEWAYS_LIMITS = pulse.Limits(blocked_s=15, cpu_s=15)
 """One that hangs keeps its share of new connections. The first gets longer, since it founds the cluster."""
 
 
-async def serve(site: Site) -> None:
+async def serve(local_machine: LocalMachine) -> None:
     app = web.Application(
         middlewares=[
             connections.counted,
@@ -94,17 +94,17 @@ async def serve(site: Site) -> None:
     app[bodies.UPLOADS] = Transfers(bodies.UPLOAD_ROOM_BYTES)
     app[bodies.DOWNLOADS] = Transfers(bodies.DOWNLOAD_ROOM_BYTES)
     garbage = app[bodies.GARBAGE] = Garbage()
-    backend = app[BACKEND] = Backend(site)
+    backend = app[BACKEND] = Backend(local_machine)
     intake = app[INTAKE] = Intake(backend)
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
     app[configuration.WAITING] = Room(configuration.WAITING_BYTES_MAX, "patches and policies")
-    app[neighbours.SESSION] = neighbours.session(site)
+    app[neighbours.SESSION] = neighbours.session(local_machine)
     for routes in ROUTES:
         app.add_routes(routes)
     tls = None
-    if site.cluster.tls:
+    if local_machine.cluster.tls:
         tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        tls.load_cert_chain(site.identity)
+        tls.load_cert_chain(local_machine.identity)
     await (runner := web.AppRunner(app)).setup()
     assert runner.server
     http = functools.partial(
@@ -122,7 +122,7 @@ async def serve(site: Site) -> None:
         for job in garbage.keep_collecting(), backend.watch_unmatched(), backend.keep_current(), intake.run():
             tasks.create_task(job)
         tasks.create_task(_follow_fleets_size(backend, intake))
-        if site.number:
+        if local_machine.number:
             await backend.until_ready()  # Until then, the others serve its share of the connections better.
             reporting = siblings.keep_reporting(lambda: meters.counts(intake.events_stored))
             pulse.vital(tasks.create_task(reporting))
@@ -133,7 +133,7 @@ async def serve(site: Site) -> None:
             tasks.create_task(backend.found())
             tasks.create_task(promql.PromqlPoller(backend, intake).run())
             tasks.create_task(machines.keep_roster(backend))
-        await bounded.listen(http, site.machine.host, site.machine.port + Port.HTTP, tls)
+        await bounded.listen(http, local_machine.machine.host, local_machine.machine.port + Port.HTTP, tls)
 
 
 def _express_routes(app: web.Application) -> dict[str, ExpressRoute]:
@@ -159,23 +159,25 @@ def _express_routes(app: web.Application) -> dict[str, ExpressRoute]:
 
 
 async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
-    site = backend.site
+    local_machine = backend.local_machine
 
     @functools.lru_cache(1)
     def sizes(series: int, zones_machines: int) -> tuple[int, int]:
         """The gateways here, and a gate's shards if its member is a machine like this one."""
-        as_member = dataclasses.replace(site, machine=msgspec.structs.replace(site.machine, holds_log=True))
+        as_member = dataclasses.replace(
+            local_machine, machine=msgspec.structs.replace(local_machine.machine, holds_log=True)
+        )
         shards = sizing.processes(as_member, series, share=zones_machines == 1).shards
-        share = zones_machines == 1 if site.machine.holds_log else 1 / max(1, zones_machines - 1)
-        return sizing.processes(site, series, share).gateways, max(1, shards)
+        share = zones_machines == 1 if local_machine.machine.holds_log else 1 / max(1, zones_machines - 1)
+        return sizing.processes(local_machine, series, share).gateways, max(1, shards)
 
     await backend.until_ready()
     series = 0
     while True:
         with contextlib.suppress(Unavailable):
-            in_zone = sum(machine.zone == site.machine.zone for machine in backend.settings.machines)
+            in_zone = sum(machine.zone == local_machine.machine.zone for machine in backend.settings.machines)
             series = max(series, backend.names.index.live_series)  # No gateway is ended.
             intake.pace.gateways, intake.pace.window.shards = sizes(series, max(1, in_zone))
-            if not site.number:
+            if not local_machine.number:
                 await backend.siblings.keep(intake.pace.gateways)
         await next_beat(REPORT_EVERY_S)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.cluster.config import Machine, Site
+from galewatch.cluster.config import LocalMachine, Machine
 from galewatch.log.entries import Appended, Entry, FrameBatch, Head, Kind, LogStatus
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import Basis
@@ -119,6 +119,6 @@ def patience_s(request: Request) -> float:
     return PATIENCE_S + (len(request.payload) / SLOWEST_BYTES_PER_S if isinstance(request, Write) else 0)
 
 
-def address(site: Site, machine: Machine) -> Machine:
+def address(local_machine: LocalMachine, machine: Machine) -> Machine:
     """This machine's own configuration knows best how to reach another. The log knows of later members."""
-    return next((known for known in site.cluster.machines if known.name == machine.name), machine)
+    return next((known for known in local_machine.cluster.machines if known.name == machine.name), machine)

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
-from galewatch.cluster.config import ZONES, Machine, Site
+from galewatch.cluster.config import ZONES, LocalMachine, Machine
 from galewatch.errors import Expired, Unavailable
 from galewatch.log import api
 from galewatch.log.agreed_clock import AgreedClock
@@ -44,11 +44,11 @@ class LogClient:
     Construct it anywhere; use it on one event loop.
     """
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, local_machine: LocalMachine) -> None:
         self.clock, self.median_clock = AgreedClock(time), AgreedClock(time)
         """Each barrier sets it."""
-        self._site = site
-        self._router = Router(site)
+        self._local_machine = local_machine
+        self._router = Router(local_machine)
         self._shunned_until: dict[str, float] = {}
         self._lookouts: dict[str, LivenessProbe] = {}
         self._barriers: list[tuple[float, asyncio.Future[Head]]] = []
@@ -100,8 +100,8 @@ class LogClient:
 
     async def status(self) -> LogStatus:
         """The view of this machine's own member. A machine without one asks the nearest that is ready."""
-        if self._site.machine.holds_log:
-            return await self._ask(self._site.machine.name, api.STATUS)
+        if self._local_machine.machine.holds_log:
+            return await self._ask(self._local_machine.machine.name, api.STATUS)
         status = None
         for name in self._nearest_first():
             with contextlib.suppress(Unavailable):
@@ -180,7 +180,7 @@ class LogClient:
 
     async def hand_over(self, member: str | None = None) -> None:
         """If that member leads, it gives that up. The default is this machine's, if it has one."""
-        name = member or (self._site.machine.holds_log and self._site.machine.name)
+        name = member or (self._local_machine.machine.holds_log and self._local_machine.machine.name)
         if name and not await self._ask(name, api.HAND_OVER, api.PATIENCE_S):
             raise Unavailable(f"no other member is able to take over from {name}")
 
@@ -267,7 +267,7 @@ class LogClient:
 
     def _nearest_first(self) -> list[str]:
         """Those that have just failed to answer are left out, unless that leaves nobody."""
-        here, now = self._site.machine, _now()
+        here, now = self._local_machine.machine, _now()
         machines = sorted(
             self._router.machines.values(), key=lambda m: (m.name != here.name, (m.zone - here.zone) % ZONES)
         )

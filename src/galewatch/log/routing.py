@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.entries import Kind
@@ -62,10 +62,10 @@ class _GivenUp(Exception):
 
 
 class Router:
-    def __init__(self, site: Site) -> None:
-        self.machines = {machine.name: machine for machine in site.cluster.log_machines}
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self.machines = {machine.name: machine for machine in local_machine.cluster.log_machines}
         """Every machine that has been known to hold the log."""
-        self._site = site
+        self._local_machine = local_machine
         self._retired = self._retired_in_roster()
         self.former = set(self._retired)
         """Those of them that have been replaced, going by the members that last heard a leader."""
@@ -82,11 +82,11 @@ class Router:
     def link(self, name: str, lane: str) -> Link:
         """Each lane is its own connection, so that a small question never queues behind a large entry."""
         if (name, lane) not in self._links:
-            self._links[name, lane] = Link(self._site, self.machines[name], Port.LOG)
+            self._links[name, lane] = Link(self._local_machine, self.machines[name], Port.LOG)
         return self._links[name, lane]
 
     def _retired_in_roster(self) -> set[str]:
-        listed = roster.read(self._site)
+        listed = roster.read(self._local_machine)
         return {one.name for one in listed.retired} - {one.name for one in listed.machines}
 
     def _believed(self) -> dict[str, api.LeaderView]:
@@ -103,7 +103,7 @@ class Router:
         return {name: view for name, view in self._views.items() if is_member(name)}
 
     def _learn(self, view: api.LeaderView) -> None:
-        for machine in (api.address(self._site, machine) for machine in view.members.machines):
+        for machine in (api.address(self._local_machine, machine) for machine in view.members.machines):
             if self.machines.setdefault(machine.name, machine) != machine and view.leader:
                 # An operator has corrected a learner's address.
                 self.machines[machine.name] = machine

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import uvloop
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.node.children import MODULES, label
 from galewatch.node.logs import start_logging
 from galewatch.node.memory import keep_collecting, keep_giving_back
@@ -55,7 +55,7 @@ def main(role: str, folder: str, name: str, data: str, number: str = "0") -> Non
 
     async def run() -> None:
         pulse.start(pulse.HEAVY if role in WITH_HEAVY_STEPS else pulse.USUAL)
-        await serve(Site.load(Path(folder), name, Path(data), int(number)))
+        await serve(LocalMachine.load(Path(folder), name, Path(data), int(number)))
 
     try:
         uvloop.run(run())

@@ -12,7 +12,7 @@ from asyncio.subprocess import Process
 from collections.abc import Callable
 from typing import NoReturn
 
-from galewatch.cluster.config import INSTANCE, Site
+from galewatch.cluster.config import INSTANCE, LocalMachine
 from galewatch.trouble import Trouble
 from galewatch.watchdog.watch import TROUBLE_FOR_S, ChildWatch, Hang
 
@@ -84,8 +84,8 @@ class Backoff:
 
 
 class Child:
-    def __init__(self, role: str, site: Site) -> None:
-        self._role, self._site = role, site
+    def __init__(self, role: str, local_machine: LocalMachine) -> None:
+        self._role, self._local_machine = role, local_machine
         self._backoff = Backoff()
         self._last_end = ""
         self._watch = ChildWatch()
@@ -105,20 +105,20 @@ class Child:
     def _hung(self) -> Trouble | None:
         if self._hang is None or time.monotonic() >= self._hang_shown_until:
             return None
-        process = label(self._role, self._site.number)
+        process = label(self._role, self._local_machine.number)
         return Trouble(
             f"{'worker' if self._role == 'replicas' else self._role}_silent",
-            f"{self._site.machine.name}'s {process} process {self._hang.cause}, so it is restarted.",
+            f"{self._local_machine.machine.name}'s {process} process {self._hang.cause}, so it is restarted.",
         )
 
     @property
     def _failing(self) -> Trouble | None:
         if (ends := self._backoff.ends(time.monotonic())) < FAILING_ENDS:
             return None
-        process = label(self._role, self._site.number)
+        process = label(self._role, self._local_machine.number)
         return Trouble(
             f"{self._role}_failing",
-            f"{self._site.machine.name}'s {process} process has ended {ends} times in a row, last "
+            f"{self._local_machine.machine.name}'s {process} process has ended {ends} times in a row, last "
             f"{self._last_end}. It is still being restarted, and the machine's output says why it ends.",
         )
 
@@ -126,7 +126,7 @@ class Child:
         while True:
             self._backoff.started(time.monotonic())
             try:
-                self._last_end = await run(self._role, self._site, self._watch, self._note_hang)
+                self._last_end = await run(self._role, self._local_machine, self._watch, self._note_hang)
             finally:
                 self._hang_shown_until = min(self._hang_shown_until, time.monotonic() + TROUBLE_FOR_S)
             await asyncio.sleep(self._backoff.ended(time.monotonic()))
@@ -138,15 +138,15 @@ class Child:
 class ChildGroup:
     """A machine's processes of one role, which are numbered from 0. It starts with one."""
 
-    def __init__(self, role: str, site: Site) -> None:
-        self._role, self._site = role, site
-        self.children = [Child(role, site)]
+    def __init__(self, role: str, local_machine: LocalMachine) -> None:
+        self._role, self._local_machine = role, local_machine
+        self.children = [Child(role, local_machine)]
         self._resized = asyncio.Event()
 
     def resize(self, count: int) -> None:
         del self.children[max(1, count) :]
         for number in range(len(self.children), count):
-            self.children.append(Child(self._role, dataclasses.replace(self._site, number=number)))
+            self.children.append(Child(self._role, dataclasses.replace(self._local_machine, number=number)))
         self._resized.set()
 
     async def keep_running(self) -> None:
@@ -162,20 +162,33 @@ class ChildGroup:
                 await self._resized.wait()
 
 
-async def run(role: str, site: Site, watch: ChildWatch, on_hang: Callable[[Hang], None] | None = None) -> str:
+async def run(
+    role: str, local_machine: LocalMachine, watch: ChildWatch, on_hang: Callable[[Hang], None] | None = None
+) -> str:
     """Runs a process once, and says how it ended. Cancelling this ends it. With `on_hang`, so does a hang."""
 
     async def kill_when_hung(process: Process) -> None:
         if on_hang:
             on_hang(hang := await watch.until_hung())
             log.warning(
-                "%s's %s process hangs: it %s", site.machine.name, label(role, site.number), hang.cause
+                "%s's %s process hangs: it %s",
+                local_machine.machine.name,
+                label(role, local_machine.number),
+                hang.cause,
             )
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
 
-    arguments = role, site.folder, site.machine.name, site.data, str(site.number)
-    environment = _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {}) | {INSTANCE: site.instance}
+    arguments = (
+        role,
+        local_machine.folder,
+        local_machine.machine.name,
+        local_machine.data,
+        str(local_machine.number),
+    )
+    environment = (
+        _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {}) | {INSTANCE: local_machine.instance}
+    )
     try:
         process = await watch.spawn([sys.executable, "-P", "-m", "galewatch.node", *arguments], environment)
     except OSError as error:
@@ -191,7 +204,9 @@ async def run(role: str, site: Site, watch: ChildWatch, on_hang: Callable[[Hang]
             watching.cancel()
         end = f"by signal {-status}" if status < 0 else f"with status {status}"
     level = logging.INFO if end == SUCCESS else logging.WARNING
-    log.log(level, "%s's %s process ended %s", site.machine.name, label(role, site.number), end)
+    log.log(
+        level, "%s's %s process ended %s", local_machine.machine.name, label(role, local_machine.number), end
+    )
     return end
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.cluster.folder import write_file
 from galewatch.log.archive import sightings
 from galewatch.log.archive.sightings import RewindDetector, Sighting
@@ -11,8 +11,11 @@ from galewatch.log.client import LogClient
 
 
 class WorkerRewindDetector:
-    def __init__(self, site: Site) -> None:
-        self._site, self._path = site, site.data / f"sighting-{site.cluster.generation}"
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine, self._path = (
+            local_machine,
+            local_machine.data / f"sighting-{local_machine.cluster.generation}",
+        )
         """One for each recovery's bundle: what it saw in a drill says nothing of the original."""
         self._last: Sighting | None = None
         with contextlib.suppress(OSError):
@@ -22,10 +25,12 @@ class WorkerRewindDetector:
         return self._last
 
     async def until_new_generation(self) -> None:
-        site = self._site
-        with contextlib.closing(LogClient(site)) as log:
+        local_machine = self._local_machine
+        with contextlib.closing(LogClient(local_machine)) as log:
             lookout, first = (
-                RewindDetector(log, site.cluster.id, site.machine.name, self._last, self._keep),
+                RewindDetector(
+                    log, local_machine.cluster.id, local_machine.machine.name, self._last, self._keep
+                ),
                 None,
             )
             while first in (None, lookout.generation):

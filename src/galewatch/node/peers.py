@@ -15,7 +15,7 @@ from typing import NoReturn
 import msgspec
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import ZONES, Machine, Port, Site
+from galewatch.cluster.config import ZONES, LocalMachine, Machine, Port
 from galewatch.cluster.folder import write_json
 from galewatch.errors import Unavailable
 from galewatch.notifier import Notifier
@@ -33,15 +33,15 @@ REVIEW_EVERY_S = 0.1
 
 
 class PeerMachines:
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        self.roster = roster.read(site)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine = local_machine
+        self.roster = roster.read(local_machine)
         """This machine's own, which its gateway keeps."""
         self._links: dict[Machine, Link] = {}
         self._statuses: dict[Machine, machine.MachineStatus] = {}
         self.notifier = Notifier()
         """It notifies when a call to a peer has ended, and when the sighting changes."""
-        self._file = site.witness.with_name(f"{site.machine.name}.sighting")
+        self._file = local_machine.witness.with_name(f"{local_machine.machine.name}.sighting")
         self.sighting: LaterGeneration | None = None
         """The weightiest that still stands."""
         with contextlib.suppress(OSError, msgspec.DecodeError):
@@ -55,12 +55,13 @@ class PeerMachines:
 
     @property
     def trouble(self) -> Trouble | None:
-        name = self._site.machine.name
+        name = self._local_machine.machine.name
         members = [link for peer, link in self._links.items() if peer.holds_log]
         if refusers := sorted(link.machine.name for link in members if link.welcome and link.welcome.twin):
             return Trouble(
                 "twin",
-                f"This process at {self._site.machine.host}:{self._site.machine.port} is a second {name}: "
+                "This process at "
+                f"{self._local_machine.machine.host}:{self._local_machine.machine.port} is a second {name}: "
                 f"{', '.join(refusers)} reach another at {name}'s address. It takes no part. Stop it.",
             )
         if self.sighting and not self.sighting.is_borne_out:
@@ -86,13 +87,15 @@ class PeerMachines:
         askers = dict[Machine, asyncio.Task[None]]()
         async with asyncio.TaskGroup() as group:
             while True:
-                self.roster = roster.read(self._site)
+                self.roster = roster.read(self._local_machine)
                 told = (status.roster for status in self._members_heard.values())
                 lists = [one for one in (self.roster, *told) if one]
                 newest = max(lists, key=lambda one: (one.index, -len(one.unmet)))
                 wanted = self._wanted(newest)
                 for peer in [peer for peer in wanted if peer not in askers]:
-                    self._links[peer] = Link(self._site, roster.locate(self._site, peer), Port.SUPERVISOR)
+                    self._links[peer] = Link(
+                        self._local_machine, roster.locate(self._local_machine, peer), Port.SUPERVISOR
+                    )
                     askers[peer] = group.create_task(self._keep_asking(peer, self._links[peer]))
                 for peer in [peer for peer in askers if peer not in wanted or self._has_moved(peer)]:
                     askers.pop(peer).cancel()
@@ -117,7 +120,7 @@ class PeerMachines:
 
     def _has_moved(self, peer: Machine) -> bool:
         dialled = self._links[peer].machine
-        return dialled != peer and dialled != roster.locate(self._site, peer)
+        return dialled != peer and dialled != roster.locate(self._local_machine, peer)
 
     def _review(self, newest: roster.RosterFile) -> None:
         heard = self._members_heard.values()
@@ -130,7 +133,7 @@ class PeerMachines:
             ]
         standing = (one for one in seen if one and self._stands(one, newest))
         found = max(standing, key=lambda one: (one.is_borne_out, one.generation, one.index), default=None)
-        lists = [status.roster for status in heard] + [self.roster] * self._site.machine.holds_log
+        lists = [status.roster for status in heard] + [self.roster] * self._local_machine.machine.holds_log
         if found and sum(bool(one and one.index) for one in lists) > ZONES // 2:
             found = msgspec.structs.replace(found, is_borne_out=True)
         if found != self.sighting:
@@ -147,7 +150,7 @@ class PeerMachines:
         seen = sighting.machine
         is_retired = seen not in newest.machines or seen in newest.unmet or seen in self._statuses
         is_refuted = is_retired and newest.index > sighting.index
-        return sighting.generation > self._site.cluster.generation and not is_refuted
+        return sighting.generation > self._local_machine.cluster.generation and not is_refuted
 
     @property
     def _members_heard(self) -> dict[Machine, machine.MachineStatus]:
@@ -155,7 +158,7 @@ class PeerMachines:
 
     def _wanted(self, newest: roster.RosterFile) -> dict[Machine, None]:
         """In order, unlike a set, so that a simulated run repeats."""
-        own, listed = self._site.machine, (one for one in newest.machines if one not in newest.unmet)
+        own, listed = self._local_machine.machine, (one for one in newest.machines if one not in newest.unmet)
         return {one: None for one in listed if one.name != own.name and (one.holds_log or own.holds_log)}
 
     async def _keep_asking(self, peer: Machine, link: Link) -> NoReturn:

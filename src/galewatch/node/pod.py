@@ -7,7 +7,7 @@ import secrets
 from typing import NoReturn
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import Machine, Site
+from galewatch.cluster.config import LocalMachine, Machine
 from galewatch.errors import Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
@@ -35,26 +35,26 @@ async def until_name_leads_here(machine: Machine) -> None:
             return
 
 
-async def stay_listed(site: Site) -> NoReturn:
+async def stay_listed(local_machine: LocalMachine) -> NoReturn:
     """Adds this worker whenever the log lacks it. Once is too few: the last pod's leave may arrive late."""
-    with contextlib.closing(LogClient(site)) as client:
-        gates = GateClient(site, client)
+    with contextlib.closing(LogClient(local_machine)) as client:
+        gates = GateClient(local_machine, client)
         while True:
-            if site.machine not in roster.read(site).machines:
+            if local_machine.machine not in roster.read(local_machine).machines:
                 with contextlib.suppress(Unavailable, Refusal):
                     listed = (await gates.ask_any(api.OVERVIEW, (await client.barrier()).index)).workers
                     # The first machines that a log lists are taken for its founders.
-                    if listed and all(one.name != site.machine.name for one in listed):
-                        await gates.order(_order(site, [site.machine], []), resend=True)
+                    if listed and all(one.name != local_machine.machine.name for one in listed):
+                        await gates.order(_order(local_machine, [local_machine.machine], []), resend=True)
             await asyncio.sleep(RETRY_S)
 
 
-async def leave(site: Site) -> None:
+async def leave(local_machine: LocalMachine) -> None:
     """Removes this worker, which cannot know whether another pod will take its name."""
-    name = site.machine.name
-    order = _order(site, [], [name])
-    with contextlib.closing(LogClient(site)) as client, contextlib.suppress(TimeoutError, Refusal):
-        gates = GateClient(site, client)
+    name = local_machine.machine.name
+    order = _order(local_machine, [], [name])
+    with contextlib.closing(LogClient(local_machine)) as client, contextlib.suppress(TimeoutError, Refusal):
+        gates = GateClient(local_machine, client)
         async with asyncio.timeout(LEAVE_WITHIN_S):
             while True:
                 with contextlib.suppress(Unavailable):
@@ -64,5 +64,5 @@ async def leave(site: Site) -> None:
     log.warning("%s may still be listed. Unless it comes back, run `galewatch machine remove %s`", name, name)
 
 
-def _order(site: Site, machines: list[Machine], without: list[str]) -> records.Enlist:
-    return records.Enlist(machines, without, author=site.machine.name, key=secrets.token_hex(16))
+def _order(local_machine: LocalMachine, machines: list[Machine], without: list[str]) -> records.Enlist:
+    return records.Enlist(machines, without, author=local_machine.machine.name, key=secrets.token_hex(16))

@@ -17,7 +17,7 @@ from typing import NoReturn
 import msgspec
 
 from galewatch.cluster import local_stop
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.cluster.folder import sync, write_file
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
@@ -89,10 +89,10 @@ class HaltNote:
 
 
 class StopSwitch:
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        self._log = LogClient(site)
-        self._note = HaltNote(site.witness.with_name(f"{site.machine.name}.halted"))
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine = local_machine
+        self._log = LogClient(local_machine)
+        self._note = HaltNote(local_machine.witness.with_name(f"{local_machine.machine.name}.halted"))
         self._unsaved = ""
         """Why the note is not as it should be."""
         self._changed, self._tried = asyncio.Event(), asyncio.Event()
@@ -108,12 +108,13 @@ class StopSwitch:
             return None
         return Trouble(
             "halted",
-            f"{self._site.machine.name} was told to stop the agent, and takes no action. The log has not "
+            f"{self._local_machine.machine.name} was told to stop the agent, and takes no "
+            "action. The log has not "
             "taken that stop yet, so the other machines may still act.",
         )
 
     async def serve(self) -> None:
-        address = local_stop.address(self._site.cluster, self._site.machine)
+        address = local_stop.address(self._local_machine.cluster, self._local_machine.machine)
         listener = await asyncio.start_unix_server(self._converse, address, limit=local_stop.LINE_BYTES_MAX)
         with contextlib.closing(listener), contextlib.closing(self._log):
             await asyncio.gather(self._keep_saving(), self._keep_logging(), self._keep_connections_open())
@@ -128,7 +129,7 @@ class StopSwitch:
             except (ValueError, msgspec.DecodeError) as error:
                 answer = local_stop.StopReply("refused", f"that is no request to stop: {error}")
             else:
-                wanted = local_stop.proof(self._site.cluster, challenge)
+                wanted = local_stop.proof(self._local_machine.cluster, challenge)
                 if hmac.compare_digest(request.proof.encode(), wanted.encode()):
                     answer = await self._stop(request.reason)
                 else:
@@ -139,7 +140,7 @@ class StopSwitch:
 
     async def _stop(self, reason: str) -> local_stop.StopReply:
         """Each has a new key, since an earlier one may have been logged unheard, and lifted."""
-        author = f"the owner of {self._site.machine.name}"
+        author = f"the owner of {self._local_machine.machine.name}"
         self._hold(pack_record(_Stop(True, author, reason, key=secrets.token_hex(16))))
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self.clear.wait(), LOGGED_WITHIN_S)

@@ -19,7 +19,7 @@ from datetime import UTC, datetime
 from functools import partial
 from typing import NoReturn
 
-from galewatch.cluster.config import STARTED_WITH, Port, Site
+from galewatch.cluster.config import STARTED_WITH, LocalMachine, Port
 from galewatch.log.archive import sightings
 from galewatch.node import children
 from galewatch.node.children import Child, ChildGroup
@@ -40,66 +40,70 @@ log = logging.getLogger(__name__)
 REMIND_EVERY_S = 60.0
 
 
-async def serve(site: Site) -> None:
+async def serve(local_machine: LocalMachine) -> None:
     """Runs one machine until it is told to stop."""
-    site.data.mkdir(parents=True, exist_ok=True)
-    os.environ[STARTED_WITH] = site.fingerprint()
-    with locked(site.data):
-        await releases.require_no_old_cluster(site)
-        install.prepare(site)
-        old_folder.check(site)
-        supervisor = Supervisor(dataclasses.replace(site, instance=secrets.token_hex(8)))
+    local_machine.data.mkdir(parents=True, exist_ok=True)
+    os.environ[STARTED_WITH] = local_machine.fingerprint()
+    with locked(local_machine.data):
+        await releases.require_no_old_cluster(local_machine)
+        install.prepare(local_machine)
+        old_folder.check(local_machine)
+        supervisor = Supervisor(dataclasses.replace(local_machine, instance=secrets.token_hex(8)))
         await _until_signal(supervisor.run())
-        if site.cluster.is_chart_worker(site.machine.name):
+        if local_machine.cluster.is_chart_worker(local_machine.machine.name):
             from galewatch.node import pod
 
-            await pod.leave(site)
+            await pod.leave(local_machine)
 
 
-async def serve_all(sites: list[Site]) -> None:
+async def serve_all(local_machines: list[LocalMachine]) -> None:
     """Runs several machines on this one. A machine that ends stays down, and the rest go on."""
-    for site in sites:
-        old_folder.check(site)
+    for local_machine in local_machines:
+        old_folder.check(local_machine)
 
     async def run() -> None:
         async with asyncio.TaskGroup() as group:
-            for site in sites:
-                group.create_task(children.run("machine", site, ChildWatch()))
+            for local_machine in local_machines:
+                group.create_task(children.run("machine", local_machine, ChildWatch()))
 
     await _until_signal(run())
 
 
 class Supervisor:
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        roles = ["log", "gate"] * site.machine.holds_log + ["replicas", "gateway"]
-        self._child_groups = {role: ChildGroup(role, site) for role in roles}
-        self._executor, self._paging = Child("executor", site), Child("paging", site)
-        self._discovery = Child("discovery", site)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine = local_machine
+        roles = ["log", "gate"] * local_machine.machine.holds_log + ["replicas", "gateway"]
+        self._child_groups = {role: ChildGroup(role, local_machine) for role in roles}
+        self._executor, self._paging = Child("executor", local_machine), Child("paging", local_machine)
+        self._discovery = Child("discovery", local_machine)
         self._discovery_on, self._discovery_off = asyncio.Event(), asyncio.Event()
-        self._server, self._peers, self._switch = Server(site), PeerMachines(site), StopSwitch(site)
-        self._lookout = WorkerRewindDetector(site)
-        self._expiry_warning = _expiry_warning(site)
-        self._superseded = site.witness.with_name(f"{site.machine.name}.superseded")
+        self._server, self._peers, self._switch = (
+            Server(local_machine),
+            PeerMachines(local_machine),
+            StopSwitch(local_machine),
+        )
+        self._lookout = WorkerRewindDetector(local_machine)
+        self._expiry_warning = _expiry_warning(local_machine)
+        self._superseded = local_machine.witness.with_name(f"{local_machine.machine.name}.superseded")
         """Where earlier releases noted that they stood down."""
 
     async def run(self) -> None:
-        if self._site.cluster.chart:
+        if self._local_machine.cluster.chart:
             from galewatch.node import pod
 
-            await pod.until_name_leads_here(self._site.machine)
+            await pod.until_name_leads_here(self._local_machine.machine)
         with contextlib.suppress(FileNotFoundError):
             self._server.generation = max(self._server.generation, int(self._superseded.read_text()))
         self._server.on(machine.STATUS, self._status)
         self._server.on(machine.DISCOVER, self._discover)
         self._server.on(machine.RUN, self._resize)
         self._server.on(sightings.LAST, self._lookout.tell)
-        old_settings.serve(self._site, self._server)
+        old_settings.serve(self._local_machine, self._server)
         await _first(self._server.serve(Port.SUPERVISOR), self._peers.watch(), self._take_part())
 
     @property
     def _is_superseded(self) -> bool:
-        return self._newest_generation > self._site.cluster.generation
+        return self._newest_generation > self._local_machine.cluster.generation
 
     @property
     def _newest_generation(self) -> int:
@@ -111,14 +115,15 @@ class Supervisor:
                 # The port stays open, so that other old members learn of the recovery from this one.
                 await _first(self._say_why_down(), self._until_superseded_is(False))
                 log.warning(
-                    "%s takes part again: that was a copy, at a retired address", self._site.machine.name
+                    "%s takes part again: that was a copy, at a retired address",
+                    self._local_machine.machine.name,
                 )
-                self._switch = StopSwitch(self._site)
+                self._switch = StopSwitch(self._local_machine)
             running = [self._clear_old_files(), self._discover_if_wanted(), self._run_children()]
-            if self._site.cluster.is_chart_worker(self._site.machine.name):
+            if self._local_machine.cluster.is_chart_worker(self._local_machine.machine.name):
                 from galewatch.node import pod
 
-                running.append(pod.stay_listed(self._site))
+                running.append(pod.stay_listed(self._local_machine))
             await _first(self._until_superseded_is(True), self._switch.serve(), *running)
 
     async def _until_superseded_is(self, wanted: bool) -> None:
@@ -130,21 +135,21 @@ class Supervisor:
             log.error(
                 "%s stands down: the cluster was recovered without it, as generation %d. "
                 "To take part again, start it from the recovered folder.",
-                self._site.machine.name,
+                self._local_machine.machine.name,
                 self._newest_generation,
             )
             await asyncio.sleep(REMIND_EVERY_S)
 
     async def _run_children(self) -> NoReturn:
         """A worker's start afresh in a new generation, since they may have read entries that are gone."""
-        site = self._site
+        local_machine = self._local_machine
         while True:
             running = [child_group.keep_running() for child_group in self._child_groups.values()]
-            lookout = [] if site.machine.holds_log else [self._lookout.until_new_generation()]
+            lookout = [] if local_machine.machine.holds_log else [self._lookout.until_new_generation()]
             await _first(self._execute_unless_halted(), *running, *lookout)
 
     async def _clear_old_files(self) -> None:
-        await old_folder.clear_once_converted(self._site)
+        await old_folder.clear_once_converted(self._local_machine)
         await asyncio.Event().wait()  # A job that returns would end the machine.
 
     async def _execute_unless_halted(self) -> NoReturn:
@@ -166,7 +171,9 @@ class Supervisor:
         while True:
             await self._discovery_on.wait()
             await _first(self._discovery.keep_running(), self._discovery_off.wait())
-            self._discovery = Child("discovery", self._site)  # One that is not wanted is not failing.
+            self._discovery = Child(
+                "discovery", self._local_machine
+            )  # One that is not wanted is not failing.
 
     async def _status(self, _: None) -> machine.MachineStatus:
         running = [child for child_group in self._child_groups.values() for child in child_group.children]
@@ -180,12 +187,12 @@ class Supervisor:
         )
 
 
-def _expiry_warning(site: Site) -> Callable[[datetime], Trouble | None]:
-    if not site.cluster.tls:
+def _expiry_warning(local_machine: LocalMachine) -> Callable[[datetime], Trouble | None]:
+    if not local_machine.cluster.tls:
         return lambda _: None
     from galewatch.cluster import certificates
 
-    return partial(certificates.warning, site.machine.name, certificates.expiry(site))
+    return partial(certificates.warning, local_machine.machine.name, certificates.expiry(local_machine))
 
 
 async def _first(*jobs: Awaitable[object]) -> None:

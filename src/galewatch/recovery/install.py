@@ -18,7 +18,7 @@ from pathlib import Path
 
 import msgspec
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.cluster.folder import copy_tree, sync
 from galewatch.errors import InvalidInput
 from galewatch.recovery.lock import in_turn
@@ -42,58 +42,63 @@ def listing(data: Path) -> bytes:
     return msgspec.json.encode({str(path.relative_to(data)): path.stat().st_size for path in files})
 
 
-def prepare(site: Site) -> None:
-    cluster, found = site.cluster, origin(site.data)
+def prepare(local_machine: LocalMachine) -> None:
+    cluster, found = local_machine.cluster, origin(local_machine.data)
     if found and found[0] != cluster.id:
-        raise InvalidInput(f"{site.data} belongs to cluster {found[0]}, not to {cluster.id}")
+        raise InvalidInput(f"{local_machine.data} belongs to cluster {found[0]}, not to {cluster.id}")
     if found and found[1] > cluster.generation:
         raise InvalidInput(
-            f"{site.data} is from a later recovery than {site.folder}: use the folder that `recover` rewrote"
+            f"{local_machine.data} is from a later recovery than {local_machine.folder}: use the "
+            "folder that `recover` rewrote"
         )
-    in_data = cluster.recovered_in(site.data)
-    copies = [one for one in dict.fromkeys((in_data, site.recovered)) if _has_arrived(site, one)]
+    in_data = cluster.recovered_in(local_machine.data)
+    copies = [
+        one for one in dict.fromkeys((in_data, local_machine.recovered)) if _has_arrived(local_machine, one)
+    ]
     is_outdated = found and found[1] < cluster.generation
-    if is_outdated or (copies and not (found and holds_entries(site.data))):
-        _set_aside(site)
-        if copies and site.machine.holds_log:
-            _take(copies[0] / "data", site.data, may_move=copies[0] == in_data)
-    if site.recovered in copies:
-        _note_taken(site)
+    if is_outdated or (copies and not (found and holds_entries(local_machine.data))):
+        _set_aside(local_machine)
+        if copies and local_machine.machine.holds_log:
+            _take(copies[0] / "data", local_machine.data, may_move=copies[0] == in_data)
+    if local_machine.recovered in copies:
+        _note_taken(local_machine)
     if in_data in copies:
         shutil.rmtree(in_data.parent, ignore_errors=True)
 
 
-def _has_arrived(site: Site, recovered: Path) -> bool:
+def _has_arrived(local_machine: LocalMachine, recovered: Path) -> bool:
     """A copy may be under way, or have run out of room. Its log could then lack the recovery's own stop."""
-    pending, data = recovered / "pending" / site.machine.name, recovered / "data"
-    if not pending.exists() or not site.machine.holds_log:
+    pending, data = recovered / "pending" / local_machine.machine.name, recovered / "data"
+    if not pending.exists() or not local_machine.machine.holds_log:
         return pending.exists()
     with contextlib.suppress(OSError, InvalidInput, msgspec.DecodeError):
-        unlisted = b"{}" * (recovered == site.recovered)  # Earlier releases' bundles list nothing.
+        unlisted = b"{}" * (recovered == local_machine.recovered)  # Earlier releases' bundles list nothing.
         sizes = msgspec.json.decode(pending.read_bytes() or unlisted, type=dict[str, int])
         if origin(data) and all((data / name).stat().st_size == size for name, size in sizes.items()):
             members = Remains.read(data).latest().members
-            if members and members.generation == site.cluster.generation:
+            if members and members.generation == local_machine.cluster.generation:
                 return True
     log.warning("%s is not whole, so it is not used: copy it again, and restart this machine", recovered)
     return False
 
 
-def _note_taken(site: Site) -> None:
+def _note_taken(local_machine: LocalMachine) -> None:
     """The last of the machines that share this folder deletes what `recover` left in it."""
-    pending = site.pending_recovery
+    pending = local_machine.pending_recovery
     with in_turn(pending.parent):
         pending.unlink()
         sync(pending.parent)
         if not any(pending.parent.iterdir()):
-            shutil.rmtree(site.recovered.parent, ignore_errors=True)
+            shutil.rmtree(local_machine.recovered.parent, ignore_errors=True)
 
 
-def _set_aside(site: Site) -> None:
-    before = site.data / f"{_BEFORE}{site.cluster.generation}"
-    ours = parts(site.data)
-    if site.cluster.drill:
-        ours = [site.data / name for name in _PAGING_FILES if (site.data / name).exists()] + ours
+def _set_aside(local_machine: LocalMachine) -> None:
+    before = local_machine.data / f"{_BEFORE}{local_machine.cluster.generation}"
+    ours = parts(local_machine.data)
+    if local_machine.cluster.drill:
+        ours = [
+            local_machine.data / name for name in _PAGING_FILES if (local_machine.data / name).exists()
+        ] + ours
     for path in ours:
         before.mkdir(exist_ok=True)
         target = before / path.name
@@ -102,7 +107,7 @@ def _set_aside(site: Site) -> None:
         path.rename(target)
     if ours:
         sync(before)
-        sync(site.data)
+        sync(local_machine.data)
         log.warning("the data from before the recovery is kept in %s, which may be deleted", before)
 
 

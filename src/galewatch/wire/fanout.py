@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Iterable
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.wire.link import Link
 from galewatch.wire.methods import Method, Rep, Req
@@ -14,8 +14,8 @@ PATIENCE_S = 1.0
 
 
 class Fanout:
-    def __init__(self, site: Site, port: Port) -> None:
-        self._site, self._port = site, port
+    def __init__(self, local_machine: LocalMachine, port: Port) -> None:
+        self._local_machine, self._port = local_machine, port
         self._links: dict[Machine, Link] = {}
 
     async def ask(
@@ -25,9 +25,9 @@ class Fanout:
         answers: dict[str, Rep] = {}
 
         async def ask_one(machine: Machine) -> None:
-            place = machine if machine in self._links else roster.locate(self._site, machine)
+            place = machine if machine in self._links else roster.locate(self._local_machine, machine)
             if place not in self._links:
-                self._links[place] = Link(self._site, place, self._port)
+                self._links[place] = Link(self._local_machine, place, self._port)
             with contextlib.suppress(Unavailable, InvalidInput):
                 answers[machine.name] = await self._links[place].call(method, request, PATIENCE_S)
 

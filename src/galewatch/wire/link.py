@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, instances, local, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
@@ -70,12 +70,14 @@ class Link:
     Calls leave in the order that they were made.
     """
 
-    def __init__(self, site: Site, machine: Machine, port: Port, is_foreign: bool = False) -> None:
+    def __init__(
+        self, local_machine: LocalMachine, machine: Machine, port: Port, is_foreign: bool = False
+    ) -> None:
         """A machine `is_foreign` if it is of another generation, where its name is not our peer's."""
         self.machine, self._is_foreign = machine, is_foreign
         self.welcome: Welcome | None = None
         """The answer to the last greeting that had one."""
-        self._site = site
+        self._local_machine = local_machine
         self._port = port
         self._label = f"the {port.name.lower()} process of {machine.name}"
         self._connection: _Dialled | None = None
@@ -184,28 +186,30 @@ class Link:
         return self._dialling
 
     async def _connect(self) -> "_Dialled":
-        site, machine, factory = self._site, self.machine, partial(_Dialled, self._label)
-        if machine == site.machine and (nearby := await local.dial(site, self._port, factory)):
+        local_machine, machine, factory = self._local_machine, self.machine, partial(_Dialled, self._label)
+        if machine == local_machine.machine and (
+            nearby := await local.dial(local_machine, self._port, factory)
+        ):
             return nearby
         _, connection = await asyncio.get_running_loop().create_connection(
             factory,
             machine.host,
             machine.port + self._port,
-            ssl=tls.dialling(site),
-            local_addr=(site.machine.host, 0),
+            ssl=tls.dialling(local_machine),
+            local_addr=(local_machine.machine.host, 0),
         )
         return connection
 
     async def _dial(self) -> str | None:
         """Returns why we were refused. Mere silence is no refusal: the caller may dial again."""
-        site, cluster = self._site, self._site.cluster
+        local_machine, cluster = self._local_machine, self._local_machine.cluster
         connection = None
         try:
             if time.monotonic() < self._distrusted_until:
                 return self._distrust
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
                 connection = await self._connect()
-            who = cluster.generation, site.machine, site.instance
+            who = cluster.generation, local_machine.machine, local_machine.instance
             connection.send(Hello(frames.version_at(self._port), cluster.id, cluster.secret, *who))
             async with asyncio.timeout(_GREETING_TIMEOUT_S):
                 welcome = await connection.greeting
@@ -257,7 +261,7 @@ class Link:
         with contextlib.ExitStack() as stack:
             greetings = []
             for port in Port.GATE, Port.REPLICAS, Port.EXECUTOR:
-                link = stack.enter_context(contextlib.closing(Link(self._site, self.machine, port)))
+                link = stack.enter_context(contextlib.closing(Link(self._local_machine, self.machine, port)))
                 greetings.append(link.greet())
             for greeting in asyncio.as_completed(greetings):
                 if version := frames.version_in(await greeting):

@@ -16,7 +16,7 @@ import sys
 from collections.abc import Callable
 from typing import TypeVar
 
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 
 P = TypeVar("P", bound=asyncio.Protocol)
 
@@ -27,16 +27,16 @@ _BUFFER_BYTES = 4 << 20
 
 
 async def listen(
-    site: Site, port: Port, factory: Callable[[], asyncio.Protocol]
+    local_machine: LocalMachine, port: Port, factory: Callable[[], asyncio.Protocol]
 ) -> asyncio.AbstractServer | None:
-    if address := _address(site, port):
+    if address := _address(local_machine, port):
         with contextlib.suppress(OSError):
             return await asyncio.get_running_loop().create_unix_server(factory, address, backlog=1024)
     return None
 
 
-async def dial(site: Site, port: Port, factory: Callable[[], P]) -> P | None:
-    if (address := _address(site, port)) is None:
+async def dial(local_machine: LocalMachine, port: Port, factory: Callable[[], P]) -> P | None:
+    if (address := _address(local_machine, port)) is None:
         return None
     ours = socket.socket(socket.AF_UNIX)  # uvloop cannot itself connect to an abstract address.
     ours.setblocking(False)
@@ -58,7 +58,7 @@ def admit(transport: asyncio.Transport) -> None:
         transport.abort()
 
 
-def _address(site: Site, port: Port) -> str | None:
+def _address(local_machine: LocalMachine, port: Port) -> str | None:
     """In Linux's abstract namespace, so that a crash leaves no file behind."""
-    is_offered = port == Port.LOG and site.instance and sys.platform == "linux"
-    return f"\0galewatch-{site.instance}-{site.machine.port + port}" if is_offered else None
+    is_offered = port == Port.LOG and local_machine.instance and sys.platform == "linux"
+    return f"\0galewatch-{local_machine.instance}-{local_machine.machine.port + port}" if is_offered else None

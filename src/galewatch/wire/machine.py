@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.cluster.roster import RosterFile
 from galewatch.errors import Unavailable
 from galewatch.trouble import Trouble
@@ -43,8 +43,8 @@ RUN: Method[tuple[str, int], None] = Method("machine.run", tuple[str, int], None
 class MachineClient:
     """A process's way to its own supervisor."""
 
-    def __init__(self, site: Site) -> None:
-        self._link = Link(site, site.machine, Port.SUPERVISOR)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._link = Link(local_machine, local_machine.machine, Port.SUPERVISOR)
         self._last = MachineStatus()
         self.is_silent = False
         """Whether the last request for its status got no answer."""

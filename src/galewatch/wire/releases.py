@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import ZONES, Machine, Port, Site
+from galewatch.cluster.config import ZONES, LocalMachine, Machine, Port
 from galewatch.errors import InvalidInput
 from galewatch.wire import frames
 from galewatch.wire.link import Link
@@ -17,15 +17,15 @@ PATIENCE_S = 2.0
 _MAJORITY = ZONES // 2 + 1
 
 
-async def require_no_old_cluster(site: Site) -> None:
+async def require_no_old_cluster(local_machine: LocalMachine) -> None:
     """A minority of old members decides nothing, so a machine that missed the upgrade holds up no start."""
 
     async def name_if_old(member: Machine) -> str | None:
-        with contextlib.closing(Link(site, roster.locate(site, member), Port.GATE)) as link:
+        with contextlib.closing(Link(local_machine, roster.locate(local_machine, member), Port.GATE)) as link:
             version = frames.version_in(await link.greet())
         return member.name if version and version < frames.PREVIOUS_VERSION else None
 
-    members = [machine for machine in roster.read(site).machines if machine.holds_log]
+    members = [machine for machine in roster.read(local_machine).machines if machine.holds_log]
     asked = [asyncio.create_task(name_if_old(member)) for member in members]
     old, possible = list[str](), len(members)
     try:

@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, instances, local, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, GATHERED_BYTES_MAX, Connection
@@ -39,11 +39,11 @@ class Server:
     `serve`.
     """
 
-    def __init__(self, site: Site) -> None:
-        self.site = site
-        self.generation = site.cluster.generation
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self.local_machine = local_machine
+        self.generation = local_machine.cluster.generation
         """Only callers of this generation are let in."""
-        self.dial_back = DialBack(site)
+        self.dial_back = DialBack(local_machine)
         self.methods: dict[str, tuple[Method[Any, Any], Callable[[Any], Any]]] = {}
         self.immediate: set[str] = set()
         self.topics: dict[str, tuple[Topic[Any], Callable[[Any], None]]] = {}
@@ -69,17 +69,17 @@ class Server:
         self.topics[topic.name] = (topic, handler)
 
     async def serve(self, port: Port) -> NoReturn:
-        machine = self.site.machine
+        machine = self.local_machine.machine
         listener = await asyncio.get_running_loop().create_server(
             lambda: _Accepted(self, port),
             machine.host,
             machine.port + port,
-            ssl=tls.accepting(self.site),
+            ssl=tls.accepting(self.local_machine),
             backlog=1024,
         )
         nearby = None
         try:
-            nearby = await local.listen(self.site, port, lambda: _Accepted(self, port))
+            nearby = await local.listen(self.local_machine, port, lambda: _Accepted(self, port))
             raise await self.failures.get()
         finally:
             listener.close()
@@ -131,17 +131,17 @@ class _Accepted(Connection):
                 raise Malformed(f"{type(frame).__name__} is out of place")
 
     def _greet(self, hello: Hello) -> None:
-        site, generation, caller = self._server.site, self._server.generation, hello.machine
+        local_machine, generation, caller = self._server.local_machine, self._server.generation, hello.machine
         if hello.version != self._version:
             self._refuse(frames.wrong_version(self._version, hello.version))
-        elif hello.cluster != site.cluster.id or not hmac.compare_digest(
-            hello.secret.encode(), site.cluster.secret.encode()
+        elif hello.cluster != local_machine.cluster.id or not hmac.compare_digest(
+            hello.secret.encode(), local_machine.cluster.secret.encode()
         ):
             self._refuse(Welcome("it belongs to another cluster, or has another secret"))
         elif hello.generation != generation:
             cause = f"it is in generation {generation}, not {hello.generation}"
-            self._refuse(Welcome(cause, generation, site.machine.name))
-        elif caller is None or hello.instance in ("", site.instance):
+            self._refuse(Welcome(cause, generation, local_machine.machine.name))
+        elif caller is None or hello.instance in ("", local_machine.instance):
             self._admit()
         elif instances.live(caller.name) == hello.instance:
             instances.confirm(caller.name, hello.instance, self)
@@ -161,10 +161,10 @@ class _Accepted(Connection):
             self._refuse(Welcome(f"it reaches another {name} at {name}'s address", twin=True))
 
     def _admit(self) -> None:
-        site = self._server.site
+        local_machine = self._server.local_machine
         self._greeted = True
         self.reader.limit = frames.FRAME_BYTES_MAX
-        who = site.machine.name, site.instance
+        who = local_machine.machine.name, local_machine.instance
         self.send(Welcome(None, self._server.generation, *who, version=frames.VERSION))
 
     def _refuse(self, welcome: Welcome) -> None:

@@ -4,15 +4,23 @@ import functools
 import ssl
 from pathlib import Path
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 
 
-def accepting(site: Site) -> ssl.SSLContext | None:
-    return _context(ssl.Purpose.CLIENT_AUTH, site.authority, site.identity) if site.cluster.tls else None
+def accepting(local_machine: LocalMachine) -> ssl.SSLContext | None:
+    return (
+        _context(ssl.Purpose.CLIENT_AUTH, local_machine.authority, local_machine.identity)
+        if local_machine.cluster.tls
+        else None
+    )
 
 
-def dialling(site: Site) -> ssl.SSLContext | None:
-    return _context(ssl.Purpose.SERVER_AUTH, site.authority, site.identity) if site.cluster.tls else None
+def dialling(local_machine: LocalMachine) -> ssl.SSLContext | None:
+    return (
+        _context(ssl.Purpose.SERVER_AUTH, local_machine.authority, local_machine.identity)
+        if local_machine.cluster.tls
+        else None
+    )
 
 
 @functools.cache

@@ -5,7 +5,7 @@ import contextlib
 
 import msgspec
 
-from galewatch.cluster.config import Machine, Port, ReasonerSettings, Site
+from galewatch.cluster.config import LocalMachine, Machine, Port, ReasonerSettings
 from galewatch.errors import Unavailable
 from galewatch.wire.link import Link
 from galewatch.wire.rpc import Method, Server
@@ -27,30 +27,30 @@ class Written(msgspec.Struct, frozen=True):
 SETTINGS: Method[None, Written] = Method("released.settings", None, Written)
 
 
-def serve(site: Site, server: Server) -> None:
+def serve(local_machine: LocalMachine, server: Server) -> None:
     """For a machine's supervisor, which tells the members that convert what this machine had."""
 
     async def answer(_: None) -> Written:
-        return _written(site)
+        return _written(local_machine)
 
     server.on(SETTINGS, answer)
 
 
-def _written(site: Site) -> Written:
-    return msgspec.convert(site.cluster, Written, from_attributes=True)
+def _written(local_machine: LocalMachine) -> Written:
+    return msgspec.convert(local_machine.cluster, Written, from_attributes=True)
 
 
-async def ask_everyone(site: Site) -> dict[str, Written]:
+async def ask_everyone(local_machine: LocalMachine) -> dict[str, Written]:
     async def ask(machine: Machine) -> None:
-        with contextlib.closing(Link(site, machine, Port.SUPERVISOR)) as link:
+        with contextlib.closing(Link(local_machine, machine, Port.SUPERVISOR)) as link:
             while machine.name not in answers:
                 try:
                     answers[machine.name] = await link.call(SETTINGS, None, PATIENCE_S)
                 except Unavailable:
                     await asyncio.sleep(POLL_S)
 
-    answers = {site.machine.name: _written(site)}
-    asking = [asyncio.create_task(ask(machine)) for machine in site.cluster.machines]
+    answers = {local_machine.machine.name: _written(local_machine)}
+    asking = [asyncio.create_task(ask(machine)) for machine in local_machine.cluster.machines]
     try:
         await asyncio.wait(asking, timeout=PATIENCE_S)
     finally:

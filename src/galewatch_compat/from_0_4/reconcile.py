@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from galewatch.actuators import credentials
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import InvalidInput
 from galewatch_compat.from_0_4.old_settings import Written
 
@@ -26,10 +26,10 @@ class Settings:
     """The actuator, if they all called the same one, whatever its password."""
 
 
-def reconcile(site: Site, answers: dict[str, Written]) -> Settings:
+def reconcile(local_machine: LocalMachine, answers: dict[str, Written]) -> Settings:
     settings = Settings({}, {}, frozenset(answers))
     for name in _NAMES:
-        had = {machine: _text(site, name, written) for machine, written in answers.items()}
+        had = {machine: _text(local_machine, name, written) for machine, written in answers.items()}
         if usual := Counter(had.values()).most_common(1)[0][0]:
             settings.values[name] = usual
         if len(set(had.values())) > 1:
@@ -39,18 +39,18 @@ def reconcile(site: Site, answers: dict[str, Written]) -> Settings:
     return settings
 
 
-def _text(site: Site, name: str, written: Written) -> str:
+def _text(local_machine: LocalMachine, name: str, written: Written) -> str:
     """As the log will hold it. Credentials go into a file, whose name gives nothing away."""
     if name == "reasoner":
         return msgspec.json.encode(written.reasoner).decode()
     value: str = getattr(written, name) or ""
     if name == "archive" or not value.lower().startswith(("http://", "https://")):
         return value
-    tag = hmac.digest(site.cluster.secret.encode(), value.encode(), "sha256")[:4].hex()
+    tag = hmac.digest(local_machine.cluster.secret.encode(), value.encode(), "sha256")[:4].hex()
     try:
         text, taken = credentials.split(value.partition("#")[0], name, f"{name}-{tag}")
     except InvalidInput:
         return ""  # 0.4.0 could not call it either, and `status` names the file.
     if taken:
-        credentials.keep(site.folder, taken)
+        credentials.keep(local_machine.folder, taken)
     return text

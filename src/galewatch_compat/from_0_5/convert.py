@@ -15,7 +15,7 @@ from typing import Any
 
 import msgspec
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
@@ -38,7 +38,7 @@ async def began_under(log_client: LogClient, attested: Attested) -> bool:
 
 
 async def convert(
-    site: Site, log_client: LogClient, files: Files, repair: Repair, attested: Attested
+    local_machine: LocalMachine, log_client: LogClient, files: Files, repair: Repair, attested: Attested
 ) -> bytes:
     """The content of a snapshot in 0.5.0's layout. The chunks that it adds are written into `files`.
 
@@ -47,18 +47,20 @@ async def convert(
     """
     converter = _Converter(log_client, files)
     if await began_under(log_client, attested):
-        return await _from_0_4_0(site, converter)
+        return await _from_0_4_0(local_machine, converter)
     return await _from_0_5_0(converter, repair, attested)
 
 
-async def _from_0_4_0(site: Site, converter: "_Converter") -> bytes:
-    asking = asyncio.create_task(old_settings.ask_everyone(site))  # Late machines answer during the fold.
+async def _from_0_4_0(local_machine: LocalMachine, converter: "_Converter") -> bytes:
+    asking = asyncio.create_task(
+        old_settings.ask_everyone(local_machine)
+    )  # Late machines answer during the fold.
 
     async def settings() -> Settings:
-        return reconcile(site, await asking)
+        return reconcile(local_machine, await asking)
 
     try:
-        return await converter.run(["0.4.0", str(site.data)], settings)
+        return await converter.run(["0.4.0", str(local_machine.data)], settings)
     finally:
         asking.cancel()
 

@@ -186,9 +186,9 @@ class Disasters:
     def _lose_every_disk(self) -> None:
         self._kill_all()
         for name in self._stage.machines:
-            site = self._stage.site(name)
-            shutil.rmtree(site.data)
-            site.witness.unlink(missing_ok=True)
+            local_machine = self._stage.local_machine(name)
+            shutil.rmtree(local_machine.data)
+            local_machine.witness.unlink(missing_ok=True)
 
     async def _recover(self, sources: list[Path], lost: list[str]) -> int:
         """New machines take the places of the `lost`. Returns where `recover` says that the log ends."""

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from galewatch.client.access import Access
 from galewatch.cluster.bundle import write_bundle
-from galewatch.cluster.config import Cluster, ReasonerSettings, Site, load_cluster
+from galewatch.cluster.config import Cluster, LocalMachine, ReasonerSettings, load_cluster
 from galewatch.cluster.folder import write_cluster, write_json
 from galewatch.errors import Unavailable
 from galewatch_lab.bench.local import LocalCluster
@@ -101,7 +101,7 @@ class Stage:
 
     def install(self, name: str) -> None:
         """Gives a machine its bundle, over any folder that it has, and starts it."""
-        write_bundle(Site.load(self.cluster.folder, name), self._folder(name))
+        write_bundle(LocalMachine.load(self.cluster.folder, name), self._folder(name))
         self.copy_settings(name)
         if name not in self.machines:
             self.machines.append(name)
@@ -151,11 +151,11 @@ class Stage:
     def start(self, name: str) -> None:
         self.cluster.start(name, self._folder(name))
 
-    def site(self, name: str) -> Site:
-        return Site.load(self._folder(name), name)
+    def local_machine(self, name: str) -> LocalMachine:
+        return LocalMachine.load(self._folder(name), name)
 
     def data(self, name: str) -> Path:
-        return self.site(name).data
+        return self.local_machine(name).data
 
     def processes(self, name: str) -> dict[str, list[psutil.Process]]:
         """By role."""

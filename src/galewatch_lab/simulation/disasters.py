@@ -185,7 +185,7 @@ class Disasters:
             host.wipe()
             host.configured, host.cluster = machines, stage.cluster
             stage.data(host).mkdir(parents=True)
-            install.prepare(stage.site(host, machine))
+            install.prepare(stage.local_machine(host, machine))
             if machine.holds_log:
                 _load_log(host, stage.data(host))
         stage.start_over(found.ledger.last.index)

@@ -19,7 +19,7 @@ from unittest import mock
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.log.raft.member import Member, Work
 from galewatch.node.children import label
 from galewatch.wire.connection import Connection
@@ -51,10 +51,14 @@ class _PerProcess(UserDict[str, Any]):
         return current().globals
 
 
-async def _oversee(role: str, site: Site, *_watching: object) -> None:
+async def _oversee(role: str, local_machine: LocalMachine, *_watching: object) -> None:
     """The host starts processes. A supervisor adds more of a role, and may end one for good."""
-    supervisor, program, role = current(), current().host.programs.get(role), label(role, site.number)
-    if site.number and program:
+    supervisor, program, role = (
+        current(),
+        current().host.programs.get(role),
+        label(role, local_machine.number),
+    )
+    if local_machine.number and program:
         supervisor.host.add(role, program)
     try:
         await asyncio.Future[None]()

@@ -18,7 +18,7 @@ from unittest import mock
 import msgspec
 
 from galewatch.actuators import credentials
-from galewatch.cluster.config import ZONES, Cluster, Machine, ReasonerSettings, Site
+from galewatch.cluster.config import ZONES, Cluster, LocalMachine, Machine, ReasonerSettings
 from galewatch.gate import records
 from galewatch.gate.history import cadence, snapshot
 from galewatch.gateway.backend import backend
@@ -102,12 +102,12 @@ def system_stage(timeline: Timeline, follows_a_source: bool = False) -> Iterator
         yield stage
 
 
-def _with_named_actuator(site: Site) -> dict[str, str]:
+def _with_named_actuator(local_machine: LocalMachine) -> dict[str, str]:
     """It is set from the start, so that no restore leaves its kinds in shadow mode."""
     url, taken = credentials.split(named_url(PORT), "actuator", NAMED_SETTING)
     assert taken
-    credentials.keep(site.folder, taken)
-    return founding(site) | {NAMED_SETTING: url}
+    credentials.keep(local_machine.folder, taken)
+    return founding(local_machine) | {NAMED_SETTING: url}
 
 
 def _open(target: MockTarget, process: Process) -> None:
@@ -154,10 +154,10 @@ class SystemStage(Stage):
     def data(self, host: Host) -> Path:
         return self.folder / "data" / host.name
 
-    def site(self, host: Host, machine: Machine) -> Site:
+    def local_machine(self, host: Host, machine: Machine) -> LocalMachine:
         assert host.cluster is not None
         cluster = msgspec.structs.replace(host.cluster, machines=host.configured)
-        return Site(self.folder, cluster, machine, self.data(host), host.instance, fixed=self.fixed)
+        return LocalMachine(self.folder, cluster, machine, self.data(host), host.instance, fixed=self.fixed)
 
     def equip(self, host: Host, machine: Machine) -> None:
         host.checkpoints, host.cluster, host.is_later = self.data(host), self.cluster, self.is_upgraded
@@ -166,9 +166,9 @@ class SystemStage(Stage):
             if process.role == "machine":
                 host.instance = secrets.token_hex(8)
             role, _, number = process.role.partition(" #")
-            site = replace(self.site(host, machine), number=int(number or 0))
-            site.data.mkdir(parents=True, exist_ok=True)
-            process.run(self._serve(role, site, host))
+            local_machine = replace(self.local_machine(host, machine), number=int(number or 0))
+            local_machine.data.mkdir(parents=True, exist_ok=True)
+            process.run(self._serve(role, local_machine, host))
 
         of_members = ["log", "gate", *["discovery"] * bool(self.source)]
         for role in ["machine", *of_members * machine.holds_log, "replicas", "executor", "gateway"]:
@@ -188,16 +188,16 @@ class SystemStage(Stage):
         for host in self.hosts:
             host.start()
 
-    async def _serve(self, role: str, site: Site, host: Host) -> None:
+    async def _serve(self, role: str, local_machine: LocalMachine, host: Host) -> None:
         if role == "machine":
-            await Supervisor(site).run()
+            await Supervisor(local_machine).run()
         elif role == "log":
             try:
-                await server.serve(site, self.settings)
+                await server.serve(local_machine, self.settings)
             except SystemExit:
                 self.timeline.after(0, host.kill, "log")
         else:
-            await _SERVES[role](site)
+            await _SERVES[role](local_machine)
 
     async def open(self) -> None:
         timeline, members = self.timeline, [host.name for host in self.log_hosts]

@@ -9,7 +9,7 @@ import pytest
 import zstandard
 from msgspec.structs import replace
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import InvalidInput
 from galewatch.log.entries import Kind
 from galewatch_compat import old_folder
@@ -26,7 +26,7 @@ def answers(monkeypatch):
     """What the machines say was in their `cluster.json`."""
     given = {f"n{n}": msgspec.convert(WRITTEN, old_settings.Written) for n in range(1, 6)}
 
-    async def ask_everyone(_site):
+    async def ask_everyone(_local_machine):
         return given
 
     monkeypatch.setattr(old_settings, "ask_everyone", ask_everyone)
@@ -181,10 +181,10 @@ def test_a_log_that_began_under_earlier_rules_opens_only_from_a_checkpoint(folde
 
 
 def test_a_folder_under_earlier_rules_is_refused_with_the_step_to_take(folder):
-    site, path = Site.load(folder, "n1"), folder / "data/n1/gate/checkpoint"
-    old_folder.check(site)
+    local_machine, path = LocalMachine.load(folder, "n1"), folder / "data/n1/gate/checkpoint"
+    old_folder.check(local_machine)
     saved = msgspec.msgpack.decode(zstandard.ZstdDecompressor().decompressobj().decompress(path.read_bytes()))
     saved["memory"]["rules"] = 3
     path.write_bytes(zstandard.compress(msgspec.msgpack.encode(saved)))
     with pytest.raises(InvalidInput, match=r"version 3 .* on 0\.4\.0, run `galewatch policy apply`"):
-        old_folder.check(site)
+        old_folder.check(local_machine)

@@ -89,8 +89,8 @@ def plant_in_gate(name):
             memory.totals.slots += index >= int(unsound.read_text())
         return memory, state, watch
 
-    def planted_sizing(site, series, share, processes=sizing.processes):
-        chosen = processes(site, series, share)
+    def planted_sizing(local_machine, series, share, processes=sizing.processes):
+        chosen = processes(local_machine, series, share)
         return (
             chosen._replace(shards=chosen.shards + 2) if series > 1 and (HERE / "grown").exists() else chosen
         )

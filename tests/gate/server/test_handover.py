@@ -41,9 +41,9 @@ def member(tmp_path):
         waiting = {f"n{n}": Waiting(f"n{n}", 0, RULES, offer=one) for n, one in enumerate(offers)}
         return asyncio.run(hand_over._statement(Attested(confirmed=9, waiting=waiting)))
 
-    files, site = Files(tmp_path), SimpleNamespace(machine=SimpleNamespace(name="n2"), data=tmp_path)
+    files, local_machine = Files(tmp_path), SimpleNamespace(machine=SimpleNamespace(name="n2"), data=tmp_path)
     repair = SimpleNamespace(sealed=sealed, holds=files.__contains__, fetch_all=fetch_all)
-    hand_over = HandOver(site, None, files, repair, lambda _: None)
+    hand_over = HandOver(local_machine, None, files, repair, lambda _: None)
     hand_over._own = seal_of("own")
     return SimpleNamespace(
         own=hand_over._own, seal_of=seal_of, choice=choice, statement=statement, hand_over=hand_over

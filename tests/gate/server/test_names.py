@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import api, records
@@ -293,9 +293,9 @@ async def catalog_at(gates, index):
 
 def on_gate(cluster, name, work):
     async def run():
-        site = Site.load(cluster.folder, name)
-        with contextlib.closing(LogClient(site)) as log:
-            return await work(GateClient(site, log), log)
+        local_machine = LocalMachine.load(cluster.folder, name)
+        with contextlib.closing(LogClient(local_machine)) as log:
+            return await work(GateClient(local_machine, log), log)
 
     return asyncio.run(run())
 

@@ -41,7 +41,7 @@ class Cluster(StuckGates):
     which they will have passed it."""
 
     only_workers_lag = False
-    site = SimpleNamespace(machine=SimpleNamespace(holds_log=False))
+    local_machine = SimpleNamespace(machine=SimpleNamespace(holds_log=False))
 
     def __init__(self, clock, capacity, pause=(0, 0)):
         super().__init__()

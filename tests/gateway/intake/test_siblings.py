@@ -9,7 +9,7 @@ from galewatch.gateway.backend import siblings
 from galewatch.gateway.backend.scrapers import ScraperWarnings
 from galewatch.gateway.backend.siblings import SiblingCounts, SiblingReport, Siblings
 from galewatch.gateway.backend.unmatched import Example, Unmatched, UnmatchedView, joined
-from tests.wire.test_rpc import make_site
+from tests.wire.test_rpc import make_local_machine
 
 
 def report(number, started_at, count):
@@ -42,7 +42,10 @@ def test_a_series_that_came_to_two_gateways_is_one_example():
 
 def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypatch):
     async def scenario():
-        second, replies = Siblings(make_site(tmp_path), None, Unmatched(), ScraperWarnings()), asyncio.Queue()
+        second, replies = (
+            Siblings(make_local_machine(tmp_path), None, Unmatched(), ScraperWarnings()),
+            asyncio.Queue(),
+        )
         second._first = SimpleNamespace(call=lambda *_: replies.get())
         reporting, waits = asyncio.create_task(second.keep_reporting(dict)), []
         for is_answered in True, False, True:
@@ -62,7 +65,7 @@ def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypa
 
 def test_a_silent_gateway_is_named_before_it_is_restarted(tmp_path):
     async def scenario():
-        first = Siblings(make_site(tmp_path), mock.AsyncMock(), Unmatched(), ScraperWarnings())
+        first = Siblings(make_local_machine(tmp_path), mock.AsyncMock(), Unmatched(), ScraperWarnings())
         await first._on_report(report(1, 0, 0))
         for _ in range(siblings.MISSED_REPORTS_MAX):
             await first.keep(2)

@@ -16,7 +16,7 @@ import pytest
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.log import api
 from galewatch.log.archive import archive, object_store
@@ -253,7 +253,7 @@ def test_a_peers_disk_is_read_before_the_archive(tmp_path):
             )
             (tmp_path / "archive").rename(tmp_path / "away")
             newest = Segment.named(max(cluster.data("n1").glob("*.archived")).name)
-            link = Link(Site.load(tmp_path, "n1"), cluster.cluster.machines[0], Port.LOG)
+            link = Link(LocalMachine.load(tmp_path, "n1"), cluster.cluster.machines[0], Port.LOG)
             read = api.ReadLog(Span(newest.first_index, None, 1000), 0)
             assert (await eventually(lambda: link.call(api.READ, read, 5)))[0].index == newest.first_index
             link.close()

@@ -52,13 +52,13 @@ class Scene:
         for zone, name in enumerate(self.stage.names):
             if name in self._tasks:
                 self._tasks[name].cancel()
-            site = SimpleNamespace(
+            local_machine = SimpleNamespace(
                 cluster=SimpleNamespace(id="test", archive=None, originals_archives=[]),
                 machine=SimpleNamespace(name=name, zone=zone),
             )
             member, propose = self.stage.members[name], partial(self._propose, name)
             self.archivers[name] = archiver.Archiver(
-                site, member, self.stage.disks[name], self.stage.settings, propose, root_device
+                local_machine, member, self.stage.disks[name], self.stage.settings, propose, root_device
             )
             self._tasks[name] = asyncio.create_task(self.archivers[name].run())
 

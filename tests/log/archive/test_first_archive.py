@@ -23,10 +23,12 @@ def test_an_address_with_a_key_is_neither_logged_nor_shown(address, is_used, cap
     async def scene():
         stage, proposed = Stage.running(3), []
         member, machine = stage.members[stage.leader], SimpleNamespace(name=stage.leader, zone=0)
-        site = SimpleNamespace(
+        local_machine = SimpleNamespace(
             cluster=SimpleNamespace(id="test", archive=address, originals_archives=[]), machine=machine
         )
-        archiver = Archiver(site, member, stage.disks[stage.leader], member.state.settings, proposed.append)
+        archiver = Archiver(
+            local_machine, member, stage.disks[stage.leader], member.state.settings, proposed.append
+        )
         running = asyncio.create_task(archiver.run())
         for _ in range(5):
             await asyncio.sleep(0)

@@ -78,7 +78,7 @@ def leaders_archiver(monkeypatch, bucket, log):
     monkeypatch.setattr(archiver, "LogClient", lambda _: log)
     for module in archiver, sightings:
         monkeypatch.setattr(module, "LOOK_EVERY_S", 0.01)
-    site = SimpleNamespace(
+    local_machine = SimpleNamespace(
         cluster=SimpleNamespace(id="c", archive=None, originals_archives=[]),
         machine=SimpleNamespace(name="n1", zone=0),
     )
@@ -86,7 +86,7 @@ def leaders_archiver(monkeypatch, bucket, log):
     member = SimpleNamespace(
         leads=True, members=SimpleNamespace(generation=0), store=SimpleNamespace(ledger=ledger)
     )
-    return archiver.Archiver(site, member, None, LogSettings(trouble_s=0), lambda _: None)
+    return archiver.Archiver(local_machine, member, None, LogSettings(trouble_s=0), lambda _: None)
 
 
 async def until(condition):

@@ -39,9 +39,9 @@ def generations_begun(tmp_path, monkeypatch):
         log, machine = Log(time, recovery), SimpleNamespace(name="n6")
         monkeypatch.setattr(lookout, "LogClient", lambda _: log)
         bundle = SimpleNamespace(id=cluster, generation=recovery)
-        site = SimpleNamespace(data=tmp_path, machine=machine, cluster=bundle)
+        local_machine = SimpleNamespace(data=tmp_path, machine=machine, cluster=bundle)
         with pytest.raises(asyncio.CancelledError):
-            asyncio.run(lookout.WorkerRewindDetector(site).until_new_generation())
+            asyncio.run(lookout.WorkerRewindDetector(local_machine).until_new_generation())
         return len(log.causes)
 
     return look

@@ -26,9 +26,11 @@ class Scene:
         self._seen, self._is_readable, self.generation, self.held = seen, is_readable, 0, []
         monkeypatch.setattr(start_check, "LogClient", lambda _: self)
         monkeypatch.setattr(start_check, "RETRY_S", 0.001)
-        site = SimpleNamespace(roster=tmp_path / "roster", cluster=SimpleNamespace(id="c", machines=[]))
+        local_machine = SimpleNamespace(
+            roster=tmp_path / "roster", cluster=SimpleNamespace(id="c", machines=[])
+        )
         self.check = start_check.StartCheck(
-            site, SimpleNamespace(store=SimpleNamespace(commit_index=1)), self
+            local_machine, SimpleNamespace(store=SimpleNamespace(commit_index=1)), self
         )
 
     def holds(self, record):

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import Cluster, Machine, Site
+from galewatch.cluster.config import Cluster, LocalMachine, Machine
 from galewatch.errors import Unavailable
 from galewatch.log import api, routing
 from galewatch.log.entries import Appended, Kind
@@ -26,11 +26,13 @@ def test_a_write_goes_to_the_original_whoever_answers_first(tmp_path, seed):
     members = [
         Machine(f"new{m.zone}", m.host, 20 + m.zone, m.zone, True) if m in replaced else m for m in MACHINES
     ]
-    site = Site(tmp_path, Cluster(1, "test", [*MACHINES, WORKER], "token", "secret", False), WORKER, tmp_path)
+    local_machine = LocalMachine(
+        tmp_path, Cluster(1, "test", [*MACHINES, WORKER], "token", "secret", False), WORKER, tmp_path
+    )
     # A worker that slept through the replacements needs the original's members to outnumber the copy's.
     if has_roster := dice.random() < 0.5:
-        site.roster.parent.mkdir(exist_ok=True)
-        roster.write(site, roster.RosterFile(9, [*members, WORKER], retired=replaced))
+        local_machine.roster.parent.mkdir(exist_ok=True)
+        roster.write(local_machine, roster.RosterFile(9, [*members, WORKER], retired=replaced))
     down = dice.sample(members, dice.choice([0, 1, 2, 5]) if has_roster else 2 - len(replaced))
     up, of_copy, written = (
         [one.name for one in members if one not in down],
@@ -55,7 +57,7 @@ def test_a_write_goes_to_the_original_whoever_answers_first(tmp_path, seed):
 
         return SimpleNamespace(call=view, start=write)
 
-    router = routing.Router(site)
+    router = routing.Router(local_machine)
     router.link = link
     with asyncio.Runner(loop_factory=Loop) as runner, contextlib.suppress(Unavailable):
         runner.run(router.call(api.Write(Kind.STOP, b"x", []), True, api.PATIENCE_S))

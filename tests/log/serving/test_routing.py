@@ -5,7 +5,7 @@ import selectors
 
 import pytest
 
-from galewatch.cluster.config import Cluster, Machine, Site
+from galewatch.cluster.config import Cluster, LocalMachine, Machine
 from galewatch.log import api, routing
 from galewatch.log.entries import Appended, Kind
 from galewatch.log.ledger.ledger import Members
@@ -35,7 +35,7 @@ class Scene:
     def __init__(self, folder):
         self.term, self.leader, self.takes_s, self.views = 1, "n0", {"n0": 0.01, "n1": 0.0}, 0
         cluster = Cluster(1, "test", MACHINES, "token", "secret", False)
-        self.router = routing.Router(Site(folder, cluster, MACHINES[0], folder))
+        self.router = routing.Router(LocalMachine(folder, cluster, MACHINES[0], folder))
         self.router.link = lambda name, _: Member(self, name)
 
     async def write(self, after_s=0.0):

@@ -7,7 +7,7 @@ import os
 
 import pytest
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
 from galewatch.log.server import process as server
 from galewatch.log.settings import LogSettings
@@ -58,7 +58,7 @@ def test_a_member_with_an_unreadable_file_is_repaired_by_its_peers(tmp_path, mon
 
             with spoil(max(tmp_path.glob(file)), monkeypatch):
                 running = asyncio.create_task(
-                    server.serve(Site.load(tmp_path, "n5"), LogSettings(segment_entries=200))
+                    server.serve(LocalMachine.load(tmp_path, "n5"), LogSettings(segment_entries=200))
                 )
                 await eventually(is_whole)
                 await producer.check()
@@ -75,7 +75,7 @@ def test_no_file_is_given_up_while_the_others_cannot_replace_it(tmp_path, monkey
             await cluster.settled()
         [file] = cluster.data("n1").glob("*.open")
         with spoil(file, monkeypatch), pytest.raises(Unavailable, match=r"cannot read .*no quorum"):
-            await server.serve(Site.load(tmp_path, "n1"))
+            await server.serve(LocalMachine.load(tmp_path, "n1"))
         assert file.exists()
 
     asyncio.run(scene())

@@ -11,7 +11,7 @@ from typer import Argument
 from galewatch.cli.connection import HERE, ClusterOption, folder_of
 from galewatch.cluster.bundle import pack_bundle, write_bundle
 from galewatch.cluster.certificates import is_fit
-from galewatch.cluster.config import Site, load_cluster
+from galewatch.cluster.config import LocalMachine, load_cluster
 from galewatch.cluster.folder import prepare_certificates
 from galewatch.cluster.rotation import Rotation
 from galewatch.errors import InvalidInput
@@ -26,7 +26,7 @@ def bundle(
     cluster: ClusterOption = HERE,
 ) -> None:
     """Write the folder that one machine needs: its own key, no other's, and no token."""
-    write_bundle(Site.load(folder_of(cluster), name), out)
+    write_bundle(LocalMachine.load(folder_of(cluster), name), out)
     typer.echo(f"Wrote {out}. Copy it to {name}, and there run `galewatch node BUNDLE {name}`.")
 
 
@@ -37,7 +37,7 @@ def secrets(cluster: ClusterOption = HERE) -> None:
     if not settings.chart:
         raise InvalidInput(f"{folder} is not for the Helm chart: make one with `galewatch init --chart`")
     for machine in settings.key_holders:
-        packed = pack_bundle(Site(folder, settings, machine, folder))
+        packed = pack_bundle(LocalMachine(folder, settings, machine, folder))
         if len(packed) > SECRET_BYTES_MAX:
             raise InvalidInput(
                 f"{machine.name}'s bundle has {len(packed):,} bytes, and a Secret holds {SECRET_BYTES_MAX:,}:"
@@ -55,7 +55,7 @@ def renew(cluster: ClusterOption = HERE) -> None:
     settings = load_cluster(folder)
     if not settings.tls:
         raise InvalidInput("this cluster was made on loopback, so it has no certificates to renew")
-    if (rotation := Rotation(folder)).step and all(map(is_fit, rotation.sites)):
+    if (rotation := Rotation(folder)).step and all(map(is_fit, rotation.local_machines)):
         raise InvalidInput(
             "a rotation, which issues fresh certificates, is under way: finish it with `machine rotate`"
         )

@@ -11,7 +11,7 @@ import typer
 
 from galewatch.cli.connection import HERE, ClusterOption, TokenOption, connect, folder_of
 from galewatch.client import Client
-from galewatch.cluster.config import Machine, Site, load_cluster
+from galewatch.cluster.config import LocalMachine, Machine, load_cluster
 from galewatch.cluster.folder import gateway_url, write_cluster
 from galewatch.cluster.rotation import LAST_STEP, Rotation
 from galewatch.errors import InvalidInput
@@ -93,7 +93,10 @@ async def _check_machines(client: Client, folder: Path) -> None:
 
 async def _await_restarts(client: Client, folder: Path, machines: list[Machine]) -> None:
     cluster = load_cluster(folder)
-    wanted, told = {one.name: Site(folder, cluster, one, folder).fingerprint() for one in machines}, None
+    wanted, told = (
+        {one.name: LocalMachine(folder, cluster, one, folder).fingerprint() for one in machines},
+        None,
+    )
     urls = {one.name: gateway_url(cluster, one) for one in machines}
     async with client.access.session(ANSWER_S) as session:
 

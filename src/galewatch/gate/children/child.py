@@ -14,7 +14,7 @@ from functools import partial
 import msgspec
 
 from galewatch.capture import Section
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import checkpoint, messages
@@ -41,20 +41,20 @@ LIMITS = pulse.HEAVY._replace(blocked_s=15)
 _encode = msgspec.msgpack.encode
 
 
-async def serve(site: Site) -> None:
+async def serve(local_machine: LocalMachine) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
-    await _Child(site, msgspec.json.decode(os.environ[api.PLUMBING], type=ChildChannels)).run()
+    await _Child(local_machine, msgspec.json.decode(os.environ[api.PLUMBING], type=ChildChannels)).run()
 
 
 class _Child:
-    def __init__(self, site: Site, channels: ChildChannels) -> None:
+    def __init__(self, local_machine: LocalMachine, channels: ChildChannels) -> None:
         self._channels, self._board, self._parent = (
             channels,
             ProgressBoard(channels.board),
             ChildStream(channels.parent),
         )
         self._start = msgspec.msgpack.decode(self._parent.receive(), type=api.ChildStart)
-        self._files, self._tasks = Files(site.data), asyncio.TaskGroup()
+        self._files, self._tasks = Files(local_machine.data), asyncio.TaskGroup()
         self._shards = [ChildStream(one) for one in channels.shards]
 
     async def run(self) -> None:

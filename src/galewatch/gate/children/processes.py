@@ -18,7 +18,7 @@ from typing import Any, Generic, NamedTuple
 
 import msgspec
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.gate.api import PartStatus
 from galewatch.gate.children.api import (
@@ -61,8 +61,8 @@ class _Child:
 class ChildProcesses:
     """Whoever calls `start` must call `stop`, even if that fails."""
 
-    def __init__(self, site: Site, shards: int) -> None:
-        self._site, self._numbers = site, itertools.count()
+    def __init__(self, local_machine: LocalMachine, shards: int) -> None:
+        self._local_machine, self._numbers = local_machine, itertools.count()
         self.everyone = range(shards + 2)
         self.dealer, self.shards = self.everyone[:1], self.everyone[1:-1]
         """These three are lines, in the order in which a pass reaches them."""
@@ -125,8 +125,8 @@ class ChildProcesses:
 
     async def _spawn(self, role: Role, number: int, channels: ChildChannels, stream: AsyncStream) -> None:
         """The child ends when its standard input closes, and so with this process."""
-        site, name = self._site, f"{role} #{number}" if number else role
-        arguments = role, site.folder, site.machine.name, site.data, str(number)
+        local_machine, name = self._local_machine, f"{role} #{number}" if number else role
+        arguments = role, local_machine.folder, local_machine.machine.name, local_machine.data, str(number)
         environment, watch = os.environ | {PLUMBING: msgspec.json.encode(channels).decode()}, ChildWatch()
         try:
             command = sys.executable, "-P", "-m", "galewatch.node", *arguments
@@ -167,7 +167,7 @@ class ChildProcesses:
     def ask(self, lines: Sequence[int], method: Method[Req, Rep], request: Req) -> "ChildReplies[Rep]":
         """The request leaves at once, behind the passes that have been dealt."""
         if not self._children:
-            raise Unavailable(f"{self._site.machine.name}'s gate is starting over")
+            raise Unavailable(f"{self._local_machine.machine.name}'s gate is starting over")
         number, replies = next(self._numbers), [asyncio.Future[ChildReply]() for _ in lines]
         for line, reply in zip(lines, replies, strict=True):
             self._children[line].awaited[number] = reply

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn, TypeVar
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
 from galewatch.gate.history.files import Files
 from galewatch.log.archive.archive import Archive
@@ -34,9 +34,9 @@ def snapshots_to_archive(seals: list[Seal]) -> list[str]:
 
 
 class HistoryArchiver:
-    def __init__(self, site: Site, files: Files, log_client: LogClient) -> None:
-        self._site, self._files, self._log = site, files, log_client
-        self._archive = Archive.of(site, Archives())
+    def __init__(self, local_machine: LocalMachine, files: Files, log_client: LogClient) -> None:
+        self._local_machine, self._files, self._log = local_machine, files, log_client
+        self._archive = Archive.of(local_machine, Archives())
         self._archived: set[str] = set()
         """What this process has read back from the present archive. So a restart scrubs that too."""
         self._thread = ThreadPoolExecutor(1, "archive")
@@ -50,7 +50,7 @@ class HistoryArchiver:
         failure = ""
         while True:
             # Zones differ, so that one member uploads and the others only check.
-            await asyncio.sleep(ARCHIVE_EVERY_S * (1 + self._site.machine.zone / 2))
+            await asyncio.sleep(ARCHIVE_EVERY_S * (1 + self._local_machine.machine.zone / 2))
             try:
                 await self._archive_all(wanted())
             except Unavailable as error:
@@ -73,7 +73,7 @@ class HistoryArchiver:
     async def _current(self) -> Archive:
         archives = (await self._log.status()).archives
         if archives != self._archive.archives:
-            self._archive = Archive.of(self._site, archives)
+            self._archive = Archive.of(self._local_machine, archives)
             self._archived = set()
         return self._archive
 

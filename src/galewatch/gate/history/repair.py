@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import NoReturn
 
-from galewatch.cluster.config import Machine, Site
+from galewatch.cluster.config import LocalMachine, Machine
 from galewatch.errors import Malformed, Unavailable
 from galewatch.gate.client import GateClient
 from galewatch.gate.history import snapshot
@@ -32,8 +32,14 @@ class Lost(Unavailable):
 
 
 class Repair:
-    def __init__(self, site: Site, files: Files, log_client: LogClient, gates: GateClient) -> None:
-        self._files, self._gates, self._archiver = files, gates, HistoryArchiver(site, files, log_client)
+    def __init__(
+        self, local_machine: LocalMachine, files: Files, log_client: LogClient, gates: GateClient
+    ) -> None:
+        self._files, self._gates, self._archiver = (
+            files,
+            gates,
+            HistoryArchiver(local_machine, files, log_client),
+        )
         # What this member should hold.
         self.seals: list[Seal] = []
         self.history: History | None = None

@@ -19,7 +19,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 
 from galewatch.capture import whole
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Malformed, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.gate import Gate
@@ -59,11 +59,16 @@ TRIES_IN_A_FENCE = 5
 
 class HandOver:
     def __init__(
-        self, site: Site, client: LogClient, files: Files, repair: Repair, set_back: Callable[[str], None]
+        self,
+        local_machine: LocalMachine,
+        client: LogClient,
+        files: Files,
+        repair: Repair,
+        set_back: Callable[[str], None],
     ) -> None:
         """`set_back` is told why this gate does not answer yet."""
-        self._site, self._log, self._files, self._repair = site, client, files, repair
-        self._name, self._set_back = site.machine.name, set_back
+        self._local_machine, self._log, self._files, self._repair = local_machine, client, files, repair
+        self._name, self._set_back = local_machine.machine.name, set_back
         self._own: Seal | None = None
         self._loaded: Seal | None = None
         self._unloadable: set[Seal] = set()
@@ -133,7 +138,7 @@ class HandOver:
                     return
 
     async def _upgraded(self) -> list[str]:
-        with contextlib.closing(Fanout(self._site, Port.GATE)) as gates:
+        with contextlib.closing(Fanout(self._local_machine, Port.GATE)) as gates:
             return list(await gates.ask(await self._log.members(), api.STANCE, None))
 
     async def _next_look(self) -> Attested:
@@ -147,7 +152,7 @@ class HandOver:
         offer, seal = await self._choice(attested), None
         if offer and [one.offer for one in attested.waiting.values()].count(offer) >= VOTES_TO_SEAL:
             try:
-                await asyncio.to_thread(shut_out_earlier_releases, self._site.data)
+                await asyncio.to_thread(shut_out_earlier_releases, self._local_machine.data)
                 seal = offer
             except OSError as error:
                 self._has_failed = True
@@ -225,7 +230,9 @@ class HandOver:
 
     async def _reopen(self, attested: Attested) -> Reopening:
         if attested.rules == RULES_OF_0_5_0:  # Its marks carry no rows, so it takes that release's own fold.
-            content = await released.convert(self._site, self._log, self._files, self._repair, attested)
+            content = await released.convert(
+                self._local_machine, self._log, self._files, self._repair, attested
+            )
             history, converted = snapshot.parse(content)
             await carry_tokens(self._log, converted)
             reopening = await asyncio.to_thread(Reopening, history, converted, [], attested.digest)

@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import Iterable
 
 from galewatch.cluster import sizing
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.gate import api, records
 from galewatch.log.entries import Entry
 from galewatch.wire.fanout import Fanout
@@ -22,8 +22,8 @@ OTHERS_CURRENT_MIN = 2
 
 
 class Layout:
-    def __init__(self, site: Site) -> None:
-        self._site, self._peers = site, Fanout(site, Port.GATE)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine, self._peers = local_machine, Fanout(local_machine, Port.GATE)
         self.shards: int | None = None
         """None until the first start."""
         self._wished_at: float | None = None
@@ -50,19 +50,19 @@ class Layout:
 
     def _by_the_clusters_file(self, fleet_series: int) -> int:
         """Until a gate is current, nothing else tells it whether its own machine reasons."""
-        reasons = reasons_itself(self._site.machine, self._site.cluster.machines)
-        return sizing.processes(self._site, fleet_series, reasons).shards
+        reasons = reasons_itself(self._local_machine.machine, self._local_machine.cluster.machines)
+        return sizing.processes(self._local_machine, fleet_series, reasons).shards
 
     def stance(self, is_current: bool) -> api.LayoutStatus:
         return api.LayoutStatus(
-            self._site.machine.zone, is_current, self._wished_at is not None, self._is_changing
+            self._local_machine.machine.zone, is_current, self._wished_at is not None, self._is_changing
         )
 
     async def review(self, fleet_series: int, share: float, steady: float) -> bool:
         """For a gate that is current. Returns whether it must now start over with another number."""
         now, wanted = (
             asyncio.get_running_loop().time(),
-            sizing.processes(self._site, sizing.with_slack(fleet_series), share).shards,
+            sizing.processes(self._local_machine, sizing.with_slack(fleet_series), share).shards,
         )
         self._is_changing = False
         if wanted <= (self.shards or 0):  # Idle shards cost less than a start.
@@ -72,9 +72,13 @@ class Layout:
         if steady > YOUNG_S:
             if now - self._wished_at < NOTICE_S:
                 return False
-            others = [one for one in self._site.cluster.log_machines if one.name != self._site.machine.name]
+            others = [
+                one
+                for one in self._local_machine.cluster.log_machines
+                if one.name != self._local_machine.machine.name
+            ]
             if not is_its_turn(
-                self._site.machine.zone, (await self._peers.ask(others, api.STANCE, None)).values()
+                self._local_machine.machine.zone, (await self._peers.ask(others, api.STANCE, None)).values()
             ):
                 return False
         self.shards, self._wished_at, self._is_changing = wanted, None, True

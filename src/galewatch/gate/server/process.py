@@ -15,7 +15,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, NoReturn
 
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api, checkpoint, records
 from galewatch.gate.children.api import ChildStart
@@ -67,9 +67,9 @@ LET_GO_AFTER_S = 2.0
 """By then no request still refers to a gate that was dropped, which holds the whole fleet in cycles."""
 
 
-async def serve(site: Site) -> NoReturn:
+async def serve(local_machine: LocalMachine) -> NoReturn:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
-    await GateProcess(site).run()
+    await GateProcess(local_machine).run()
 
 
 class _CannotStart(Unavailable):
@@ -77,19 +77,23 @@ class _CannotStart(Unavailable):
 
 
 class GateProcess:
-    def __init__(self, site: Site) -> None:
-        self._site, self._name, self._log = site, site.machine.name, LogClient(site)
-        self._files, self._suspects = Files(site.data), Suspects(site.data)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine, self._name, self._log = (
+            local_machine,
+            local_machine.machine.name,
+            LogClient(local_machine),
+        )
+        self._files, self._suspects = Files(local_machine.data), Suspects(local_machine.data)
         self._files.make_folder()
-        self._index_files = Files(site.data, index.FOLDER)
-        self._repair = Repair(site, self._files, self._log, GateClient(site, self._log))
-        self._hand_over = HandOver(site, self._log, self._files, self._repair, self._set_back)
+        self._index_files = Files(local_machine.data, index.FOLDER)
+        self._repair = Repair(local_machine, self._files, self._log, GateClient(local_machine, self._log))
+        self._hand_over = HandOver(local_machine, self._log, self._files, self._repair, self._set_back)
         self._started_from: str | None = None
         self._loading_s = 0.0
         """How long it last took to start from a seal whose files were at hand."""
         self._distrusted: set[str | None] = set()
         """The snapshots from which this gate came to disagree with the marks. None is the log's start."""
-        self._layout = Layout(site)
+        self._layout = Layout(local_machine)
         self._child_processes: ChildProcesses | None = None
         self._follower: GateFollower | None = None
         self._child_failures: deque[tuple[float, ChildFailure]] = deque(maxlen=CHILD_FAILURES_TO_PAGE)
@@ -99,7 +103,7 @@ class GateProcess:
         self._divergences: deque[float] = deque(maxlen=DIVERGENCES_TO_PAGE)
 
     async def run(self) -> NoReturn:
-        server, repair = Server(self._site), self._repair
+        server, repair = Server(self._local_machine), self._repair
         for method in *HELD, *UNHELD:
             server.on(method, partial(self._answer, method))
         server.on(api.STATUS, self._status)
@@ -162,7 +166,7 @@ class GateProcess:
                     )
                 else:
                     with contextlib.suppress(OSError):  # Three others are marked. The next start tries again.
-                        await asyncio.to_thread(shut_out_earlier_releases, self._site.data)
+                        await asyncio.to_thread(shut_out_earlier_releases, self._local_machine.data)
                     await self._hand_over.withdraw(attested)
                     if started := await self._from_newest_seal(attested):
                         return started
@@ -212,7 +216,7 @@ class GateProcess:
     async def _with_crew(
         self, shards: int, attested: Attested, seal: Seal | None, history: History, unkept: dict[str, bytes]
     ) -> GateFollower:
-        child_processes = self._child_processes = ChildProcesses(self._site, shards)
+        child_processes = self._child_processes = ChildProcesses(self._local_machine, shards)
         manifest, period = (seal.snapshot, seal.number) if seal else (None, 0)
         try:
             first = await child_processes.start(
@@ -268,7 +272,7 @@ class GateProcess:
         view = follower.fold.view
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
-            reasons = reasons_itself(self._site.machine, view.roster.machines)
+            reasons = reasons_itself(self._local_machine.machine, view.roster.machines)
             fleet = await follower.query_router.live_series(), reasons
             if self._queries and await self._layout.review(*fleet, view.clock.steady):
                 raise StartOver(f"the fleet calls for {self._layout.shards} shards")

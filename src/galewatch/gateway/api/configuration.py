@@ -232,8 +232,8 @@ async def _ask_follower_to_accept(backend: Backend, wanted: discovery.LossAccept
     follower = settings.controls.follower
     for machine in settings.machines:
         if follower and machine.name == follower.machine:
-            place = roster.locate(backend.site, machine)
-            with contextlib.closing(Link(backend.site, place, Port.DISCOVERY)) as link:
+            place = roster.locate(backend.local_machine, machine)
+            with contextlib.closing(Link(backend.local_machine, place, Port.DISCOVERY)) as link:
                 return await link.call(discovery.ACCEPT, wanted, SLOW_S)
     raise InvalidInput("no machine follows a source of the inventory, so nothing is held back")
 

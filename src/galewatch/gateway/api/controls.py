@@ -411,8 +411,8 @@ async def post_setting(request: web.Request) -> web.Response:
 
 async def _hand_out(backend: Backend, machines: list[Machine], taken: CredentialsRequest) -> None:
     """Most members must have the file before the log names it. Any other machine fetches it from them."""
-    here = [backend.site.machine]
-    with contextlib.closing(Fanout(backend.site, Port.EXECUTOR)) as executors:
+    here = [backend.local_machine.machine]
+    with contextlib.closing(Fanout(backend.local_machine, Port.EXECUTOR)) as executors:
         # This machine goes first, since machines that share a folder must not all write the file at once.
         kept = await executors.ask(here, KEEP_CREDENTIALS, taken)
         kept |= await executors.ask(machines if kept else (), KEEP_CREDENTIALS, taken)

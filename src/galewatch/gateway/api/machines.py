@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import STARTED_WITH, ZONES, Machine, Port, Site
+from galewatch.cluster.config import STARTED_WITH, ZONES, LocalMachine, Machine, Port
 from galewatch.cluster.folder import check_machines, parse_machine
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
@@ -150,7 +150,7 @@ async def _wait_until_unlisted(backend: Backend, name: str) -> None:
         return  # The request is a repeat, and the machine has since been added again.
     members = [one for one in machines.values() if one.holds_log]
     with (
-        contextlib.closing(Fanout(backend.site, Port.SUPERVISOR)) as supervisors,
+        contextlib.closing(Fanout(backend.local_machine, Port.SUPERVISOR)) as supervisors,
         contextlib.suppress(TimeoutError),
     ):
         async with asyncio.timeout(UNLISTED_WITHIN_S):
@@ -165,12 +165,12 @@ async def _wait_until_unlisted(backend: Backend, name: str) -> None:
 
 async def keep_roster(backend: Backend) -> NoReturn:
     """Tells this machine's other processes which machines the log lists."""
-    site, supervisors = backend.site, Fanout(backend.site, Port.SUPERVISOR)
-    written = roster.read(site)
+    local_machine, supervisors = backend.local_machine, Fanout(backend.local_machine, Port.SUPERVISOR)
+    written = roster.read(local_machine)
     while True:
         await asyncio.sleep(ROSTER_EVERY_S)
         with contextlib.suppress(Unavailable, OSError):
-            retired = await _retired_by_others(site, supervisors, written)
+            retired = await _retired_by_others(local_machine, supervisors, written)
             is_settled = written.index and not (written.unmet or retired)
             if is_settled and backend.settings.machines == written.machines:
                 continue
@@ -180,29 +180,37 @@ async def keep_roster(backend: Backend) -> NoReturn:
             new = [one for one in machines if one in written.unmet or one not in written.machines]
             workers = [one for one in new if not one.holds_log]
             # Until this list is written, the folder's address may be one that the worker has left.
-            placed = [one for one in workers if one in written.unmet or roster.locate(site, one) == one]
+            placed = [
+                one for one in workers if one in written.unmet or roster.locate(local_machine, one) == one
+            ]
             met = await supervisors.ask(placed, supervisor_api.STATUS, None)
             unmet = [one for one in workers if one.name not in met]
             if not written.index or retired or (machines, unmet) != (written.machines, written.unmet):
                 await asyncio.to_thread(
-                    roster.write, site, roster.RosterFile(index, machines, unmet, retired)
+                    roster.write, local_machine, roster.RosterFile(index, machines, unmet, retired)
                 )
-                written = roster.read(site)
+                written = roster.read(local_machine)
 
 
-async def _retired_by_others(site: Site, supervisors: Fanout, own: roster.RosterFile) -> list[Machine]:
+async def _retired_by_others(
+    local_machine: LocalMachine, supervisors: Fanout, own: roster.RosterFile
+) -> list[Machine]:
     """Retired entries that this machine's roster lacks, as after a start with an empty data folder.
 
     Without them, an old bundle's address for a worker that has moved would pass for a proxy's, and win.
     """
     workers = (one for one in own.machines if not one.holds_log)
-    if own.index and all(roster.locate(site, one) == one for one in workers):
+    if own.index and all(roster.locate(local_machine, one) == one for one in workers):
         return []
     told = await supervisors.ask([one for one in own.machines if one.holds_log], supervisor_api.STATUS, None)
     heard = [one for status in told.values() if status.roster for one in status.roster.retired]
     if not own.index:
         return heard
-    return [one for one in site.cluster.machines if one in heard and one not in (*own.retired, *own.machines)]
+    return [
+        one
+        for one in local_machine.cluster.machines
+        if one in heard and one not in (*own.retired, *own.machines)
+    ]
 
 
 async def _enlisted(backend: Backend) -> dict[str, Machine]:
@@ -212,6 +220,6 @@ async def _enlisted(backend: Backend) -> dict[str, Machine]:
 def _check_newcomer(backend: Backend, new: Machine, others: list[Machine]) -> None:
     if len(others) >= MACHINES_MAX:
         raise InvalidInput(f"a cluster may have at most {MACHINES_MAX} machines")
-    if not backend.site.cluster.tls and not new.on_loopback:
+    if not backend.local_machine.cluster.tls and not new.on_loopback:
         raise InvalidInput(f"{new.name}: this cluster was made on loopback, without TLS, and must stay there")
     check_machines([*others, new])

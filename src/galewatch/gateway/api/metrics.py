@@ -86,7 +86,7 @@ class Meters(Collector):
         }
 
     async def scrape(self, backend: Backend, events_stored: int) -> bytes:
-        if backend.site.number:
+        if backend.local_machine.number:
             return await backend.siblings.metrics()
         async with self._scraping:
             status, counts = await read_status(backend), self.counts(events_stored)

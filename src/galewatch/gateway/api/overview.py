@@ -147,7 +147,7 @@ def _machine(worker: api.WorkerView, outage: str | None, warning: str | None) ->
 
 @functools.cache
 def _fanout(backend: Backend, port: Port) -> Fanout:
-    return Fanout(backend.site, port)
+    return Fanout(backend.local_machine, port)
 
 
 async def _problems_of_members(backend: Backend) -> tuple[dict[str, str], dict[str, str]]:

@@ -111,9 +111,9 @@ class PromqlPoller:
         self._signals = {
             name: self._signals.get(name) or (QueryTurn(clock()), SlowScrapes()) for name in queries
         }
-        if not (queries and backend.site.machine.holds_log):
+        if not (queries and backend.local_machine.machine.holds_log):
             return
-        leader, own = (await backend.log.status()).leader, backend.site.machine.name
+        leader, own = (await backend.log.status()).leader, backend.local_machine.machine.name
         members = {own, *(one.name for one in backend.settings.machines if one.holds_log)}
         rank = sorted(members, key=lambda name: (name != leader, name)).index(own)
         answers = await backend.gates.ask_any(LATEST, await backend.head_index())
@@ -176,7 +176,7 @@ def queries_of(backend: Backend) -> dict[str, Query]:
 async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float) -> list[Measurement]:
     if (setting := backend.settings.controls.setting("prometheus")) is None:
         raise InvalidInput("no server is set. Run `galewatch settings set prometheus URL`")
-    base, ts = credentials.resolve(backend.site.folder, setting), backend.log.clock.time()
+    base, ts = credentials.resolve(backend.local_machine.folder, setting), backend.log.clock.time()
     async with asyncio.timeout(patience_s):
         elements = await fetch(caller, base, query)
     return await asyncio.to_thread(query.measurements, elements, ts)

@@ -103,12 +103,12 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
     troubles |= {trouble.key: trouble for part in parts if part for trouble in part.troubles}
     controls = backend.settings.controls if backend.configured else None
     stops = _last_known_stops(backend, log) if may_read else []
-    warnings = differences(backend.site.cluster, controls) if controls else []
+    warnings = differences(backend.local_machine.cluster, controls) if controls else []
     sent = await backend.siblings.scrapers()
     if backend.configured:
         warnings += interval_warnings(sent.without_interval, backend.settings.policy)
     return Status(
-        node=backend.site.machine.name,
+        node=backend.local_machine.machine.name,
         ready=waiting_for is None,
         leader=log.leader if log else None,
         head=head,

@@ -143,8 +143,8 @@ def reader_of(backend: Backend) -> SeriesReader:
         _readers[backend] = SeriesReader(*known)
         if earlier:
             _readers[backend].inherit(earlier)
-        backend.siblings.ups.start_over(backend.site.number)
-    for up in backend.siblings.ups.take(backend.site.number):
+        backend.siblings.ups.start_over(backend.local_machine.number)
+    for up in backend.siblings.ups.take(backend.local_machine.number):
         _readers[backend].hear_up(up.labels, up.ts, up.value)
         _rules.hear_up(up.labels, up.ts)
     return _readers[backend]
@@ -188,7 +188,7 @@ async def _take(
     del body
     backend.scrapers.hear(collected, backend.settings.policy, time.monotonic())
     if intake.pace.gateways > 1:
-        backend.siblings.ups.hear(_ups_in(collected), backend.site.number)
+        backend.siblings.ups.hear(_ups_in(collected), backend.local_machine.number)
     authorize_sender(request)  # Again, by the copy of the tokens that the batch's basis speaks of.
     await store(backend, intake, sender, collected)
     request[RECONNECT] = intake.crowding.should_reconnect(began, arrived_at, time.monotonic())

@@ -10,7 +10,7 @@ from typing import NoReturn
 
 import msgspec
 
-from galewatch.cluster.config import ZONES, Port, Site
+from galewatch.cluster.config import ZONES, LocalMachine, Port
 from galewatch.errors import Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
@@ -55,23 +55,23 @@ async def next_beat(period_s: float) -> None:
 
 
 class Backend:
-    def __init__(self, site: Site) -> None:
-        self.site = site
-        self.log = LogClient(site)
-        self.gates = GateClient(site, self.log)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self.local_machine = local_machine
+        self.log = LogClient(local_machine)
+        self.gates = GateClient(local_machine, self.log)
         self.order = self.gates.order
         self.names = Names(self.gates)
         self.decisions = DecisionPolls(self.gates)
-        self.replicas = Link(site, site.machine, Port.REPLICAS)
-        self.executor = Link(site, site.machine, Port.EXECUTOR)
-        self.supervisor = MachineClient(site)
+        self.replicas = Link(local_machine, local_machine.machine, Port.REPLICAS)
+        self.executor = Link(local_machine, local_machine.machine, Port.EXECUTOR)
+        self.supervisor = MachineClient(local_machine)
         self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
         self.large_answers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
         self.decision_readers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
-        self.tokens = TokenCopy(site, self.log)
+        self.tokens = TokenCopy(local_machine, self.log)
         self.unmatched = Unmatched()
         self.scrapers = ScraperWarnings()
-        self.siblings = Siblings(site, self.supervisor, self.unmatched, self.scrapers)
+        self.siblings = Siblings(local_machine, self.supervisor, self.unmatched, self.scrapers)
         self._warned_at: dict[str, float] = {}
         self._notifier = Notifier()
 
@@ -89,19 +89,19 @@ class Backend:
         """Before the cluster is founded, the gate would refuse a sound order, or apply a patch to nothing."""
         if not self.configured:
             raise Unavailable(
-                f"{self.site.machine.name} has not read the policy and inventory from the log yet"
+                f"{self.local_machine.machine.name} has not read the policy and inventory from the log yet"
             )
 
     @property
     def is_unlisted(self) -> bool:
         """Whether this is a worker that was removed. A new log member is listed only once it is whole."""
-        here, listed = self.site.machine, self.names.settings.machines if self.names.settings else []
+        here, listed = self.local_machine.machine, self.names.settings.machines if self.names.settings else []
         return bool(listed) and not here.holds_log and all(one.name != here.name for one in listed)
 
     def check_listed(self) -> None:
         """Senders move to another machine at the refusal, so stopping this one then costs them nothing."""
         if self.is_unlisted:
-            raise Unavailable(f"{self.site.machine.name} {UNLISTED}")
+            raise Unavailable(f"{self.local_machine.machine.name} {UNLISTED}")
 
     @property
     def basis(self) -> Basis:
@@ -160,7 +160,7 @@ class Backend:
         """The record that applies a policy, which this validates. It has no patch yet."""
         return records.Configure(
             replaces,
-            self.site.cluster.id[:8],
+            self.local_machine.cluster.id[:8],
             parse_accepted_policy(policy) if policy is not None else None,
             policy.decode("utf-8-sig", "replace") if policy else "",
             author=author,
@@ -186,15 +186,17 @@ class Backend:
 
     async def found(self) -> None:
         """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""
-        if self.site.cluster.generation:
+        if self.local_machine.cluster.generation:
             return  # An empty log then means that the recovered one was not copied. It must not act.
         each_s = FOUNDING_TURN_S
         with contextlib.suppress(OSError):
-            each_s += (self.site.folder / "inventory.json").stat().st_size / FOUNDING_BYTES_PER_S
-        turn_s = each_s * self.site.machine.zone
+            each_s += (self.local_machine.folder / "inventory.json").stat().st_size / FOUNDING_BYTES_PER_S
+        turn_s = each_s * self.local_machine.machine.zone
         while not await self._notifier.wait(lambda: self.names.settings, SLOW_S):
             pass
-        while self.site.machine.holds_log and not await self._notifier.wait(lambda: self.configured, turn_s):
+        while self.local_machine.machine.holds_log and not await self._notifier.wait(
+            lambda: self.configured, turn_s
+        ):
             turn_s = each_s * ZONES
             with contextlib.suppress(Unavailable, Refusal):
                 await self.gates.ask(api.REACH, await self.head_index())
@@ -202,14 +204,14 @@ class Backend:
                     await self.order(await asyncio.to_thread(self._first_record), patience_s=SLOW_S)
 
     def _first_record(self) -> records.Configure:
-        site = self.site
-        record = self.configure(0, "init", (site.folder / "policy.yaml").read_bytes())
-        inventory = parse_inventory((site.folder / "inventory.json").read_bytes())
+        local_machine = self.local_machine
+        record = self.configure(0, "init", (local_machine.folder / "policy.yaml").read_bytes())
+        inventory = parse_inventory((local_machine.folder / "inventory.json").read_bytes())
         return msgspec.structs.replace(
             record,
             patch=records.pack_patch(inventory),
             series=inventory.series_under(record.policy) if record.policy else 0,
-            founders=site.cluster.machines,
-            settings=founding(site),
-            shadow=bool(site.cluster.shadow),
+            founders=local_machine.cluster.machines,
+            settings=founding(local_machine),
+            shadow=bool(local_machine.cluster.shadow),
         )

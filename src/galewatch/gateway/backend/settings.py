@@ -12,7 +12,7 @@ from galewatch.actuators import credentials
 from galewatch.actuators.api import CredentialsRequest
 from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
 from galewatch.actuators.receivers import setting as receiver
-from galewatch.cluster.config import Cluster, ReasonerSettings, Site
+from galewatch.cluster.config import Cluster, LocalMachine, ReasonerSettings
 from galewatch.discovery.open import check_source
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import SettingName, role_of
@@ -88,9 +88,9 @@ def prepare(folder: Path, name: SettingName, value: str | None, policy: Policy) 
     return text
 
 
-def founding(site: Site) -> dict[SettingName, str]:
+def founding(local_machine: LocalMachine) -> dict[SettingName, str]:
     """What a new cluster's log gets from `cluster.json`. A password written there goes to its own file."""
-    settings = _in_file(site.cluster)
+    settings = _in_file(local_machine.cluster)
     check_tenants([settings.get("actuator")], settings.get("inventory"))
     for name, value in settings.items():
         secret_name, taken = f"{name}-{secrets.token_hex(4)}", None
@@ -101,7 +101,7 @@ def founding(site: Site) -> dict[SettingName, str]:
         elif _is_http(value):
             settings[name], taken = credentials.split(value, name, secret_name)
         if taken:
-            credentials.keep(site.folder, taken)
+            credentials.keep(local_machine.folder, taken)
     return settings
 
 

@@ -13,7 +13,7 @@ from typing import NoReturn
 
 import msgspec
 
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Unavailable
 from galewatch.gateway.backend.scrapers import ScrapersView, ScraperWarnings, together
 from galewatch.gateway.backend.unmatched import Unmatched, UnmatchedView, joined
@@ -71,11 +71,15 @@ class SiblingCounts:
 
 class Siblings:
     def __init__(
-        self, site: Site, supervisor: MachineClient, unmatched: Unmatched, scrapers: ScraperWarnings
+        self,
+        local_machine: LocalMachine,
+        supervisor: MachineClient,
+        unmatched: Unmatched,
+        scrapers: ScraperWarnings,
     ) -> None:
         self._scrapers = scrapers
-        self._site, self._supervisor, self._unmatched = site, supervisor, unmatched
-        self._first = Link(site, site.machine, Port.FIRST_GATEWAY)
+        self._local_machine, self._supervisor, self._unmatched = local_machine, supervisor, unmatched
+        self._first = Link(local_machine, local_machine.machine, Port.FIRST_GATEWAY)
         self._started_at = time.monotonic()
         self._missed_reports = Counter[int]()
         self._are_several = asyncio.Event()
@@ -96,7 +100,7 @@ class Siblings:
 
     async def unmatched(self, with_examples: bool) -> UnmatchedView:
         """The machine's. While the first gateway is down, it is only this one's."""
-        if self._site.number:
+        if self._local_machine.number:
             with contextlib.suppress(Unavailable):
                 return await self._first.call(UNMATCHED, with_examples, _PATIENCE_S)
         own = self._unmatched.view(with_examples)
@@ -106,7 +110,7 @@ class Siblings:
 
     async def scrapers(self) -> ScrapersView:
         """The machine's, as `unmatched` is."""
-        if self._site.number:
+        if self._local_machine.number:
             with contextlib.suppress(Unavailable):
                 return await self._first.call(SCRAPERS, None, _PATIENCE_S)
         others = (self.tally.newest[number].scrapers for number in self._missed_reports)
@@ -116,7 +120,7 @@ class Siblings:
 
     async def serve(self, scrape: Callable[[], Awaitable[bytes]]) -> NoReturn:
         await self._are_several.wait()
-        server = Server(self._site)
+        server = Server(self._local_machine)
         server.on(REPORT, self._on_report)
         server.on(UNMATCHED, self.unmatched)
         server.on(SCRAPERS, lambda _: self.scrapers())
@@ -153,7 +157,7 @@ class Siblings:
             counted = counts() | {_UNMATCHED: view.events}
             scrapers = self._scrapers.view(time.monotonic())
             report = SiblingReport(
-                self._site.number, self._started_at, counted, view, ours, starts_over, scrapers
+                self._local_machine.number, self._started_at, counted, view, ours, starts_over, scrapers
             )
             try:
                 theirs, starts_over = await self._first.call(REPORT, report, _LONG_PATIENCE_S), False

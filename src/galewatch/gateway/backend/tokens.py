@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import hmac
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
@@ -13,9 +13,9 @@ from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, Grant, Tokens
 
 
 class TokenCopy:
-    def __init__(self, site: Site, log: LogClient) -> None:
-        self._site, self._log = site, log
-        self._first = Grant(FIRST_TOKEN, site.cluster.first_token_digest, EVERY_RIGHT, author="init")
+    def __init__(self, local_machine: LocalMachine, log: LogClient) -> None:
+        self._local_machine, self._log = local_machine, log
+        self._first = Grant(FIRST_TOKEN, local_machine.cluster.first_token_digest, EVERY_RIGHT, author="init")
         self._tokens: Tokens | None = None
         self._by_digest: dict[str, Grant] = {}
         self.basis = Basis(generation=-1, tokens_index=0)
@@ -28,7 +28,7 @@ class TokenCopy:
     @property
     def table(self) -> Tokens:
         if self._tokens is None:
-            raise Unavailable(f"{self._site.machine.name} has not read the tokens from the log yet")
+            raise Unavailable(f"{self._local_machine.machine.name} has not read the tokens from the log yet")
         return self._tokens
 
     def listed(self) -> list[Grant]:

@@ -241,7 +241,7 @@ class Intake:
                 pulse.vital(tasks.create_task(self._keep_sending(lane, tasks)))
 
     async def _ask_own_log(self) -> None:
-        if self._backend.site.machine.holds_log:
+        if self._backend.local_machine.machine.holds_log:
             await self._backend.log.status()
 
     def _refuse(self, sender: int, cause: str) -> NoReturn:

@@ -17,7 +17,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Malformed, Unavailable
 from galewatch.log import segment
 from galewatch.log.archive import object_store
@@ -45,8 +45,13 @@ class Archive:
         self._stores: dict[str, ObjectStore] = {}
 
     @classmethod
-    def of(cls, site: Site, archives: Archives) -> "Archive":
-        return cls(archives, site.cluster.id, site.machine.name, site.cluster.originals_archives or ())
+    def of(cls, local_machine: LocalMachine, archives: Archives) -> "Archive":
+        return cls(
+            archives,
+            local_machine.cluster.id,
+            local_machine.machine.name,
+            local_machine.cluster.originals_archives or (),
+        )
 
     def create(self) -> None:
         self._current().create()

@@ -23,7 +23,7 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import InvalidInput, Malformed, Unavailable
 from galewatch.log import ranges
 from galewatch.log.archive.archive import Archive, check_address
@@ -73,21 +73,21 @@ class _Duty:
         self.failure, self.failing_since, self._worked_at = "", math.inf, self._loop.time()
 
 
-def _founding_address(site: Site) -> str | None:
+def _founding_address(local_machine: LocalMachine) -> str | None:
     """One that a setting could not have is left unused, since it may hold a key."""
     try:
-        if site.cluster.archive is not None:
-            check_address(site.cluster.archive)
+        if local_machine.cluster.archive is not None:
+            check_address(local_machine.cluster.archive)
     except InvalidInput as error:
         logger.warning("cluster.json's archive is ignored: %s", error)
         return None
-    return site.cluster.archive
+    return local_machine.cluster.archive
 
 
 class Archiver:
     def __init__(
         self,
-        site: Site,
+        local_machine: LocalMachine,
         member: Member,
         disk: Disk,
         settings: LogSettings,
@@ -99,8 +99,8 @@ class Archiver:
         `root_device` is the number of the root's file system, unless the data folder is on that one too.
         """
         self._root_device = root_device
-        self._site = site
-        self._first = _founding_address(site)
+        self._local_machine = local_machine
+        self._first = _founding_address(local_machine)
         self._member = member
         self._disk = disk
         self._settings = settings
@@ -108,9 +108,9 @@ class Archiver:
         self._loop = asyncio.get_running_loop()
         self._moving, self._gathering, self._looking_out = _Duty(), _Duty(), _Duty()
         self._deleting = _Duty()
-        self._archive = Archive.of(site, Archives())
+        self._archive = Archive.of(local_machine, Archives())
         # Each zone keeps one segment more than the last, so one member uploads and the others only check.
-        self._kept = settings.segments_kept + site.machine.zone
+        self._kept = settings.segments_kept + local_machine.machine.zone
         self._checked_at = -math.inf
         self._ungathered: Ranges | None = None
         """The entries that this member has yet to read back from a new archive, once it has begun to."""
@@ -126,14 +126,14 @@ class Archiver:
             former, drained = [*archives.former, first], [*archives.drained, first]
             archives = msgspec.structs.replace(archives, former=former, drained=drained)
         if archives != self._archive.archives:
-            self._archive = Archive.of(self._site, archives)
+            self._archive = Archive.of(self._local_machine, archives)
             self._checked_at, self._ungathered = -math.inf, None
         return self._archive
 
     def troubles(self) -> list[Trouble]:
         for duty in (self._moving, self._gathering, self._looking_out, self._deleting):
             if self._loop.time() >= duty.failing_since + self._settings.trouble_s:
-                summary = f"{self._site.machine.name} cannot use the archive: {duty.failure}"
+                summary = f"{self._local_machine.machine.name} cannot use the archive: {duty.failure}"
                 return [Trouble("archive_failing", summary)]
         return []
 
@@ -171,7 +171,7 @@ class Archiver:
         while True:
             if self._member.leads and self.archive.archives.created:
                 try:
-                    with contextlib.closing(LogClient(self._site)) as log:
+                    with contextlib.closing(LogClient(self._local_machine)) as log:
                         await self._look_out(duty, self.archive, log)
                 except Unavailable as error:
                     duty.failed(f"its sighting of the log cannot be read: {error}")
@@ -197,7 +197,7 @@ class Archiver:
                 raise
             duty.succeeded()
 
-        lookout: RewindDetector = RewindDetector(log, self._site.cluster.id, ARCHIVE, kept, keep)
+        lookout: RewindDetector = RewindDetector(log, self._local_machine.cluster.id, ARCHIVE, kept, keep)
         while member.leads and archive is self.archive and member.members.generation == generation:
             await lookout.look()
 
@@ -321,7 +321,7 @@ class Archiver:
         if self._root_device is None or await duty.call(archive.device) != self._root_device:
             return
         if not await duty.call(archive.holds, MEANT_FOR_ROOT):
-            folder = f"{archive.archives.current}/{self._site.cluster.id}"
+            folder = f"{archive.archives.current}/{self._local_machine.cluster.id}"
             raise Unavailable(
                 f"{folder} is on the root file system and the data is not, so segments stay with the data. "
                 f"Is it mounted? If the root will last, and is meant, run `touch {folder}/{MEANT_FOR_ROOT}`"

@@ -10,7 +10,7 @@ import os
 from collections.abc import Callable
 from typing import TypeVar
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.storage.disk import UNREADABLE, Unreadable
@@ -20,14 +20,14 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 
-async def despite_bad_sectors(site: Site, start: Callable[[], T]) -> T:
+async def despite_bad_sectors(local_machine: LocalMachine, start: Callable[[], T]) -> T:
     while True:
         try:
             return start()
         except Unreadable as error:
             aside = error.filename + UNREADABLE
             try:
-                with contextlib.closing(LogClient(site)) as others:
+                with contextlib.closing(LogClient(local_machine)) as others:
                     await others.barrier()
             except Unavailable:
                 raise Unavailable(

@@ -19,7 +19,7 @@ from typing import NoReturn
 
 import msgspec
 
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Expired, InvalidInput, Unavailable
 from galewatch.log import api, messages
 from galewatch.log.archive.archiver import Archiver
@@ -61,16 +61,18 @@ _LANES = {
 """Bulky messages have connections of their own, so that a heartbeat never queues behind one."""
 
 
-async def serve(site: Site, settings: LogSettings | None = None) -> NoReturn:
+async def serve(local_machine: LocalMachine, settings: LogSettings | None = None) -> NoReturn:
     """Runs until SIGTERM, which hands over leadership and then raises `SystemExit`."""
     sys.setswitchinterval(0.001)  # A thread back from the disk should not wait long for the interpreter.
-    disk = Folder(site.data / "log")
-    with open(site.data / "log" / "lock", "w") as lock:
+    disk = Folder(local_machine.data / "log")
+    with open(local_machine.data / "log" / "lock", "w") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InvalidInput(f"another process is using {site.data}") from None
-        process = await despite_bad_sectors(site, partial(_Process, site, disk, settings or LogSettings()))
+            raise InvalidInput(f"another process is using {local_machine.data}") from None
+        process = await despite_bad_sectors(
+            local_machine, partial(_Process, local_machine, disk, settings or LogSettings())
+        )
         gc.freeze()
         await process.run()
     raise SystemExit(0)
@@ -85,10 +87,10 @@ class _Caller(msgspec.Struct):
 class _Process:
     """A write passes through callbacks alone. Each task on its way would cost as much as Raft does."""
 
-    def __init__(self, site: Site, disk: Folder, settings: LogSettings) -> None:
-        cluster, witness = site.cluster, Folder(site.witness.parent)
+    def __init__(self, local_machine: LocalMachine, disk: Folder, settings: LogSettings) -> None:
+        cluster, witness = local_machine.cluster, Folder(local_machine.witness.parent)
         self._member = Member(
-            site.machine.name,
+            local_machine.machine.name,
             cluster.lineage,
             cluster.machines,
             disk,
@@ -97,7 +99,7 @@ class _Process:
             random.SystemRandom(),
             settings,
         )
-        self._site = site
+        self._local_machine = local_machine
         self._settings = settings
         self._loop = asyncio.get_running_loop()
         self._links: dict[tuple[str, str], Link] = {}
@@ -108,16 +110,16 @@ class _Process:
         self._numbers = itertools.count()
         self._callers: dict[int, _Caller] = {}
         self._stirred = False
-        self._server, self._wakeup_batcher = Server(site), WakeupBatcher(self._idle_until)
+        self._server, self._wakeup_batcher = Server(local_machine), WakeupBatcher(self._idle_until)
         self._commits = Notifier()
         self._commit_index, self._members = 0, self._member.members
         self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
         self._failure: asyncio.Future[NoReturn] = self._loop.create_future()
-        root, data = (os.stat(path).st_dev for path in ("/", site.data / "log"))
+        root, data = (os.stat(path).st_dev for path in ("/", local_machine.data / "log"))
         self._archiver = Archiver(
-            site, self._member, disk, settings, self._propose_archive, None if root == data else root
+            local_machine, self._member, disk, settings, self._propose_archive, None if root == data else root
         )
-        self._start_check = StartCheck(site, self._member, self._archiver)
+        self._start_check = StartCheck(local_machine, self._member, self._archiver)
         self._history = SegmentReader(self._member, disk, self._archiver, self._read_from_peer)
 
     async def run(self) -> None:
@@ -266,8 +268,10 @@ class _Process:
         while True:
             await asyncio.sleep(_INTRODUCTION_S)
             for machine in self._member.members.machines:
-                if machine.name != self._site.machine.name and (link := self._link(machine.name, "control")):
-                    link.notify(api.ADDRESS, self._site.machine)
+                if machine.name != self._local_machine.machine.name and (
+                    link := self._link(machine.name, "control")
+                ):
+                    link.notify(api.ADDRESS, self._local_machine.machine)
 
     async def _keep_expiring(self) -> NoReturn:
         expiry = SegmentExpiry(self._member, self._entry_at)
@@ -305,7 +309,7 @@ class _Process:
             machine = self._machine(name)
             if machine is None:
                 return None
-            self._links[name, lane] = Link(self._site, machine, Port.LOG)
+            self._links[name, lane] = Link(self._local_machine, machine, Port.LOG)
         return self._links[name, lane]
 
     def _drop_outdated_links(self) -> None:
@@ -314,7 +318,11 @@ class _Process:
                 self._links.pop((name, lane)).close()
 
     def _machine(self, name: str) -> Machine | None:
-        known = (*self._site.cluster.machines, *self._member.members.machines, *self._introduced.values())
+        known = (
+            *self._local_machine.cluster.machines,
+            *self._member.members.machines,
+            *self._introduced.values(),
+        )
         return next((machine for machine in known if machine.name == name), None)
 
     def _on_address(self, machine: Machine) -> None:
@@ -418,7 +426,7 @@ class _Process:
         found = member.read(span)
         if found is None:
             raise Unavailable(
-                f"{self._site.machine.name} has yet to copy that part of the log from its peers"
+                f"{self._local_machine.machine.name} has yet to copy that part of the log from its peers"
             )
         if isinstance(found, Segment):
             self._wakeup_batcher.on_urgency()

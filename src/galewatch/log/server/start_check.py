@@ -11,7 +11,7 @@ import time
 from collections.abc import Awaitable
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.archive import sightings
@@ -36,8 +36,8 @@ _UNCHECKED = Declined(
 
 
 class StartCheck:
-    def __init__(self, site: Site, member: Member, archiver: Archiver) -> None:
-        self._site, self._member, self._archiver = site, member, archiver
+    def __init__(self, local_machine: LocalMachine, member: Member, archiver: Archiver) -> None:
+        self._local_machine, self._member, self._archiver = local_machine, member, archiver
         self._is_done = False
 
     def objection(self, write: api.Write) -> Declined | None:
@@ -46,7 +46,7 @@ class StartCheck:
         return _UNCHECKED if record_type(write.payload) in _WITH_CLAIMS else None
 
     async def run(self) -> None:
-        with contextlib.closing(LogClient(self._site)) as log:
+        with contextlib.closing(LogClient(self._local_machine)) as log:
             head = await _head(log)
             while self._member.store.commit_index < head.index:  # Only then does it know its archive.
                 await asyncio.sleep(RETRY_S)
@@ -67,9 +67,9 @@ class StartCheck:
                 await self._compare(log, sightings.ARCHIVE, seen)
 
     async def _ask_workers(self) -> dict[str, Sighting | None]:
-        workers = [one for one in roster.read(self._site).machines if not one.holds_log]
+        workers = [one for one in roster.read(self._local_machine).machines if not one.holds_log]
         told, deadline = dict[str, Sighting | None](), time.monotonic() + PATIENCE_S
-        with contextlib.closing(Fanout(self._site, Port.SUPERVISOR)) as supervisors:
+        with contextlib.closing(Fanout(self._local_machine, Port.SUPERVISOR)) as supervisors:
             while workers and time.monotonic() < deadline:
                 told |= await supervisors.ask(workers, sightings.LAST, None)
                 if workers := [one for one in workers if one.name not in told]:
@@ -82,7 +82,7 @@ class StartCheck:
         while unreadable_s < PATIENCE_S:
             head, began = await _head(log), time.monotonic()
             try:
-                if not await sightings.is_lost(log, self._site.cluster.id, seen, head):
+                if not await sightings.is_lost(log, self._local_machine.cluster.id, seen, head):
                     return
             except Unavailable:
                 unreadable_s += time.monotonic() - began + RETRY_S

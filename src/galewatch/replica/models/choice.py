@@ -8,7 +8,7 @@ from functools import partial
 from importlib import import_module
 from typing import Any
 
-from galewatch.cluster.config import ModelSettings, ReasonerSettings, Site
+from galewatch.cluster.config import LocalMachine, ModelSettings, ReasonerSettings
 from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import Abstention, BoundedReasoner, Charge, Model
 from galewatch.replica.models.budget import Meter
@@ -22,8 +22,8 @@ _is_supplied = ContextVar("is_supplied", default=False)
 class Reasoners:
     """It keeps a model's connections and bounds from one session to the next."""
 
-    def __init__(self, site: Site) -> None:
-        self._site, self.meter = site, Meter(site.data / "spent")
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine, self.meter = local_machine, Meter(local_machine.data / "spent")
         self._settings = ReasonerSettings()
         self._bounded: BoundedReasoner | None = None
         self._closing: set[asyncio.Task[None]] = set()
@@ -44,7 +44,7 @@ class Reasoners:
                 closing.add_done_callback(self._closing.discard)
             self._settings, self._bounded = settings, None
             if settings.models:
-                place = self._site.machine.zone % len(settings.models)
+                place = self._local_machine.machine.zone % len(settings.models)
                 open_model = partial(asyncio.to_thread, self._open_model, settings, place)
                 self._bounded = BoundedReasoner(settings.models[place], open_model, self.meter)
         return self._bounded or SeededReasoner(settings)
@@ -55,7 +55,11 @@ class Reasoners:
         if model.url.startswith(setting.PYTHON):
             return _Supplied(model)
         read_url = partial(
-            setting.url_with_key, self._site.folder, settings, place, self._site.cluster.reasoner
+            setting.url_with_key,
+            self._local_machine.folder,
+            settings,
+            place,
+            self._local_machine.cluster.reasoner,
         )
         chat: Model = import_module("galewatch.replica.models.chat").ChatModel(model, read_url)
         return chat

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import ZONES, Machine, Site
+from galewatch.cluster.config import ZONES, LocalMachine, Machine
 from galewatch.cluster.workers import worker_port
 from galewatch.errors import Expired, Unavailable
 from galewatch.gate import api as gate_api
@@ -41,12 +41,12 @@ READING_S = 2.0
 
 
 class PeerWorkers:
-    def __init__(self, site: Site, log_client: LogClient, gates: GateClient) -> None:
-        self._site, self._log, self._gates = site, log_client, gates
+    def __init__(self, local_machine: LocalMachine, log_client: LogClient, gates: GateClient) -> None:
+        self._local_machine, self._log, self._gates = local_machine, log_client, gates
         self._links: dict[tuple[Machine, int], Link] = {}
         self._turn = self._zone_turn = self._helper_turn = 0
         self._fingerprints: Fingerprints | None = None
-        self._random = np.random.default_rng(site.machine.zone)
+        self._random = np.random.default_rng(local_machine.machine.zone)
         self._lasting_distance = 0
         """From the furthest peer of the last round, less what that round repaired."""
         self._summaries_distance = 0
@@ -59,12 +59,20 @@ class PeerWorkers:
 
     def meet(self, workers: list[tuple[Machine, int]]) -> None:
         """Takes those that have groups, each with its number on its machine."""
-        site = self._site
-        located = {machine: roster.locate(site, machine) for machine in {machine for machine, _ in workers}}
-        others = [(located[m], n) for m, n in workers if (m.name, n) != (site.machine.name, site.number)]
+        local_machine = self._local_machine
+        located = {
+            machine: roster.locate(local_machine, machine) for machine in {machine for machine, _ in workers}
+        }
+        others = [
+            (located[m], n)
+            for m, n in workers
+            if (m.name, n) != (local_machine.machine.name, local_machine.number)
+        ]
         for gone in [one for one in self._links if one not in others]:
             self._links[gone].close()
-        self._links = {(m, n): self._links.get((m, n)) or Link(site, m, worker_port(n)) for m, n in others}
+        self._links = {
+            (m, n): self._links.get((m, n)) or Link(local_machine, m, worker_port(n)) for m, n in others
+        }
 
     def forget_beliefs(self) -> None:
         self._fingerprints = None
@@ -81,7 +89,7 @@ class PeerWorkers:
         """Compares with every peer, round after round, until the beliefs are within the bound."""
         while (
             await self._round(stances, self._other_zones())
-        ).still_wrong > self._site.cluster.divergence_max:
+        ).still_wrong > self._local_machine.cluster.divergence_max:
             pass
 
     async def compare_with_next(self, stances: Stances) -> None:
@@ -109,7 +117,10 @@ class PeerWorkers:
         """The other workers of its zone have what it lacks. Failing them, any other zone has: it asks one,
         for as long as that one answers."""
         wanted = exchange.lacking(stances.beliefs, signal, slots, FETCHED_EVERY_S)
-        for zone in self._site.machine.zone, self._other_zone(self._helper_turn + self._site.number):
+        for zone in (
+            self._local_machine.machine.zone,
+            self._other_zone(self._helper_turn + self._local_machine.number),
+        ):
             if wanted:
                 wanted = await self._ask(stances, self._in_zone(zone), wanted, FETCH_S)
         if wanted:
@@ -166,7 +177,7 @@ class PeerWorkers:
             slots = sources.read_slots()
             if not (len(slots) and (offers := await self._sample(zone, signal, slots))):
                 continue
-            bound = self._site.cluster.divergence_max
+            bound = self._local_machine.cluster.divergence_max
             if exchange.distance(stances.beliefs, offers) > bound / 2 and stances.options.grafting:
                 for taken, _ in await self._graft_from(stances, zone, signal, slots):
                     self.outcomes[GraftOutcome.GRAFTED] += len(taken) > 0
@@ -178,7 +189,7 @@ class PeerWorkers:
         return self._other_zone(self._zone_turn)
 
     def _other_zone(self, turn: int) -> int:
-        return (self._site.machine.zone + 1 + turn % (ZONES - 1)) % ZONES
+        return (self._local_machine.machine.zone + 1 + turn % (ZONES - 1)) % ZONES
 
     async def _sample(self, zone: int, signal: str, slots: Integers) -> list[exchange.Offer]:
         sample = self._random.choice(slots, min(len(slots), exchange.COMPARED), replace=False)
@@ -207,7 +218,11 @@ class PeerWorkers:
     # Facts and deploys
 
     def _other_zones(self) -> list[Link]:
-        return [link for (machine, _), link in self._links.items() if machine.zone != self._site.machine.zone]
+        return [
+            link
+            for (machine, _), link in self._links.items()
+            if machine.zone != self._local_machine.machine.zone
+        ]
 
     async def _groups_of(self, link: Link) -> list[str] | None:
         """None for a zone's only worker, which has them all."""

@@ -7,7 +7,7 @@ import asyncio
 import secrets
 from collections.abc import Callable
 
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import LocalMachine, Port
 from galewatch.errors import Unavailable
 from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.replica import api
@@ -19,8 +19,8 @@ from galewatch.wire.rpc import Link, Server
 class RelayedReasoner:
     reads_text = True
 
-    def __init__(self, site: Site) -> None:
-        self._link = Link(site, site.machine, Port.REPLICAS)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._link = Link(local_machine, local_machine.machine, Port.REPLICAS)
 
     async def reason(self, question: Question) -> Conclusion:
         call = secrets.token_hex(8)

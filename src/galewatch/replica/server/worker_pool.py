@@ -7,7 +7,7 @@ import time
 from msgspec.structs import replace
 
 from galewatch.cluster import sizing
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import LocalMachine
 from galewatch.cluster.workers import worker_name, worker_port
 from galewatch.errors import Unavailable
 from galewatch.gate.api import Assignment
@@ -22,8 +22,8 @@ OUTAGE_S = 60.0
 
 
 class WorkerPool:
-    def __init__(self, site: Site) -> None:
-        self._site, self._supervisor = site, MachineClient(site)
+    def __init__(self, local_machine: LocalMachine) -> None:
+        self._local_machine, self._supervisor = local_machine, MachineClient(local_machine)
         self._links: dict[int, Link] = {}
         """To the others, by number."""
         self._answered_at: dict[int, float] = {}
@@ -42,14 +42,17 @@ class WorkerPool:
         )
 
     def _size_for(self, series: int, share: float) -> int:
-        holds_log, workers = self._site.machine.holds_log, sizing.processes(self._site, series, share).workers
+        holds_log, workers = (
+            self._local_machine.machine.holds_log,
+            sizing.processes(self._local_machine, series, share).workers,
+        )
         return 1 if holds_log and not share else workers + (holds_log and workers > 1)
 
     async def run(self, size: int) -> None:
         for number in range(size, len(self._links) + 1):
             self._links.pop(number).close()
         for number in range(len(self._links) + 1, size):
-            self._links[number] = Link(self._site, self._site.machine, worker_port(number))
+            self._links[number] = Link(self._local_machine, self._local_machine.machine, worker_port(number))
             self._answered_at[number] = time.monotonic()
         with contextlib.suppress(Unavailable):  # The next assignment brings another try.
             if size != self._running:
@@ -62,7 +65,7 @@ class WorkerPool:
         )
 
     async def _ask(self, number: int, link: Link, position: int) -> api.WorkerStatus:
-        name = worker_name(self._site.machine.name, number)
+        name = worker_name(self._local_machine.machine.name, number)
         with contextlib.suppress(Unavailable):
             status = await link.call(api.STATUS, position, STATUS_S)
             self._answered_at[number] = time.monotonic()

@@ -91,8 +91,8 @@ async def _status(request: web.Request, machine: Machine) -> dict[str, Any]:
 
     It gives examples of unmatched telemetry only to a token that may read, so the asker's goes along.
     """
-    site = request.app[BACKEND].site
-    url = gateway_url(site.cluster, roster.locate(site, machine)) + "/v1/status"
+    local_machine = request.app[BACKEND].local_machine
+    url = gateway_url(local_machine.cluster, roster.locate(local_machine, machine)) + "/v1/status"
     session, headers = request.app[neighbours.SESSION], {"Authorization": request.headers["Authorization"]}
     status: dict[str, Any] = {"node": machine.name, "ready": False}
     with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
@@ -110,7 +110,7 @@ async def _probe(backend: Backend, machine: Machine, values: checks.Values) -> d
     """Any machine may call an actuator, but only a log member may come to query Prometheus or discover."""
     roles = ("actuator", "prometheus", "inventory") if machine.holds_log else ("actuator",)
     called = {name: value for name, value in values.items() if role_of(name) in roles}
-    link = Link(backend.site, roster.locate(backend.site, machine), Port.EXECUTOR)
+    link = Link(backend.local_machine, roster.locate(backend.local_machine, machine), Port.EXECUTOR)
     with contextlib.closing(link), contextlib.suppress(Unavailable, InvalidInput):
         return await link.call(PROBE, called, PROBE_PATIENCE_S + 1) if called else {}
     return None
