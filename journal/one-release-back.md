@@ -93,6 +93,13 @@ We had guessed from the code that 3281 drains the host again. It does not: 0.9.0
 A first run showed neither bug. Its undrains waited out their hold-down, which probably let a seal come between the samples and the kill.
 Declaring `scrape_interval_s` and sending `up` before the upgrade avoids both.
 
+**3280 was then fixed by the option that we had turned down.** Four bad samples in 30 s are two scrapes by a pair, which 0.9.0 left pending, or four by one server, on which it acted.
+A row whose state has changed since the seal, on scrapes with no interval and no replica label, now reads unknown until its run is whole by today's rule. It needed no second fold, since a row knows where its state last changed.
+Unknown supports neither a drain nor an undrain, so 3223 does not come back. The cost is that an action or an undo which 0.9.0 had not yet begun waits up to two minutes, as each later one does for such a sender.
+A version's past, which a rollback reads of instances that have left, still counts each of those scrapes.
+
+**3281 stays, since it is that rule's own answer.** A series that ends at one address and a healthy one that begins at another are a moved exporter, or a second one beside a dead one on a faulty host. Only `up` tells which, so the drain stays and `lost` pages.
+
 **3220.** A placed row now keeps its cluster's mark in bits that 0.9.0 had freed. But 0.8.0 kept facts about the OTLP point there, and so does any row that a gateway cannot place, which an edit may yet place.
 So it needed no upgrade: declaring a signal while its batches were on their way did the same. `Frame._kinships_to_fold` now clears those bits in both kinds of row. Moving the mark was not possible, since no bit is free.
 The fixtures of 0.8.0 did not show it. The cost is three passes over the column of a frame that has flags, which was not timed.

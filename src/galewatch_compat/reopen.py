@@ -115,6 +115,7 @@ class Reopening:
         parts = chain([saved.partition], checkpoint.partitions_in(upgraded))
         end = ShardEnd(Slice.whole(world), parts, checkpoint.EVERY_PARTITION, lambda _: None)
         self._shard, self._editor = end.shard, Editor(world, self.clock, LocalShard(end))
+        self._sealed_at = self.clock.position
         self._has_waiting = False
         """Whether the open round has had a record."""
 
@@ -220,7 +221,7 @@ class Reopening:
             await_labels(self._shard.observations, self.clock.time, self._undos())
             upgrades.note_merged_holds(memory.controls, self._world)
         if self._inferred_intervals:
-            forget_earlier_intervals(self.observations.tables)
+            forget_earlier_intervals(self.observations.tables, self._sealed_at, self.clock.position)
         shard = ShardState(_without_lines(self._shard.observations.save()), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))

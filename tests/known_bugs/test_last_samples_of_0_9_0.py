@@ -1,4 +1,4 @@
-"""An upgrade folds the samples since 0.9.0's last seal again, and lacks two things that 0.9.0 inferred."""
+"""An upgrade folds the samples since the last seal again, and does not follow an exporter as 0.9.0 did."""
 
 import pytest
 
@@ -31,16 +31,6 @@ def scrape(rig, *values, gap_s=15, instance=OLD, **labels):
         body = write_request(("hw_errors", labels, [value]), start=rig.time)
         rows = decode_remote_write(body, reader, RuleDetector()).rows(rig.index(), Directory())
         rig.append(Kind.EVENTS, pack_frame([rows]))
-
-
-@with_control("replicas", ("a", "b"), ("", ""), "3280: the upgrade counts each server's sample as a reading")
-def test_3280_two_bad_scrapes_by_an_ha_pair_do_not_fire(replicas):
-    rig = Rig(policy_with())
-    for value in [0] * 10 + [50] * 2:
-        for replica, gap_s in zip(replicas, (12, 3), strict=True):
-            scrape(rig, value, gap_s=gap_s, **({"prometheus_replica": replica} if replica else {}))
-    reopened(rig)
-    assert state_of(rig) != "firing"
 
 
 @with_control("address", OLD, NEW, "3281: the upgrade follows no exporter that sends no `up`")

@@ -9,12 +9,15 @@ import numpy as np
 from galewatch.evidence.conditions.tables import StoredRecords, StoredTable, Tables
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.samples import Samples
-from galewatch.evidence.frames.variants import Origin, origin_of
-from galewatch.native.layouts import Records
+from galewatch.evidence.frames.variants import Origin, origin_of, replica_of
+from galewatch.native.layouts import FIRING, UNKNOWN, Records
+from galewatch.native.table import ConditionTable
 
 _OF_SECOND_EXPORTERS = 4096 | 8192
 """The flags with which a row noted a second exporter. Their bits have other uses now."""
 _NO_WAIT_S = 0.001
+_PRESUMED_MS = 2
+"""The interval that lets each scrape count as a reading. It differs from that of a sender with one writer."""
 _UNDER_A_RULE_S = 15
 """The interval that 0.9.0 assumed under a recording rule."""
 
@@ -62,12 +65,38 @@ def with_earlier_intervals(samples: Samples) -> Samples:
         return samples
     origins = origin_of(samples.variants)
     kinships = np.zeros_like(origins) if samples.kinships is None else samples.kinships
-    in_ms = (origins == Origin.SCRAPE) + (origins == Origin.RULE) * 1000 * _UNDER_A_RULE_S
+    in_ms = (origins == Origin.SCRAPE) * _PRESUMED_MS + (origins == Origin.RULE) * 1000 * _UNDER_A_RULE_S
     lacks_interval = kinships & provenance.SCRAPE == 0
     return replace(samples, kinships=kinships | lacks_interval * in_ms * provenance.ONE_WRITER)
 
 
-def forget_earlier_intervals(tables: Tables) -> None:
-    """A row would otherwise keep what `with_earlier_intervals` gave it, as if that had been discovered."""
+def forget_earlier_intervals(tables: Tables, sealed_at: int, position: int) -> None:
+    """Takes back what `with_earlier_intervals` presumed, and doubts the states that rest on it.
+
+    Only 0.9.0's inference could tell an HA pair's two scrapes from one server's four. So a row whose state
+    has changed since the seal, at position `sealed_at`, is unknown until its run is whole by today's rule.
+    Until then it supports neither an action nor an undo.
+    """
     for _, _, table in tables:
-        _forget_intervals(table.rows)
+        rows = table.rows
+        is_doubtful = _is_presumed(rows) & (rows["since"] > sealed_at) & (rows["state"] != UNKNOWN)
+        doubtful = np.flatnonzero(is_doubtful)
+        _forget_intervals(rows)
+        for number in doubtful.tolist():
+            _doubt(table, rows[number])
+        table.refresh(np.unique(rows["slot"][doubtful]).astype(np.int64), position)
+
+
+def _is_presumed(rows: Records) -> Records:
+    is_presumed: Records = rows["base_discovered_s"] == np.float32(_PRESUMED_MS / 1000)
+    is_presumed &= replica_of(rows["variant"]) == 0
+    return is_presumed
+
+
+def _doubt(table: ConditionTable, row: np.void) -> None:
+    """Makes a row unknown. It keeps the run that it is in, and owes a healthy run if it has ever fired."""
+    table.announce([row["slot"].item()])
+    table.set_debt(row, bool(row["state"] == FIRING or row["base_fired_ts"] < np.inf))
+    if row["base_leads"] != row["state"]:
+        row["base_count"] = 0
+    row["base_state"], row["base_dated"], row["base_discovered_s"] = UNKNOWN, row["heard"], 0

@@ -1,4 +1,4 @@
-"""0.9.0 acted on scrapes under an inferred interval. Folding them again must take nothing back."""
+"""0.9.0 acted on scrapes under an inferred interval. Folding them again must lead to no new action."""
 
 import numpy as np
 import pytest
@@ -34,14 +34,34 @@ def scrape(rig, origin, *values, gap_s=15, signal="hw_errors", exporter="a"):
 @pytest.mark.parametrize("origin", [Origin.SCRAPE, Origin.RULE])
 @pytest.mark.parametrize("samples", [3, 6])
 @pytest.mark.parametrize(("before", "after", "state"), [(0, 50, "firing"), (50, 0, "clear")])
-def test_a_change_of_state_stands_and_the_next_one_waits(rig, origin, samples, before, after, state):
+def test_a_change_of_state_is_never_taken_back_and_the_next_one_waits(
+    rig, origin, samples, before, after, state
+):
     scrape(rig, origin, *[before] * 10, *[after] * samples)
     reopened(rig)
+    for _ in range(9 - samples):  # A scraper's samples may be copies, until they span two minutes.
+        assert state_of(rig) == ("unknown" if origin == Origin.SCRAPE else state)
+        scrape(rig, origin, after)
     assert state_of(rig) == state
-    scrape(rig, origin, *[after] * 5, *[before] * 8)
+    scrape(rig, origin, *[after] * 2, *[before] * 8)
     assert state_of(rig) == state
     scrape(rig, origin, before)
     assert state_of(rig) != state
+
+
+@pytest.mark.parametrize(("before", "after"), [(0, 50), (50, 0)])
+def test_two_scrapes_by_an_ha_pair_support_neither_an_action_nor_an_undo(rig, before, after):
+    for value in [before] * 10 + [after] * 2:
+        scrape(rig, Origin.SCRAPE, value, gap_s=12)
+        scrape(rig, Origin.SCRAPE, value, gap_s=3)
+    reopened(rig)
+    assert state_of(rig) == "unknown"
+
+
+def test_a_host_that_has_been_healthy_throughout_stays_clear(rig):
+    scrape(rig, Origin.SCRAPE, *[0] * 10, 50)
+    reopened(rig)
+    assert state_of(rig) == "clear"
 
 
 def test_a_recording_rule_that_repeats_one_scrape_does_not_fire(rig):
