@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-from collections import deque
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +10,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate.api import BEHIND, Session
 from galewatch.notifier import Notifier
 from galewatch.replica.server import worker as serving
+from galewatch.replica.server.pacing import Pacing
 from galewatch.replica.server.worker import Worker
 
 
@@ -48,7 +48,7 @@ class Eager(Worker):
     """It always has something urgent to say, and the log takes each report at once."""
 
     def __init__(self):
-        self._waiting_for, self._notifier, self._report_gap_s, self.reported = None, Notifier(), 0, []
+        self._waiting_for, self._notifier, self._pacing, self.reported = None, Notifier(), Pacing(), []
         self._stances = SimpleNamespace(
             urgent=True,
             has_votes_to_tell=True,
@@ -58,7 +58,7 @@ class Eager(Worker):
             report=lambda *_: None,
         )
         self._gates = SimpleNamespace(append=self._append)
-        self._name, self._session, self._unseen = "n1", Session("n1", "s"), deque()
+        self._name, self._session = "n1", Session("n1", "s")
         self._seqs = itertools.count(1)
 
     async def _append(self, _):
@@ -76,7 +76,7 @@ def test_it_rests_between_reports_however_much_is_urgent_and_longer_behind_a_slo
     round_trip_s, gap_s, monkeypatch
 ):
     worker = Eager()
-    worker._round_trip_s, worker.rested_s = round_trip_s, 0
+    worker._pacing._round_trip_s, worker.rested_s = round_trip_s, 0
     monkeypatch.setattr(serving, "time", SimpleNamespace(monotonic=lambda: worker.rested_s))
     monkeypatch.setattr(serving, "asyncio", SimpleNamespace(sleep=worker.rest))
     with pytest.raises(EOFError):
@@ -118,7 +118,8 @@ def test_it_leaves_a_feeder_that_stands_still_only_for_a_gate_and_a_feeder_that_
     monkeypatch.setattr(serving, "ASK_EVERY_S", 0)
     worker = Worker.__new__(Worker)
     worker._stances, worker._gates = SimpleNamespace(index=1), SimpleNamespace(ask=reach)
-    worker._unseen = deque([(2, float("-inf"))])
+    worker._pacing = Pacing()
+    worker._pacing.appended(2, float("-inf"))
     stream = SimpleNamespace(is_drained=True, has_another_reached=has_another_reached, feeder=None)
     with pytest.raises(serving.Starved if gate_is_ahead and another_is_ahead else EOFError):
         asyncio.run(worker._watch_feeder(stream))

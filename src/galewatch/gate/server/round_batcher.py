@@ -1,14 +1,15 @@
-"""Lets a gate fold two rounds in one pass while nothing in them is urgent. It does no IO.
+"""Decides when a gate folds the entries that it has read. It does no IO.
 
-A pass costs each of a gate's processes a wake-up, and so it does the workers and gateways that wait for it.
-So a gate folds on a *beat*, and between beats only what somebody waits for, such as a vote on an open slot.
-Workers hear of its passes on the same beat. A timer of their own would add its wait to the gate's.
+A pass wakes each of a gate's processes, and the workers and gateways that wait for it. So under a steady load
+a gate folds on a *beat*, once in two rounds. Between beats it folds only if somebody waits for an entry, such
+as a vote on an open slot. Workers hear of its passes on the same beat, and so need no timer of their own.
 
 No decision depends on where passes end.
 """
 
 import math
 from collections import deque
+from collections.abc import Collection
 from itertools import islice
 
 import msgspec
@@ -20,13 +21,16 @@ from galewatch.log.settings import LogSettings
 from galewatch.policy.world import Need
 
 PASS_S = 2 * LogSettings.round_s
-"""Passes fall on a grid of steady time, so that the gates whose marks must agree fold at the same entry."""
+"""The time between beats. They fall on a grid of steady time, so that all gates fold at the same entry."""
 STEADY_POSITIONS_MIN = 1000
-"""In the last stretch of the grid. With fewer, there is little to save."""
-_HURRIED_ROUND_S = LogSettings.round_s / 2
+"""With fewer positions between two beats, waiting for the next saves too little."""
+_EARLY_ROUND_S = LogSettings.round_s / 2
+"""The leader ends a round sooner than this only for a write that somebody waits for."""
 _QUESTIONS_READ_MAX = 64
 """A flood leaves thousands standing. A slot that waits only for prefixes is among the last that changed."""
-_UNHURRIED = {None, b"report", b"change", b"claim", b"result", b"steps", b"paged"}
+_CLAIMS = {b"claim", b"steps"}
+_ROUTINE = {None, b"report", b"change", b"result", b"paged", *_CLAIMS}
+"""The types of record that can wait for a beat. None stands for entries that hold no record."""
 
 
 class _Vote(msgspec.Struct, gc=False):
@@ -37,22 +41,38 @@ class _Report(msgspec.Struct, gc=False):
     proposals: list[_Vote] = []
 
 
-_reports = msgspec.msgpack.Decoder(_Report)
+_decode_report = msgspec.msgpack.Decoder(_Report).decode
+
+
+class _Beats:
+    """Notes which entries fall on a beat, and how busy the log was before the last."""
+
+    def __init__(self) -> None:
+        self.unfolded = deque[int]()
+        """The index of each beat that the gate has yet to fold."""
+        self.positions = 0
+        """How many positions came between the last two beats. It is 0 if the log skipped a beat."""
+        self._number, self._position = 0.0, 0
+
+    def take(self, entry: Entry) -> bool:
+        """Takes the newest entry, and returns whether it is the first to fall on a new beat."""
+        if (number := entry.steady // PASS_S) == self._number:
+            return False
+        self.positions = entry.last - self._position if number == self._number + 1 else 0
+        self._number, self._position = number, entry.last
+        self.unfolded.append(entry.index)
+        return True
 
 
 class RoundBatcher:
     def __init__(self, positions_max: int, questions: dict[Need, CaseQuestion]) -> None:
-        """`questions` are the gate's own, which it keeps up to date."""
-        self._questions, self._beats = questions, deque[int]()
-        """The second has the index of each beat that has yet to be folded."""
+        """A pass is due once it has `positions_max` positions. The gate keeps `questions` up to date."""
+        self._positions_max, self._questions, self._beats = positions_max, questions, _Beats()
         self._entries: list[Entry] = []
         self.is_due = False
         """Whether the entries should be folded now. Otherwise they may wait for more, up to `PASS_S`."""
-        self._positions_max, self._awaited, self._ticked = positions_max, 0, 0.0
-        self._stretch, self._stretch_began_at, self._is_steady = 0.0, 0, False
-        self._claimed = -math.inf
-        self._is_flowing = False
-        """Whether another round can be expected soon."""
+        self._awaited_index = 0
+        self._round_ended_at, self._claimed_at = 0.0, -math.inf
 
     def __bool__(self) -> bool:
         return bool(self._entries)
@@ -61,57 +81,58 @@ class RoundBatcher:
         if not entries:
             return
         self._entries += entries
-        first, last, types = self._entries[0], entries[-1], set(map(type_of, entries))
-        if self._is_flowing and last.last < entries[0].first:  # Marks that came between two rounds.
-            self.is_due |= first.index <= self._awaited
-            return
-        if is_new := (stretch := last.steady // PASS_S) != self._stretch:
-            positions = last.last - self._stretch_began_at
-            self._is_flowing = stretch == self._stretch + 1 and positions >= STEADY_POSITIONS_MIN
-            # Once two rounds fill a pass, a wait would only hold back the end of a round.
-            self._is_steady = self._is_flowing and positions < self._positions_max
-            self._stretch, self._stretch_began_at = stretch, last.last
-            self._beats.append(last.index)
-        # The leader ends a round early for a claim, and for a patch whose sender waits for each answer.
-        is_hurried = last.steady - self._ticked < _HURRIED_ROUND_S and not types <= {None, b"report"}
-        if types & {b"claim", b"steps"}:  # An action waits for it. A stream of claims gets no extra passes.
-            is_hurried |= last.steady - self._claimed > PASS_S
-            self._claimed = last.steady
-        if last.kind is Kind.TICK:
-            self._ticked = last.steady
+        first, last = self._entries[0], entries[-1]
+        self.is_due |= first.index <= self._awaited_index
+        are_only_marks = last.last < entries[0].first
+        if are_only_marks and self._beats.positions >= STEADY_POSITIONS_MIN:
+            return  # The next round will come soon, and they can go with that.
+        types = set(map(type_of, entries))
+        is_on_a_beat, is_hurried = self._beats.take(last), self._note_haste(last, types)
+        # Once two rounds fill a pass, a wait would only hold back the end of a round.
+        is_steady = STEADY_POSITIONS_MIN <= self._beats.positions < self._positions_max
         self.is_due |= (
-            is_new
+            is_on_a_beat
             or is_hurried
-            or not (self._is_steady and types <= _UNHURRIED)
-            or first.index <= self._awaited
+            or not (is_steady and types <= _ROUTINE)
             or last.last - first.first >= self._positions_max
             or (b"report" in types and self._may_decide(entries))
         )
 
+    def _note_haste(self, last: Entry, types: Collection[bytes | None]) -> bool:
+        """Returns whether a sender waits for these entries: the leader ended their round early, or they have
+        a lone claim. A stream of claims gets no extra passes."""
+        ended_early = last.steady - self._round_ended_at < _EARLY_ROUND_S
+        is_hurried = ended_early and not {None, b"report"}.issuperset(types)
+        if not _CLAIMS.isdisjoint(types):
+            is_hurried |= last.steady - self._claimed_at > PASS_S
+            self._claimed_at = last.steady
+        if last.kind is Kind.TICK:
+            self._round_ended_at = last.steady
+        return is_hurried
+
     def _may_decide(self, entries: list[Entry]) -> bool:
-        """Whether a report votes on an open slot, or may bring the prefix for which settled votes wait."""
-        asked = self._questions
-        try:
-            reports = [_reports.decode(one.payload[1:]) for one in entries if type_of(one) == b"report"]
-        except (msgspec.DecodeError, ValueError, RecursionError):  # The gate deals with it.
+        """Returns whether a report votes on an open slot, or may bring the prefix that settled votes lack."""
+        newest = islice(reversed(self._questions.values()), _QUESTIONS_READ_MAX)
+        if any(question.open and question.mood == "settled" for question in newest):
             return True
-        voted_on = (asked.get(vote.need) for report in reports for vote in report.proposals)
-        newest = islice(reversed(asked.values()), _QUESTIONS_READ_MAX)
-        return any(one and one.open for one in voted_on) or any(
-            one.open and one.mood == "settled" for one in newest
-        )
+        reports = (_decode_report(entry.payload[1:]) for entry in entries if type_of(entry) == b"report")
+        voted_on = (self._questions.get(vote.need) for report in reports for vote in report.proposals)
+        try:
+            return any(question and question.open for question in voted_on)
+        except (msgspec.DecodeError, ValueError, RecursionError):  # The gate refuses it in its turn.
+            return True
 
     def reaches_a_beat(self, index: int) -> bool:
-        """Ask once for each pass, when it has been folded up to this index."""
-        is_reached = False
-        while self._beats and self._beats[0] <= index:
+        """Returns whether the pass that has just been folded, up to this index, took in a beat."""
+        unfolded, is_reached = self._beats.unfolded, False
+        while unfolded and unfolded[0] <= index:
             is_reached = True
-            self._beats.popleft()
+            unfolded.popleft()
         return is_reached
 
     def hurry(self, index: int) -> bool:
-        """Somebody waits for the gate to reach this index. Returns whether that makes the entries due."""
-        self._awaited = max(self._awaited, index)
+        """Notes that somebody waits for the gate to reach an index. Returns whether that makes a pass due."""
+        self._awaited_index = max(self._awaited_index, index)
         if self.is_due or not self._entries or self._entries[0].index > index:
             return False
         self.is_due = True
