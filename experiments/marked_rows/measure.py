@@ -36,10 +36,10 @@ def main(data):
     for entry in entries:
         began = time.thread_time()
         output = gate.apply([entry])
-        spent["all"] += (time.thread_time() - began) * bool(gate.memory.totals.slots)
-        spent["rows"] *= bool(gate.memory.totals.slots)  # Founding the cluster is left out.
-        founded = founded if gate.memory.totals.slots else entry.index
-        for step in output.steps if gate.memory.totals.slots else ():
+        spent["all"] += (time.thread_time() - began) * bool(gate.memory.totals.decisions)
+        spent["rows"] *= bool(gate.memory.totals.decisions)  # Founding the cluster is left out.
+        founded = founded if gate.memory.totals.decisions else entry.index
+        for step in output.steps if gate.memory.totals.decisions else ():
             rows = msgspec.msgpack.decode(step.rows, type=Rows)
             for name, part in [*rows.put.items(), ("decisions", rows.decisions), ("ended", rows.ended)]:
                 by_table[name] += len(msgspec.msgpack.encode(part))

@@ -84,7 +84,7 @@ def test_a_gate_that_is_not_deciding_opens_no_slot_and_forgets_nothing(rig):
     rig.record(records.Hold("host", "h2", True))
     rig.fail("h2")
     assert rig.vote("drain_host", "h1") == []
-    assert not (rig.decisions or rig.gate.memory.totals.slots)
+    assert not (rig.decisions or rig.gate.arbiter.cases.open)
     rig.gate.decides_after = 0
     rig.wait(0.1)
     assert rig.gate.arbiter.cases.open == {("drain_host", "h1")}  # The votes from before count for nothing.

@@ -86,7 +86,7 @@ def plant_in_gate(name):
         memory, state, watch = read_state(saved)
         if saved and (unsound := HERE / "unsound-from").exists():
             index = checkpoint.dealers_state(saved)[1].clock.index
-            memory.totals.slots += index >= int(unsound.read_text())
+            memory.totals.fence += index >= int(unsound.read_text())
         return memory, state, watch
 
     def planted_sizing(local_machine, series, share, processes=sizing.processes):

@@ -1,15 +1,20 @@
 """Puts the arbiter's parts together, and runs one step: statuses in, then a record, then whatever is due."""
 
+from functools import partial
+
 import msgspec
 
 from galewatch.evidence.deploys.redeploys import Repeat
+from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
 from galewatch.gate.arbiter import series_pages
 from galewatch.gate.arbiter.aftermath.aftercare import Aftercare
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
 from galewatch.gate.arbiter.aftermath.ladders import Ladders
 from galewatch.gate.arbiter.aftermath.outcome_checks import OutcomeChecks
+from galewatch.gate.arbiter.asking import OpenAsk, OpenAsks
 from galewatch.gate.arbiter.cases import Case, Cases
+from galewatch.gate.arbiter.commons.asks import LAST, Ask, Block
 from galewatch.gate.arbiter.commons.brakes import Brakes, Braking
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.holds import Holds
@@ -75,8 +80,9 @@ class Arbiter:
         self.vetoes = vetoes = Vetoes(inventory_summary, clock, controls, targets, cases, holds)
         self._brakes = Brakes(inventory_summary, clock, commons.queues, state.brakes)
         self._rules = rules = Rules(
-            inventory_summary, targets, cases, commons, controls, clock, self._brakes, holds.coverage
+            inventory_summary, targets, cases, controls, clock, self._brakes, holds.coverage
         )
+        self._asks = OpenAsks()
         plans = Plans(inventory_summary, clock)
         lifecycle = Lifecycle(
             inventory_summary, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices
@@ -98,6 +104,7 @@ class Arbiter:
             plans,
             rules,
             commons,
+            self._asks,
             lifecycle,
             sequence,
             pages,
@@ -106,9 +113,12 @@ class Arbiter:
         )
         self.orders = Orders(inventory_summary, memory, targets, cases, lifecycle, pages, notices, holds)
         self.requests = OperatorRequests(
-            inventory_summary, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence
+            inventory_summary, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence, commons
         )
         self._due: set[str] = set()
+        self._later_needs: set[Need] = set()
+        self._later_steps: list[records.Claim | records.Result | records.Reverted] = []
+        """These two wait because their targets have an ask out."""
         self.retitled: set[str] = set()
         """Targets whose standing the replicas have yet to hear of."""
 
@@ -222,20 +232,40 @@ class Arbiter:
         for source in dict.fromkeys([*self.pages.sources("silence "), *causes]):
             self.pages.give(source, [causes[source]] if source in causes else [])
 
-    def hear_executor(self, step: records.Claim | records.Result) -> None:
-        if act := self.targets.live.get(step.action):
-            if isinstance(step, records.Claim):
-                self._lifecycle.claim(act, step)
+    def hear_executor(self, step: records.Claim | records.Result | records.Reverted) -> None:
+        if isinstance(step, records.Reverted):
+            if self._is_asking(Need(step.kind, step.target)):
+                self._later_steps.append(step)
             else:
-                self._lifecycle.result(act, step)
-            now = self.targets.live.get(act.id)
-            if now and _progress(now) != _progress(act) and not self._lifecycle.is_prompt_claim(act, now):
-                self._due.add(act.key)
-            self.review_targets()
+                self._lifecycle.reverted(step)
+                self.review_targets()
+        elif (act := self.targets.live.get(step.action)) is None:
+            return
+        elif act.key in self._asks.by_target:
+            self._later_steps.append(step)
+        elif isinstance(step, records.Result):
+            self._lifecycle.result(act, step)
+            self._follow_progress(act)
+        elif self._lifecycle.claim(act, step):
+            ask = Ask(act.need, by_person=act.by != AGENT)
+            self._asks.post(act.key, OpenAsk(ask, True, partial(self._finish_claim, act, step)))
+        else:
+            self._follow_progress(act)
 
-    def hear_reverted(self, news: records.Reverted) -> None:
-        self._lifecycle.reverted(news)
+    def _finish_claim(self, act: ActionRecord, claim: records.Claim, block: Block | None) -> None:
+        self._lifecycle.finish_claim(act, claim, block)
+        self._follow_progress(act)
+
+    def _follow_progress(self, before: ActionRecord) -> None:
+        now = self.targets.live.get(before.id)
+        if now and _progress(now) != _progress(before) and not self._lifecycle.is_prompt_claim(before, now):
+            self._due.add(before.key)
         self.review_targets()
+
+    def _is_asking(self, need: Need) -> bool:
+        """Tells whether the need's target has an ask out."""
+        action = self.inventory_summary.policy.actions.get(need.kind)
+        return action is not None and target_key(action.target, need.target) in self._asks.by_target
 
     def follow(self, change: InventorySummaryChange) -> None:
         self.inventory_summary.fleet.follow(change)
@@ -303,14 +333,44 @@ class Arbiter:
         cases = self.cases
         if cases.timers.next_at <= self._clock.time:
             cases.due.update(cases.timers.due(self._clock.time))
+        self._consider_due()
+        while self._asks.by_target:
+            self._exchange()
+            self._consider_due()
+
+    def rule_on_claims(self) -> None:
+        """Leaves no ask out, and decides nothing. It comes before whatever is not part of a usual round."""
+        while self._asks.by_target:
+            self._exchange()
+
+    def _consider_due(self) -> None:
         self.review_targets()
-        while due := cases.take_due():
+        while due := self.cases.take_due():
             for need in due:
-                has_started = self.slots.consider(need)
+                if self._is_asking(need):
+                    self._later_needs.add(need)
+                    continue
+                self.slots.consider(need)
                 if self.targets.changed:
                     self.review_targets()
-                if has_started:
-                    cases.due.discard(need)  # Its own commit is no news to it.
+
+    def _exchange(self) -> None:
+        cases = self.cases
+
+        def rank(asked: OpenAsk) -> tuple[bool, float, Need]:
+            waiting = not asked.is_claim and cases[asked.ask.need].waiting
+            return not asked.is_claim, waiting.ticket if waiting else LAST, asked.ask.need
+
+        for asked in sorted(self._asks.take(), key=rank):
+            asked.obey(self.commons.ask(asked.ask))
+            self.review_targets()
+        cases.due.difference_update(self.slots.started)  # Its own commit is no news to a need.
+        self.slots.started.clear()
+        cases.due |= self._later_needs
+        self._later_needs.clear()
+        steps, self._later_steps = self._later_steps, []
+        for step in steps:
+            self.hear_executor(step)
 
     def postpone(self) -> None:
         """In place of `settle`: leaves what is due to the next step."""

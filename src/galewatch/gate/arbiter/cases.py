@@ -153,12 +153,6 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
             return state.is_ahead or not state.was_backed
         return type(state) is not Idle
 
-    def with_votes_read(self) -> "Case":
-        tally: object = self.status.tally
-        if type(tally) is not msgspec.Raw:
-            return self
-        return Case(replace(self.status, tally=_decode_tally(tally)), self.state, self.wake_at)
-
     def with_rest(self, rest: Rest) -> "Case":
         """In place of `rest`."""
         state = self.state
@@ -211,7 +205,7 @@ class Cases:
         self.due.add(need)
 
     def hear_votes(self, tallies: Mapping[Need, VoteTally | msgspec.Raw | None]) -> None:
-        """One that is still encoded stays so, until `Case.with_votes_read`. A checkpoint has the same bytes
+        """One that is still encoded stays so, until `with_votes_read`. A checkpoint has the same bytes
         either way."""
         by_need = self.by_need
         for need, tally in tallies.items():
@@ -223,6 +217,15 @@ class Cases:
                 )
                 if case.heeds_votes:
                     self.due.add(need)
+
+    def with_votes_read(self, need: Need) -> Case:
+        """Returns the need's case, after decoding its votes if they are still encoded."""
+        case = self.by_need[need]
+        tally: object = case.status.tally
+        if type(tally) is msgspec.Raw:
+            case = Case(replace(case.status, tally=_decode_tally(tally)), case.state, case.wake_at)
+            put_unwatched(self.by_need, need, case)
+        return case
 
     def stir(self, kinds: list[str], target: str) -> None:
         """Makes its cases due. Most targets have none, and a plain tuple is far cheaper than a `Need`."""

@@ -98,6 +98,8 @@ class ArbiterEnd:
             }
 
     def tell(self, command: ArbiterCommand) -> None:
+        if not (isinstance(command, commands.Settle) and command.decides):
+            self.arbiter.rule_on_claims()
         match command:
             case commands.Advance(lapse):
                 self._clock.follow(lapse)
@@ -199,13 +201,11 @@ class ArbiterEnd:
                 arbiter.slots.confirm(record.worker, record.prefix)
                 if record.recoveries and self.memory.roster.in_session(record.worker, record.session):
                     arbiter.outages.hear(record.worker, record.prefix, record.recoveries)
-            case records.Claim() | records.Result():
+            case records.Claim() | records.Result() | records.Reverted():
                 arbiter.hear_executor(record)
             case records.Steps():
                 for step in record.steps:
                     arbiter.hear_executor(step)
-            case records.Reverted():
-                arbiter.hear_reverted(record)
             case records.Paged():
                 arbiter.notices.hear(record)
             case records.Warn():
@@ -218,6 +218,7 @@ class ArbiterEnd:
                 self._once(record, lambda: arbiter.orders.obey(record))
 
     def _once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> None:
+        self.arbiter.rule_on_claims()
         self._unsent.answers[self._clock.position] = self._answers.once(order, obey)
         self._unsent.ordered = True
 

@@ -21,6 +21,7 @@ from galewatch.actuators.credentials import address_of, place_of
 from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.effects import switched, undone_by
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
@@ -459,36 +460,42 @@ class Lifecycle:
 
     # Executors
 
-    def claim(self, act: ActionRecord, claim: Claim) -> None:
+    def claim(self, act: ActionRecord, claim: Claim) -> bool:
+        """Judges a claim as far as the rules that span targets. Returns whether the commons must rule."""
         if (act.attempt, act.releases) != (claim.attempt, claim.releases):
-            return
+            return False
         if claim.to_settle:
             if act.state == "claimed":
                 self._targets.put_act(replace(act, settling=True))
-        elif (
-            act.state == "pending"
-            and act.approve_by is None
-            and claim.actuator == self._controls.actuator_for(act.kind)
-        ):
-            # The last check before the target is called. Other targets may have changed since the commit.
-            reason = self._why_not(act)
-            if not reason and (block := self._rules.at_claim(act)):
-                reason = block.reason
-            if reason:
-                self.end(act, "cancelled", "none", reason)
-            elif not self._fences.awaits_namesake(act, self._targets):  # Otherwise the claim is sent again.
-                is_first = act.attempt == 1 and not act.releases
-                claimed = replace(
-                    act,
-                    state="claimed",
-                    claimant=claim.incarnation,
-                    actuator=claim.actuator,
-                    fence=self._fences.take(act),
-                    waiting_since=self._clock.time if is_first else act.waiting_since,
-                    claimed_at=self._clock.time,
-                    claimed_position=self._clock.position,
-                )
-                self._targets.put_act(claimed)
+            return False
+        is_ready = act.state == "pending" and act.approve_by is None
+        if not (is_ready and claim.actuator == self._controls.actuator_for(act.kind)):
+            return False
+        # This is the last check before the target is called.
+        reason = self._why_not(act)
+        if not reason and (block := self._rules.at_claim(act)):
+            reason = block.reason
+        if reason:
+            self.end(act, "cancelled", "none", reason)
+        return not reason
+
+    def finish_claim(self, act: ActionRecord, claim: Claim, block: Block | None) -> None:
+        """Obeys the commons' ruling on a claim. Other targets may have changed since the commit."""
+        if block:
+            self.end(act, "cancelled", "none", block.reason)
+        elif not self._fences.awaits_namesake(act, self._targets):  # Otherwise the claim is sent again.
+            is_first = act.attempt == 1 and not act.releases
+            claimed = replace(
+                act,
+                state="claimed",
+                claimant=claim.incarnation,
+                actuator=claim.actuator,
+                fence=self._fences.take(act),
+                waiting_since=self._clock.time if is_first else act.waiting_since,
+                claimed_at=self._clock.time,
+                claimed_position=self._clock.position,
+            )
+            self._targets.put_act(claimed)
 
     def is_prompt_claim(self, before: ActionRecord, now: ActionRecord) -> bool:
         """Whether a review would change nothing. The claim has just passed every check, nobody has been paged

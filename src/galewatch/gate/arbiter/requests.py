@@ -6,7 +6,8 @@ from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_release
 from galewatch.evidence.premises import Plan, declared_params
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.commons.asks import Block
+from galewatch.gate.arbiter.commons.asks import Ask, Block
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.effects import lifted_by
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
@@ -42,6 +43,7 @@ class OperatorRequests:
         vetoes: Vetoes,
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
+        commons: Commons,
     ) -> None:
         self._inventory_summary, self._clock, self._targets, self._cases = (
             inventory_summary,
@@ -49,7 +51,7 @@ class OperatorRequests:
             targets,
             cases,
         )
-        self._controls = controls
+        self._controls, self._commons = controls, commons
         self._rules, self._vetoes, self._lifecycle, self._sequence = rules, vetoes, lifecycle, sequence
 
     def decide(self, request: Request) -> int:
@@ -63,7 +65,7 @@ class OperatorRequests:
             raise Refusal("stale", f"the cluster was recovered or restored after position {request.prefix}")
         if not self._clock.is_fresh(request.prefix):
             raise Refusal("stale", f"prefix {request.prefix} is not fresh at position {self._clock.position}")
-        slot, close = self._sequence.open_slot("operator"), self._sequence.close
+        slot, close = self._sequence.open_slot("operator", need), self._sequence.close
         if self._merges(need, item, params, release, request):
             reason = f"{need.kind} is already in force"
             return close(slot, need, "merged", reason, by=by, prefix=request.prefix).number
@@ -73,6 +75,7 @@ class OperatorRequests:
             or self._rules.at_commit(
                 need, params, item=item, by_person=True, override_hold_down=request.override_hold_down
             )
+            or self._commons.ask(Ask(need, self._targets.is_shadow(need, item), True, None, params, item))
         )
         if block:
             return close(

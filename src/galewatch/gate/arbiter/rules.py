@@ -1,15 +1,14 @@
 """Compatibility: whether an action may commit beside everything already decided, in any group.
 
-The rules about its own target are here, and come first. For the others it asks the commons.
+The rules about its own target are here, and come first. The commons rules on the others.
 """
 
 import math
 
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
+from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Block
 from galewatch.gate.arbiter.commons.brakes import Brakes
-from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.doubts import doubt_about
 from galewatch.gate.arbiter.effects import Effects, hold_on_other_undo
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
@@ -37,13 +36,12 @@ class Rules:
         inventory_summary: InventorySummary,
         targets: Targets,
         cases: Cases,
-        commons: Commons,
         controls: Controls,
         clock: Clock,
         brakes: Brakes,
         coverage: Coverage,
     ) -> None:
-        self._inventory_summary, self._targets, self._commons = inventory_summary, targets, commons
+        self._inventory_summary, self._targets = inventory_summary, targets
         self._controls, self._clock, self._brakes, self._coverage = controls, clock, brakes, coverage
         self._effects = Effects(inventory_summary, targets, cases, controls)
         rules = inventory_summary.rules.items()
@@ -54,13 +52,12 @@ class Rules:
         self,
         need: Need,
         params: Params,
-        ticket: float | None = None,
         item: Item = WHOLE,
         *,
         by_person: bool = False,
         override_hold_down: bool = False,
     ) -> Block | None:
-        """`ticket` is as in `Ask`."""
+        """Returns what blocks a new action, of all but the rules that the commons must be asked about."""
         if not by_person:
             self._brakes.check(need)  # It must stay on for its time, whatever else blocks the need now.
         if block := self.objection(need, by_person, item):
@@ -80,7 +77,7 @@ class Rules:
         if state.past:
             taken = [past for past in state.past if is_shadow or not past.shadow]
             block = self._on_target(need, params, taken, override_hold_down)
-        return block or self._commons.ask(Ask(need, is_shadow, by_person, ticket, params, item))
+        return block
 
     def holds_back_s(self, need: Need, params: Params, item: Item) -> float:
         """For how long the rules that can tell a target's items apart block the agent's action on one."""
@@ -102,9 +99,8 @@ class Rules:
             return block
         if earlier := self._targets[act.key].past[:-1]:
             taken = [past for past in earlier if not past.shadow]
-            if block := self._on_target(need, act.params, taken, by_person):
-                return block
-        return self._commons.ask(Ask(need, by_person=by_person))
+            return self._on_target(need, act.params, taken, by_person)
+        return None
 
     def windows_change_at(self, kind: str) -> float:
         time = self._clock.time

@@ -9,6 +9,7 @@ replicas whose prefixes are fresh and include the last change to its premises.
 """
 
 from collections.abc import Sequence
+from functools import partial
 from operator import attrgetter
 
 import msgspec
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 from galewatch.evidence import clusters
 from galewatch.evidence.premises import AGENT, Plan, Symptoms
 from galewatch.gate.arbiter import series_pages
+from galewatch.gate.arbiter.asking import OpenAsk, OpenAsks
 from galewatch.gate.arbiter.cases import (
     NO_CASE,
     Blocked,
@@ -28,7 +30,7 @@ from galewatch.gate.arbiter.cases import (
     LookAlike,
     Open,
 )
-from galewatch.gate.arbiter.commons.asks import LAST, Block
+from galewatch.gate.arbiter.commons.asks import LAST, Ask, Block
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
@@ -94,6 +96,7 @@ class Slots:
         plans: Plans,
         rules: Rules,
         commons: Commons,
+        asks: OpenAsks,
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
         pages: Pages,
@@ -113,6 +116,9 @@ class Slots:
             ItemTurns(inventory_summary, targets, plans, rules),
             inventory_summary.policy.actions,
         )
+        self._asks = asks
+        self.started: list[Need] = []
+        """The needs that have just started an action, and so have nothing more to decide."""
         self.planned: dict[Need, Plan] = {}
         """The plans to tell of the open slots that it has considered, until the replicas hear of them."""
 
@@ -121,21 +127,18 @@ class Slots:
         found = (self._grounds(need, status) for need, status in statuses)
         return {grounds.need: grounds.told_plan for grounds in found if grounds}
 
-    def consider(self, need: Need) -> bool:
-        """Returns whether it has started an action, and the need then has nothing more to decide."""
+    def consider(self, need: Need) -> None:
+        """Judges a need as far as the rules that span targets. If it gets that far, it asks the commons."""
         case = self._cases.by_need.get(need, NO_CASE)
-        status, source, has_started = case.status, f"need {need.kind}\n{need.target}", False
-        if status.symptoms is None and type(case.state) is Idle and self._is_over(need, status, source):
+        status = case.status
+        if status.symptoms is None and type(case.state) is Idle and self._is_over(need, status):
             self._cases.put(need, None)
-            return False
-        grounds = (
-            self._grounds(need, status)
-            if status.symptoms or need.kind in self._inventory_summary.sources
-            else None
-        )
-        causes: list[PageRequest] = []
+            return
+        has_items = need.kind in self._inventory_summary.sources
+        grounds = self._grounds(need, status) if status.symptoms or has_items else None
         if status.tally is not None and (grounds or case.slot):
-            case = case.with_votes_read()
+            case = self._cases.with_votes_read(need)
+        causes: list[PageRequest] = []
         if grounds is None:
             if type(case.state) is Open:
                 self._close(need, case, "no_action", "its premises no longer hold")
@@ -147,38 +150,80 @@ class Slots:
             if because == clusters.BECAUSE and self._actions[need.kind].undoes:
                 summary = series_pages.UNDO_IN_DOUBT.format(kind=need.kind, subject=need.target)
                 causes = [PageRequest("two_clusters", summary, {"target": need.target})]
-        elif block := self._rules.at_commit(
-            need, grounds.plan.params, self._ticket(case, grounds), grounds.plan.item
-        ):
+        elif block := self._rules.at_commit(need, grounds.plan.params, grounds.plan.item):
             case, causes = self._block(case, grounds, block)
+        elif has_items and self._inventory_summary.key_of(need) in self._targets.changed:
+            return  # The turn has passed to another item. The target's review makes the need due again.
         else:
-            case = self._count(case, grounds)
+            self._ask(case, grounds)
+            return
+        self._conclude(need, case, grounds, causes)
+
+    def _ask(self, case: Case, grounds: Grounds) -> None:
+        need, planned, ayes, backers = grounds.need, grounds.plan, self._enough_ayes(case, grounds), None
+        if ayes and (tally := case.status.tally):
+            current = self._current(
+                ayes, case, grounds, self._clock.time - case.slot.opened if case.slot else 0.0
+            )
+            backers = current if len(current) == len(ayes) or tally.carries(current) else None
+        is_shadow = self._targets.is_shadow(need, planned.item)
+        ask = Ask(need, is_shadow, False, self._ticket(case, bool(ayes)), planned.params, planned.item)
+        obey = partial(self._obey, grounds, ayes, backers)
+        self._asks.post(self._inventory_summary.key_of(need), OpenAsk(ask, False, obey))
+
+    def _obey(
+        self,
+        grounds: Grounds,
+        ayes: list[ReplicaVote],
+        backers: list[ReplicaVote] | None,
+        block: Block | None,
+    ) -> None:
+        """Finishes what `consider` began. With `backers`, the votes carry the action if no rule blocks it."""
+        need, causes = grounds.need, list[PageRequest]()
+        case = self._cases.by_need[need]
+        if block:
+            case, causes = self._block(case, grounds, block)
+        elif backers:
+            case = self._commit(case, grounds, backers)
+        else:
+            case = self._await_votes(case, grounds, ayes)
             if case.slot:
                 self.planned[need] = grounds.told_plan
             rest = case.rest
-            if type(case.state) is Idle and not grounds.plan.item:
-                has_started = self._targets[self._inventory_summary.key_of(need)].unfinished is not None
-            elif type(rest) is Escalated:
+            if type(rest) is Escalated:
                 summary = f"Decide whether {need.target} needs {need.kind}"
                 causes = [PageRequest(f"escalated {need.kind}", summary, {"target": need.target})]
-            elif type(rest) is Dismissed and not status.notices:  # A rollback has its deploy's page.
+            elif type(rest) is Dismissed and not case.status.notices:  # A rollback has its deploy's page.
                 case, causes = self._tell_of_dismissal(need, case, rest.since)
+        self._conclude(need, case, grounds, causes)
+
+    def _commit(self, case: Case, grounds: Grounds, backers: list[ReplicaVote]) -> Case:
+        need, tally = grounds.need, case.status.tally
+        action = self._lifecycle.commit(need, grounds.plan, AGENT)
+        reason = f"the replicas are for it, {len(backers)} to {len(tally.noes) if tally else 0}"
+        self._close(need, case, "act", reason, grounds, backers, action)
+        if not grounds.plan.item and action.id in self._targets.live:
+            self.started.append(need)
+        return Case(case.status)
+
+    def _conclude(self, need: Need, case: Case, grounds: Grounds | None, causes: list[PageRequest]) -> None:
+        """Gives the need's pages, and stores or forgets its case."""
+        status = case.status
         if status.notices or (status.items and self._inventory_summary.knows(need)):
             if status.notices:
                 more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
             else:
-                more, wake_at = self._turns.unnamed(need, case.status, self._clock.time)
-                more += self._turns.passed_over(need, case.status)
+                more, wake_at = self._turns.unnamed(need, status, self._clock.time)
+                more += self._turns.passed_over(need, status)
             causes += more
             if wake_at < case.wake_at:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
         # A shadow is only recorded. Whatever holds it back, nothing real has run or been left undone.
-        self._pages.give(source, [] if causes and self._targets.is_shadow(need) else causes)
+        self._pages.give(_source_of(need), [] if causes and self._targets.is_shadow(need) else causes)
         is_kept = grounds and not self._actions[need.kind].undoes
         self._cases.put(need, case if is_kept or self._is_worth_keeping(need, status) else None)
-        return has_started
 
-    def _is_over(self, need: Need, status: NeedStatus, source: str) -> bool:
+    def _is_over(self, need: Need, status: NeedStatus) -> bool:
         """Whether its target is well, and it has left no page, bad deploy or turn to see to."""
         if (
             not status.is_quiet
@@ -186,7 +231,7 @@ class Slots:
             or need.kind in self._inventory_summary.sources
         ):
             return False
-        return not (self._pages.has_source(source) or self._unremedied.has_row(need))
+        return not (self._pages.has_source(_source_of(need)) or self._unremedied.has_row(need))
 
     def _tell_of_dismissal(self, need: Need, case: Case, since: float) -> tuple[Case, list[PageRequest]]:
         """The gate cannot tell a right dismissal from a wrong one, so one that lasts is for a person."""
@@ -195,18 +240,20 @@ class Slots:
         summary = f"The policy calls for {need.kind} of {need.target}, and the replicas are against it"
         return case, [PageRequest(f"dismissed {need.kind}", summary, {"target": need.target})]
 
-    def _ticket(self, case: Case, grounds: Grounds) -> float | None:
+    def _ticket(self, case: Case, is_backed: bool) -> float | None:
         """Whatever woke it, it may have only the room that older needs leave, up to its commit."""
         if type(case.state) is Idle:
             return LAST
         if (waiting := case.waiting) is None:
             return None if case.slot else LAST  # Whoever waits now came after a slot that is open.
-        if (waiting.is_ahead or waiting.is_called) and not self._is_backed(case, grounds):
+        if (waiting.is_ahead or waiting.is_called) and not is_backed:
             return None  # It cannot commit yet.
         return waiting.ticket
 
-    def _is_backed(self, case: Case, grounds: Grounds) -> bool:
-        return (tally := case.status.tally) is not None and tally.carries(self._ayes(tally, grounds))
+    def _enough_ayes(self, case: Case, grounds: Grounds) -> list[ReplicaVote]:
+        """Returns the votes for the action if they carry it, however old their prefixes, and else none."""
+        tally = case.status.tally
+        return ayes if tally and tally.carries(ayes := self._ayes(tally, grounds)) else []
 
     def _is_worth_keeping(self, need: Need, status: NeedStatus) -> bool:
         """An undo's premises hold on every healthy target. They matter where there is, or may soon be,
@@ -295,22 +342,17 @@ class Slots:
             earlier.ticket if case.waiting else self._clock.position,
             since,
             parked=not block.is_brief,
-            was_backed=earlier.was_backed or self._is_backed(case, grounds),
+            was_backed=earlier.was_backed or bool(self._enough_ayes(case, grounds)),
         )
         wake_at = soonest(time, time + block.wait_s, page_at, grounds.plan.expires)
         return Case(case.status, blocked, wake_at), causes
 
-    def _count(self, case: Case, grounds: Grounds) -> Case:
+    def _await_votes(self, case: Case, grounds: Grounds, ayes: list[ReplicaVote]) -> Case:
+        """Moves on a need that no rule blocks, and whose votes do not carry it yet. `ayes` are given if they
+        would, once their workers' prefixes are fresh."""
         need, time, tally, state = grounds.need, self._clock.time, case.status.tally, case.state
-        slot, is_enough = state.slot if type(state) is Open else None, False
-        awaited: Sequence[ReplicaVote] = ()
-        if tally and (is_enough := tally.carries(ayes := self._ayes(tally, grounds))):
-            backers = self._current(awaited := ayes, case, grounds, time - slot.opened if slot else 0.0)
-            if len(backers) == len(ayes) or tally.carries(backers):
-                action = self._lifecycle.commit(need, grounds.plan, AGENT)
-                reason = f"the replicas are for it, {len(backers)} to {len(tally.noes)}"
-                self._close(need, case, "act", reason, grounds, backers, action)
-                return Case(case.status)
+        slot = state.slot if type(state) is Open else None
+        awaited: Sequence[ReplicaVote] = ayes
         if tally and tally.culprit and tally.noes[0].after == grounds.settled_at:
             if tally.upholds_culprit(current := self._current(tally.noes, case, grounds)):
                 reason = f"the replicas blame {tally.culprit}, {len(current)} to {len(tally.ayes)}"
@@ -336,12 +378,12 @@ class Slots:
             slot = None
         if type(state) is Escalated and time < state.review_at and not awaited:
             return Case(case.status, state, soonest(time, state.review_at))
-        slot = slot or self._sequence.open_slot(self._inventory_summary.owner(need))
+        slot = slot or self._sequence.open_slot(self._inventory_summary.owner(need), need)
         awaits = dict.fromkeys(map(_WORKER, awaited), _changed_at(case, grounds)) if awaited else {}
         wants, wake_at = {}, self._escalates_at(slot.opened)
         if type(rest) is Blocked and case.waiting:
             wants = self._commons.wants(need, self._targets.is_shadow(need))
-            rest = replace(rest, was_backed=True) if is_enough else rest
+            rest = replace(rest, was_backed=True) if ayes else rest
             # If it wastes its turn, those behind it must have their votes by then.
             if time >= (calls_at := wake_at - SLOWEST_CALL_S - 1):
                 self._cases.slow_queues.update(wants)
@@ -405,7 +447,7 @@ class Slots:
         votes = tally.ayes + tally.noes if tally else ()
         others = [vote for vote in votes if vote not in supporters] if len(votes) > len(supporters) else ()
         self._sequence.close(
-            case.slot or self._sequence.open_slot(self._inventory_summary.owner(need)),
+            case.slot or self._sequence.open_slot(self._inventory_summary.owner(need), need),
             need,
             outcome,
             reason,
@@ -447,6 +489,11 @@ class Slots:
                 {"deploy": str(planned.params["from"]), "subject": target, "since": planned.deploy}
             )
         return premises
+
+
+def _source_of(need: Need) -> str:
+    """Names the need as a source of pages."""
+    return f"need {need.kind}\n{need.target}"
 
 
 def _changed_at(case: Case, grounds: Grounds) -> int:

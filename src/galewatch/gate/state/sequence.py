@@ -21,7 +21,6 @@ class Slot(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Totals(msgspec.Struct):
-    slots: int = 0
     decisions: int = 0
     digest: str = ""
     """A rolling hash of all decisions."""
@@ -40,10 +39,19 @@ class DecisionSequence:
         self._totals, self._clock = totals, clock
         self.decided: list[bytes] = []
         """The JSON of each new decision, until the round's end."""
+        self._opened_at, self._opened = -1, dict[str, int]()
+        """How many slots each need has opened at that position."""
 
-    def open_slot(self, group: str) -> Slot:
-        self._totals.slots += 1
-        return Slot(f"{group}/{self._totals.slots}", self._clock.time)
+    def open_slot(self, group: str, need: Need) -> Slot:
+        """Names a slot by its need and position alone, so that the name is the same in every layout."""
+        if self._opened_at != (position := self._clock.position):
+            self._opened_at = position
+            self._opened.clear()
+        name = f"{group}/{position}:{need.kind}:{need.target}"
+        self._opened[name] = count = self._opened.get(name, 0) + 1
+        if count > 1:
+            name = f"{group}/{position}.{count}:{need.kind}:{need.target}"
+        return Slot(name, self._clock.time)
 
     @property
     def next_number(self) -> int:

@@ -9,7 +9,7 @@ const REPLICAS = ["r1", "r2", "r3", "r4", "r5"];
 // All five of the group that owns the slot, then those of a second group that voted.
 export function Votes({ votes, decision }) {
   if (decision.by !== "agent") return html`<${Card} title="Replicas"><${Empty}>A person's own action needs no votes.<//><//>`;
-  const owner = decision.slot.slice(0, decision.slot.lastIndexOf("/") + 1);
+  const owner = decision.slot.replace(/\/[\d.]+(:.*)?$/s, "/");
   const names = new Map(REPLICAS.map((name) => [owner + name, name]));
   for (const { replica } of votes) names.set(replica, names.get(replica) ?? replica);
   const reasonedAhead = votes.some((vote) => decision.premises.some((premise) => vote.reasoned_at < premise.since));
