@@ -12,7 +12,6 @@ from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text
 from galewatch.policy.schema import Condition, Override, Threshold
 from galewatch.policy.source_labels import OTHER_VALUE_PREFIX, is_unsure, other_values
-from galewatch.policy.world import Need
 from tests.discovery.test_partial_targets import Following, target
 from tests.discovery.test_unheard_services import MACHINES, Followed
 
@@ -29,7 +28,7 @@ def hold(rig, selector):
 
 
 def block(rig, host):
-    return rig.gate.arbiter._rules.at_commit(Need("drain_host", host), {})
+    return rig.block_on("drain_host", host)
 
 
 def drain(rig, host):
@@ -149,7 +148,7 @@ def test_2383_a_host_that_only_a_removed_target_keeps_ready_widens_no_budget(mon
         return [target(job, f"old{n}:9100", health) for n in range(20) for job, health in jobs]
 
     def limit():
-        return rig.gate.arbiter._rules._commons.holdings.budget("fleet_budget", "box0", False)[1]
+        return rig.gate.arbiter.commons.holdings.budget("fleet_budget", "box0", False)[1]
 
     rig = Followed(monkeypatch, MACHINES + dying(("node", "down"), ("db", "up")))
     assert b"share: 0.15" in default_policy_text() and limit() == 6

@@ -45,7 +45,7 @@ class Followed(Rig):
         return [key for key in self.pages if key.startswith("deploy")]
 
     def may_drain(self, host):
-        return self.gate.arbiter._rules.at_commit(Need("drain_host", host), {}) is None
+        return self.block_on("drain_host", host) is None
 
 
 def web(job, hosts, health="up", pods=""):

@@ -14,6 +14,7 @@ from galewatch.evidence.rations import COMMON
 from galewatch.gate import checkpoint, records
 from galewatch.gate.api import CaseQuestion
 from galewatch.gate.arbiter.cases import Blocked
+from galewatch.gate.arbiter.commons.asks import Ask
 from galewatch.gate.arbiter.commons.holdings import Holdings
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Entry, FrameBatch, Kind
@@ -223,6 +224,11 @@ class Rig:
             if letter != " ":
                 self.report(worker, [proposal] * (letter != "."), prefix)
         return self.outcomes(kind, target)
+
+    def block_on(self, kind, target):
+        """Returns what would block the agent's action now, whether or not it is needed."""
+        arbiter, need = self.gate.arbiter, Need(kind, target)
+        return arbiter._rules.at_commit(need, {}) or arbiter.commons.ask(Ask(need, params={}))
 
     def outcomes(self, kind, target):
         return [d.rule or d.outcome for d in self.decisions if (d.kind, d.subject) == (kind, target)]

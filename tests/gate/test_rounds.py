@@ -206,7 +206,7 @@ def test_a_record_that_makes_the_tick_fail_is_the_one_that_is_set_aside(rig, mon
     def claim(lifecycle, act, record):
         if act.id == bad.id:
             raise OverflowError("planted")
-        sound(lifecycle, act, record)
+        return sound(lifecycle, act, record)
 
     monkeypatch.setattr(Lifecycle, "claim", claim)
     attested, failed_at = Attested(index=tick), []
