@@ -24,11 +24,12 @@ from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.dealer.transport import shares_of
-from galewatch.gate.gate import Gate, _Line
+from galewatch.gate.gate import Gate
 from galewatch.gate.messages import ToShard
 from galewatch.gate.output import Output
-from galewatch.gate.parts import ShardPart
+from galewatch.gate.parts.shard import ShardPart
 from galewatch.gate.shard.shard import Shard
+from galewatch.gate.transport import Address, LocalCarrier
 from galewatch.gate.view.feed import Feeds
 from galewatch.log.entries import Entry
 
@@ -74,16 +75,16 @@ class ShardAlone(WholeGate):
     """One sliced shard, from its decoded messages to its encoded news."""
 
     def __init__(self, entries: list[Entry], number: int, of: int) -> None:
-        follow, first = ShardPart.follow, shares_of(of)[number][0]
+        follow, first = ShardPart.receive, shares_of(of)[number][0]
 
-        def timed(part: ShardPart, message: ToShard) -> None:
+        def timed(part: ShardPart, sender: Address, message: ToShard) -> None:
             if not (part.shard and first in part.shard.own):
-                return follow(part, message)
+                return follow(part, sender, message)
             self.watch.start()
-            follow(part, message)
+            follow(part, sender, message)
             return self.watch.stop()
 
-        ShardPart.follow, self.watch = timed, Stopwatch()
+        ShardPart.receive, self.watch = timed, Stopwatch()
         self.gate = Gate(shards=of)
 
     def round(self, entries: list[Entry]) -> Output:
@@ -95,7 +96,7 @@ class DealerAlone(WholeGate):
 
     def __init__(self, entries: list[Entry], number: int, of: int) -> None:
         self.gate, self.watch = Gate(shards=of), Stopwatch()
-        _around([(_Line, "send"), (Gate, "_output")], self.watch.stop, self.watch.start)
+        _around([(LocalCarrier, "_deliver_all"), (Gate, "_output")], self.watch.stop, self.watch.start)
 
 
 class CallsAlone(WholeGate):

@@ -10,7 +10,6 @@ and without sockets. The history answers one feed and three executors in every r
 import gc
 import sys
 import time
-from collections import deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -26,7 +25,9 @@ from galewatch.gate.gate import Gate, blank_checkpoint
 from galewatch.gate.history.rows import History
 from galewatch.gate.messages import ToArbiter
 from galewatch.gate.output import PassOutcome
-from galewatch.gate.parts import ArbiterPart
+from galewatch.gate.parts import assembly
+from galewatch.gate.parts.arbiter import ArbiterPart
+from galewatch.gate.transport import COMMONS, Address, Layout
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.feed import Feeds
 from galewatch.gate.view.view import GateView
@@ -43,26 +44,21 @@ T = TypeVar("T")
 class Round(NamedTuple):
     storm_s: float
     """Since the storm began. It is negative before that."""
-    messages: list[bytes]
-    news: list[bytes]
+    messages: list[tuple[Address, bytes]]
 
 
 def record(log: Path) -> list[Round]:
-    entries, follow, take_news = logs.read(log), ArbiterPart.follow, ArbiterPart._news
-    storm, tape = logs.phases(entries)["storm"], [Round(-1.0, [], [])]
+    entries, receive = logs.read(log), ArbiterPart.receive
+    storm, tape = logs.phases(entries)["storm"], [Round(-1.0, [])]
 
-    def taped_follow(part: ArbiterPart, message: ToArbiter) -> None:
-        tape[-1].messages.append(encode(message))
-        follow(part, message)
+    def taped(part: ArbiterPart, sender: Address, message: ToArbiter) -> None:
+        tape[-1].messages.append((sender, encode(message)))
+        receive(part, sender, message)
 
-    def taped_news(part: ArbiterPart) -> object:
-        tape[-1].news.extend(map(encode, news := take_news(part)))
-        return news
-
-    with mock.patch.multiple(ArbiterPart, follow=taped_follow, _news=taped_news):
+    with mock.patch.object(ArbiterPart, "receive", taped):
         gate = Gate(shards=SHARDS)
         for some in logs.rounds([entry for entry in entries if entry.time < storm.stop]):
-            tape.append(Round(some[-1].time - storm.start, [], []))
+            tape.append(Round(some[-1].time - storm.start, []))
             gate.apply(some)
     return tape
 
@@ -86,13 +82,14 @@ def paced(
 
 def play_arbiter(tape: list[Round]) -> list[tuple[float, bytes]]:
     """Returns its outcomes."""
-    news, sent, outcomes, decode = deque[bytes](), list[bytes](), [], Decoder(ToArbiter).decode
-    part = ArbiterPart(None, lambda _: None, [news.popleft] * SHARDS, sent.append, blank_checkpoint)
+    sent, outcomes = list[bytes](), []
+    part = ArbiterPart(
+        Layout(SHARDS), None, lambda _, message: sent.append(encode(message)), blank_checkpoint
+    )
 
     def follow(one: Round) -> None:
-        news.extend(one.news)
-        for message in one.messages:
-            part.follow(decode(message))
+        for sender, message in one.messages:
+            part.receive(sender, assembly.decode(sender, COMMONS, message))
         outcomes.append((one.storm_s, sent.pop()))
 
     paced("arbiter", [(one.storm_s, one) for one in tape], follow, lambda: part.end.memory.totals.decisions)

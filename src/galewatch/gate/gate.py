@@ -6,12 +6,10 @@ Invariant: its state after a round depends only on the log up to there, down to 
 So members agree without talking, and a failover loses nothing.
 """
 
-from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+import random
+from collections.abc import Iterable, Sequence
 from itertools import chain
-from typing import Any
-
-import msgspec
+from typing import Any, cast
 
 from galewatch.capture import Captured, Sections, sections_in
 from galewatch.evidence.frames.samples import Samples
@@ -20,17 +18,16 @@ from galewatch.gate import checkpoint as checkpoints
 from galewatch.gate.arbiter.arbiter import Arbiter
 from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.checkpoint import EVERY_PARTITION
+from galewatch.gate.dealer.arbiter_link import ArbiterLink
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.editor import Dealt
-from galewatch.gate.dealer.shard_set import LocalShard
-from galewatch.gate.dealer.summarize_inventory import inventory_summary_of
+from galewatch.gate.dealer.shard_set import LocalShard, ShardSet
 from galewatch.gate.dealer.transport import ShardTransport
-from galewatch.gate.messages import ToArbiter, ToShard
-from galewatch.gate.news import News
-from galewatch.gate.output import Output, PassOutcome
-from galewatch.gate.parts import ArbiterPart, ShardPart, sections_of
-from galewatch.gate.shard.end import ShardEnd
+from galewatch.gate.output import Output
+from galewatch.gate.parts import assembly
 from galewatch.gate.shard.shard import Shard
+from galewatch.gate.state.memory import Memory
+from galewatch.gate.transport import COMMONS, HISTORY, Address, Layout, LocalCarrier, ShufflingCarrier
 from galewatch.gate.view.view import GateView
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import rounds
@@ -43,20 +40,6 @@ def usual_shards() -> int:
     return 0
 
 
-class _Line:
-    """To a part in this process, which follows each message as it is sent."""
-
-    def __init__(self, messages: Any) -> None:
-        self._decode, self.answers = msgspec.msgpack.Decoder(messages).decode, deque[bytes]()
-        self.follow: Callable[[Any], None]
-
-    def send(self, message: bytes) -> None:
-        self.follow(self._decode(message))
-
-    def receive(self) -> bytes:
-        return self.answers.popleft()
-
-
 class Gate:
     def __init__(
         self,
@@ -64,59 +47,40 @@ class Gate:
         *,
         world: World | None = None,
         shards: int | None = None,
+        deciders: int = 1,
+        shuffle: random.Random | None = None,
     ) -> None:
         """With no checkpoint it stands before the first entry, and may already know a `world`.
 
         With 0 `shards`, one shard shares the dealer's world. With more, each has only its slice and every
-        message passes as bytes, as between processes. That is slower, and gives the same results.
+        message passes as bytes, as between processes. That is slower, and gives the same results. So does
+        `shuffle`, which delivers the messages in a random order that separate processes might see.
         """
         saved = sections_in(checkpoint) if checkpoint else None
         saved_world, state = checkpoints.dealers_state(saved)
         world, shards = world or saved_world, usual_shards() if shards is None else shards
-        self._outcomes: list[PassOutcome] = []
-        self._parts: list[ShardPart | ShardEnd] = []
-        if shards:
-            self.dealer = Dealer(
-                world, state, transport := self._open_apart(saved, world, shards), transport.arbiter
-            )
-        else:
-            self.dealer = Dealer(world, state, self._open_together(saved, world), self._arbiter)
-        self.clock, self.view = self.dealer.clock, GateView(self._outcomes.pop())
-        self.memory = self._arbiter.memory
-        """The arbiter's. Its clock and its roster are copies of the dealer's."""
-
-    def _open_together(self, saved: Sections | None, world: World) -> LocalShard:
-        news, states = deque[News](), checkpoints.shards_states(saved, EVERY_PARTITION)
-        self._parts.append(end := ShardEnd(Slice.whole(world), states, EVERY_PARTITION, news.append))
-        self._arbiter: ArbiterEnd = ArbiterEnd(
-            inventory_summary_of(world),
-            *checkpoints.arbiters_state(saved),
-            lambda: [news.popleft()],
-            self._outcomes.append,
-            blank_checkpoint,
+        self.layout = layout = Layout(max(1, shards), deciders)
+        copy = assembly.copy_as_sent if shards else None
+        self._carrier = carrier = ShufflingCarrier(shuffle, copy) if shuffle else LocalCarrier(copy)
+        self.parts = cast(dict[Address, Any], carrier.parts)
+        for address in assembly.addresses(layout):
+            send = carrier.sender(address)
+            self.parts[address] = assembly.open_part(address, layout, saved, send, blank_checkpoint)
+        shard_set: ShardSet = (
+            ShardTransport(world, layout, carrier)
+            if shards
+            else LocalShard(self.parts[Address("shard")].open(Slice.whole(world), EVERY_PARTITION))
         )
-        return LocalShard(end)
-
-    def _open_apart(self, saved: Sections | None, world: World, shards: int) -> ShardTransport:
-        def take_outcome(encoded: bytes) -> None:
-            self._outcomes.append(msgspec.msgpack.decode(encoded, type=PassOutcome))
-
-        lines, to_arbiter = [_Line(ToShard) for _ in range(shards)], _Line(ToArbiter)
-        news = [deque[bytes]() for _ in lines]
-        for line, its in zip(lines, news, strict=True):
-            self._parts.append(part := ShardPart(saved, line.answers.append, its.append))
-            line.follow = part.follow
-        from_shards = [its.popleft for its in news]
-        arbiter = ArbiterPart(saved, to_arbiter.answers.append, from_shards, take_outcome, blank_checkpoint)
-        to_arbiter.follow = arbiter.follow
-        transport = ShardTransport(world, lines, to_arbiter)
-        self._arbiter = arbiter.end
-        return transport
+        self.dealer = Dealer(world, state, shard_set, ArbiterLink(world, layout, carrier, shard_set.flush))
+        self.clock, self.view = self.dealer.clock, GateView(carrier.receive(COMMONS, HISTORY))
+        self._arbiter: ArbiterEnd = self.parts[COMMONS].end
+        self.memory: Memory = self._arbiter.memory
+        """The arbiter's. Its clock and its roster are copies of the dealer's."""
 
     @property
     def shards(self) -> list[Shard | None]:
         """None for one that idles."""
-        return [part.shard for part in self._parts]
+        return [self.parts[address].shard for address in self.layout.shard_addresses]
 
     @property
     def shard(self) -> Shard:
@@ -175,8 +139,7 @@ class Gate:
         if self.has_waiting:
             raise AssertionError(f"no checkpoint holds the round that is open at entry {self.clock.index}")
         dealers = checkpoints.dealers_sections(self.world, self.dealer.state)
-        arbiters = checkpoints.arbiters_sections(self.memory, self.arbiter.state)
-        return Captured(chain(dealers, arbiters, *map(sections_of, filter(None, self.shards))))
+        return Captured(chain(dealers, *[part.sections() for part in self.parts.values()]))
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
         """The caller may have read their `samples` already."""
@@ -192,7 +155,7 @@ class Gate:
         return self._output(self.dealer.take_over())
 
     def _output(self, dealt: Dealt) -> Output:
-        output = self.view.take(self._outcomes.pop())
+        output = self.view.take(self._carrier.receive(COMMONS, HISTORY))
         output.samples, output.revisions = dealt.samples, dealt.revisions
         output.edits, output.packed_edits = dealt.edits, []
         return output

@@ -200,6 +200,8 @@ class ShardReply(msgspec.Struct, frozen=True, omit_defaults=True):
     recovered: list[Need] = []
     still_ailing: list[Need] = []
     surveys: list[FleetView] = []
+    sections: dict[str, bytes] = {}
+    """Its answer to `GiveUp`."""
 
     def __add__(self, other: "ShardReply") -> "ShardReply":
         """The result does not show how the needs were shared out."""
@@ -209,6 +211,7 @@ class ShardReply(msgspec.Struct, frozen=True, omit_defaults=True):
             sorted(self.recovered + other.recovered),
             sorted(self.still_ailing + other.still_ailing),
             self.surveys + other.surveys,
+            self.sections | other.sections,
         )
 
 

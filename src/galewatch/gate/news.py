@@ -1,7 +1,7 @@
 """What each shard tells the arbiter in a round, and how that adds up to what one whole shard would tell."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from itertools import chain
 from operator import itemgetter
 from typing import Any, TypeVar
@@ -67,12 +67,11 @@ class News(msgspec.Struct, array_like=True):
     """The failing instances that have left the inventory, each as the item that names it."""
 
 
-class _SentNews(News):
+class SentNews(News):
+    """News as another process decodes it. Its `tallies` stay encoded, because most votes come after their
+    need is decided, and are never read."""
+
     tallies: dict[Need, msgspec.Raw] = {}  # type: ignore[assignment]
-
-
-decode_news: Callable[[bytes], News] = msgspec.msgpack.Decoder(_SentNews).decode
-"""It leaves the `tallies` encoded. Most votes come after their need is decided, and are never read."""
 
 
 def merged(news: Sequence[News]) -> News:

@@ -65,7 +65,7 @@ def first_difference(ours, theirs, path=""):
 
 def check_layouts(rig, stops, rng, restores):
     """`restores` is the chance that the gate starts again from its seal, in another layout, at each stop."""
-    gate = Gate(shards=rng.choice(SHARDS[2:]))
+    gate = Gate(shards=rng.choice(SHARDS[2:]), shuffle=rng)
     for stop in stops:
         while (done := gate.clock.index) < stop.index:
             if done + 1 in rig.skipped:
@@ -85,7 +85,7 @@ def check_layouts(rig, stops, rng, restores):
             raise AssertionError(f"layouts differ at entry {stop.index}, in {first_difference(*both)}")
         assert gate.digest == stop.digest, f"layouts differ at entry {stop.index}, in their marks"
         if rng.random() < restores:
-            gate = Gate(gate.checkpoint(), shards=rng.choice(SHARDS))
+            gate = Gate(gate.checkpoint(), shards=rng.choice(SHARDS), shuffle=rng)
 
 
 @pytest.fixture(autouse=True)

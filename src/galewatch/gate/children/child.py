@@ -10,6 +10,7 @@ import os
 import sys
 from collections.abc import AsyncIterator, Callable, Collection, Iterable
 from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -22,14 +23,17 @@ from galewatch.gate.children import api
 from galewatch.gate.children.api import ChildChannels, ChildReply, ChildRequest, Run
 from galewatch.gate.children.board import ProgressBoard
 from galewatch.gate.children.streams import ChildStream
+from galewatch.gate.dealer.arbiter_link import ArbiterLink
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.transport import ShardTransport
 from galewatch.gate.gate import blank_checkpoint
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
-from galewatch.gate.parts import ArbiterPart, ShardPart
+from galewatch.gate.parts import assembly
+from galewatch.gate.parts.arbiter import ArbiterPart
+from galewatch.gate.parts.shard import ShardPart
 from galewatch.gate.query_handlers import DealerQueryHandlers, Handlers, ShardQueryHandlers
-from galewatch.gate.state.clock import Clock
+from galewatch.gate.transport import COMMONS, DEALER, HISTORY, Address, Layout
 from galewatch.log.passes import SWITCH_INTERVAL_S
 from galewatch.watchdog import pulse
 
@@ -44,6 +48,17 @@ _encode = msgspec.msgpack.encode
 async def serve(local_machine: LocalMachine) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     await _Child(local_machine, msgspec.json.decode(os.environ[api.PLUMBING], type=ChildChannels)).run()
+
+
+class _Streams:
+    def __init__(self, own: Address, streams: dict[Address, ChildStream]) -> None:
+        self._own, self._streams = own, streams
+
+    def send(self, to: Address, message: Any) -> None:
+        self._streams[to].send(_encode(message))
+
+    def receive(self, sender: Address) -> Any:
+        return assembly.decode(sender, self._own, self._streams[sender].receive())
 
 
 class _Child:
@@ -84,15 +99,19 @@ class _Child:
 
     async def _work_as_dealer(self, arbiter: ChildStream) -> None:
         world, state = checkpoint.dealers_state(self._sealed())
-        transport = ShardTransport(world, self._shards, arbiter)
-        dealer = Dealer(world, state, transport, transport.arbiter)
+        layout = Layout(len(self._shards))
+        streams = _Streams(
+            DEALER, dict(zip(assembly.addresses(layout), [*self._shards, arbiter], strict=True))
+        )
+        shards = ShardTransport(world, layout, streams)
+        dealer = Dealer(world, state, shards, ArbiterLink(world, layout, streams, shards.flush))
         dealer.decides_after, dealer.stepwise = self._start.decides_after, self._start.stepwise
         query_handlers, others = DealerQueryHandlers(dealer, self._start.epoch), [*self._shards, arbiter]
         handlers = query_handlers.handlers | self._writer(
             lambda: checkpoint.dealers_sections(dealer.world, state)
         )
         decode = msgspec.msgpack.Decoder(Run | ChildRequest).decode
-        async for content in self._follow(self._parent, lambda: dealer.clock):
+        async for content in self._follow(self._parent, lambda: (dealer.clock.position, dealer.clock.time)):
             if isinstance(message := decode(content), ChildRequest):
                 for line in filter(None, message.lines):
                     others[line - 1].send(_encode(message))
@@ -103,26 +122,33 @@ class _Child:
                 query_handlers.publish(dealer.apply(message.entries, Samples.read(message.entries)))
 
     async def _work_as_shard(self, dealer: ChildStream, arbiter: ChildStream) -> None:
-        part = ShardPart(self._sealed(), dealer.send, arbiter.send)
+        part = ShardPart(
+            Layout(), self._sealed(), _Streams(Address("shard"), {DEALER: dealer, COMMONS: arbiter}).send
+        )
         handlers = ShardQueryHandlers(lambda: part.shard).handlers | self._writer(
             part.sections, lambda: part.shard.own if part.shard else ()
         )
         decode = msgspec.msgpack.Decoder(messages.ToShard | ChildRequest).decode
-        async for content in self._follow(dealer, lambda: part.clock):
+        async for content in self._follow(dealer, lambda: part.place):
             if isinstance(message := decode(content), ChildRequest):
                 self._begin(message, handlers)
             else:
-                part.follow(message)
+                part.receive(DEALER, message)
 
     async def _work_as_arbiter(self, dealer: ChildStream, outcomes: ChildStream) -> None:
-        news = [shard.receive for shard in self._shards]
-        part = ArbiterPart(self._sealed(), dealer.send, news, outcomes.send, blank_checkpoint)
+        layout = Layout(len(self._shards))
+        shards = dict(zip(layout.shard_addresses, self._shards, strict=True))
+        streams = _Streams(COMMONS, shards | {DEALER: dealer, HISTORY: outcomes})
+        part = ArbiterPart(layout, self._sealed(), streams.send, blank_checkpoint)
         decode = msgspec.msgpack.Decoder(messages.ToArbiter | ChildRequest).decode
-        async for content in self._follow(dealer, lambda: part.end.memory.clock):
+        async for content in self._follow(dealer, lambda: part.place):
             if isinstance(message := decode(content), ChildRequest):
                 self._begin(message, self._writer(part.sections))
             else:
-                part.follow(message)
+                part.receive(DEALER, message)
+                while part.is_waiting:
+                    for shard in shards:
+                        part.receive(shard, streams.receive(shard))
 
     # What they share
 
@@ -130,12 +156,14 @@ class _Child:
         content_of = partial(self._files.content, unkept=self._start.unkept)
         return snapshot.Sealed(self._start.manifest, content_of) if self._start.manifest else None
 
-    async def _follow(self, stream: ChildStream, clock: Callable[[], Clock]) -> AsyncIterator[bytes]:
+    async def _follow(
+        self, stream: ChildStream, place: Callable[[], tuple[int, float]]
+    ) -> AsyncIterator[bytes]:
         """A request takes its first step before the next message comes."""
         pulse.limit_to(LIMITS)
         async for message in stream.messages():
             yield message
-            self._board.reach(self._channels.line, clock().position, clock().time)
+            self._board.reach(self._channels.line, *place())
 
     def _begin(self, child_request: ChildRequest, handlers: Handlers) -> None:
         """A handler sees this moment's state until it first waits. It only reads, so it may fail safely."""

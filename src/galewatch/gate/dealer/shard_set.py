@@ -32,6 +32,9 @@ class ShardSet(PartLink[ShardCommand, ShardReply], Protocol):
 
     def after_round(self) -> None: ...
 
+    def flush(self) -> None:
+        """Sends whatever the shards have been told."""
+
     def salvage(self, entry: Entry) -> bool:
         """As `Shard.salvage`."""
 
@@ -69,6 +72,9 @@ class LocalShard(ShardSet):
         self._end.shard.follow(touched, self._last_look)
 
     def after_round(self) -> None:
+        return
+
+    def flush(self) -> None:
         return
 
     def salvage(self, entry: Entry) -> bool:

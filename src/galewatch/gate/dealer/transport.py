@@ -1,17 +1,14 @@
-"""The dealer's way to parts that share nothing with it. It cuts what they need, and sends that as bytes.
+"""The dealer's way to shards that share nothing with it. It cuts what each needs, and sends that.
 
-Commands wait here until a pass ends or the dealer asks something. Then every shard gets a `ShardBatch`, and
-the arbiter an `ArbiterBatch`. Shards get theirs first, since the arbiter will wait for their news.
+Commands wait here until a pass ends or the dealer asks something. Then every shard gets a `ShardBatch`.
 
 While an action on a host or a tenant reads an instance's signal, any need may rest on any service. The first
 shard then has every partition, and the others idle.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
-from typing import Protocol
+from collections.abc import Collection
 
-import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.signal_changes import passes_debts_across
@@ -19,47 +16,29 @@ from galewatch.evidence.frames.dealing import Dealing
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import messages as commands
 from galewatch.gate import records
-from galewatch.gate.dealer import summarize_inventory
-from galewatch.gate.messages import (
-    ArbiterBatch,
-    ArbiterCommand,
-    ArbiterReply,
-    ShardBatch,
-    ShardCommand,
-    ShardReply,
-)
+from galewatch.gate.messages import ShardBatch, ShardCommand, ShardReply
 from galewatch.gate.shard.state import partition_of_need
 from galewatch.gate.state.clock import Clock
+from galewatch.gate.transport import Layout, Transport, owner_of, partitions_of
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
-from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.schema import Policy
 from galewatch.policy.slices.audience import ByPartition, reads_across
 from galewatch.policy.slices.cutter import Cutter
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
-_encode = msgspec.msgpack.Encoder().encode
-
-
-class PartChannel(Protocol):
-    """Ordered messages to one part, and its answers."""
-
-    def send(self, message: bytes) -> None: ...
-
-    def receive(self) -> bytes: ...
-
 
 def shares_of(shards: int) -> list[range]:
     """Consecutive partitions, as a seal's files hold them."""
-    return [range(one * PARTITIONS // shards, (one + 1) * PARTITIONS // shards) for one in range(shards)]
+    return [partitions_of(number, shards) for number in range(shards)]
 
 
 class ShardTransport:
-    """It is the dealer's `ShardSet`, and `arbiter` is its link to the arbiter."""
+    """The dealer's `ShardSet`."""
 
-    def __init__(self, world: World, shards: Sequence[PartChannel], arbiter: PartChannel) -> None:
-        self._lines, self.arbiter = shards, _ArbiterLink(self, arbiter)
+    def __init__(self, world: World, layout: Layout, transport: Transport) -> None:
+        self._transport, self._shards = transport, (shards := layout.shard_addresses)
         self._shares = self._shares_under(world.policy)
         self._cutter = Cutter(world, ByPartition(dict(enumerate(self._shares))))
         self._dealing = Dealing(Samples.read([]), self._cutter)
@@ -71,9 +50,6 @@ class ShardTransport:
         """The commands that still hold and are in no seal, for a shard that is opened again."""
         self._has_new_policy = False
         self._open_shards(None)
-        arbiter.send(
-            _encode(commands.OpenArbiter(world.policy, [*map(_encode, summarize_inventory.pieces(world))]))
-        )
 
     # ShardSet
 
@@ -128,7 +104,7 @@ class ShardTransport:
             self._standing[type(command)] = command
         elif isinstance(command, commands.ExamineAll):
             self._standing.pop(commands.Halt, None)
-        for number in range(len(self._lines if isinstance(command, commands.SendNews) else self._shares)):
+        for number in range(len(self._shards if isinstance(command, commands.SendNews) else self._shares)):
             self._tell_one(number, command)
 
     def ask(self, command: ShardCommand) -> ShardReply:
@@ -140,8 +116,11 @@ class ShardTransport:
     def _findings_of(self, asked: Collection[int]) -> ShardReply:
         """Each of these shards answers its last command."""
         self.flush(asked)
-        answers = (self._lines[number].receive() for number in asked)
-        return sum((msgspec.msgpack.decode(one, type=ShardReply) for one in answers), commands.NOTHING_FOUND)
+        return self._replies_of(asked)
+
+    def _replies_of(self, asked: Collection[int]) -> ShardReply:
+        replies = (self._transport.receive(self._shards[number]) for number in asked)
+        return sum(replies, commands.NOTHING_FOUND)
 
     def _tell_one(self, number: int, command: ShardCommand) -> None:
         self._bring_up(number)
@@ -156,37 +135,34 @@ class ShardTransport:
         policy, count = self._cutter.world.policy, len(self._shares)
         shares = defaultdict[int, records.Report](lambda: replace(report, withdrawals=[], proposals=[]))
         for gone in report.withdrawals:
-            shares[_owner(partition_of_need(gone.need, policy), count)].withdrawals.append(gone)
+            shares[owner_of(partition_of_need(gone.need, policy), count)].withdrawals.append(gone)
         for said in report.proposals:
-            shares[_owner(partition_of_need(said.need, policy), count)].proposals.append(said)
+            shares[owner_of(partition_of_need(said.need, policy), count)].proposals.append(said)
         for number, share in shares.items():
             self._tell_one(number, commands.Votes(share))
 
-    def flush(self, asked: Collection[int] = (), wants_arbiter_reply: bool = False) -> None:
+    def flush(self, asked: Collection[int] = ()) -> None:
         self._dealing.route_before(self._place.position + 1)
         rows = self._dealing.take()
-        for number, line in enumerate(self._lines):
+        for number, shard in enumerate(self._shards):
             if number in rows:
                 self._bring_up(number)
-            if its := self._commands[number]:
-                line.send(_encode(ShardBatch(rows.get(number), its, number in asked)))
-                its.clear()
-        self.arbiter.send(wants_arbiter_reply)
+            if waiting := self._commands[number]:
+                self._commands[number] = []
+                self._transport.send(shard, ShardBatch(rows.get(number), waiting, number in asked))
 
     # Shares
 
     def _shares_under(self, policy: Policy) -> list[range]:
-        return shares_of(1 if reads_across(policy) else len(self._lines))
+        return shares_of(1 if reads_across(policy) else len(self._shards))
 
     def _share_out(self, shares: list[range]) -> None:
         if shares == self._shares:
             return
         self.flush()
-        sections: dict[str, bytes] = {}
-        for line in (busy := self._lines[: len(self._shares)]):
-            line.send(_encode(commands.GiveUp()))
-        for line in busy:
-            sections |= msgspec.msgpack.decode(line.receive(), type=dict[str, bytes])
+        for number in (busy := range(len(self._shares))):
+            self._transport.send(self._shards[number], commands.GiveUp())
+        sections = self._replies_of(busy).sections
         self._shares = shares
         self._cutter.reseat(ByPartition({}))  # Nobody stays, so it cuts nothing.
         self._cutter.reseat(ByPartition(dict(enumerate(shares))))
@@ -195,35 +171,7 @@ class ShardTransport:
     def _open_shards(self, sections: dict[str, bytes] | None) -> None:
         for number, own in enumerate(self._shares):
             opening = commands.OpenShard(list(own), list(self._cutter.opening(number)), sections)
-            self._lines[number].send(_encode(opening))
+            self._transport.send(self._shards[number], opening)
             self._reached[number] = None
             for command in self._standing.values():
                 self._tell_one(number, command)
-
-
-def _owner(partition: int, shards: int) -> int:
-    """The inverse of `shares_of`."""
-    return ((partition + 1) * shards - 1) // PARTITIONS
-
-
-class _ArbiterLink:
-    def __init__(self, transport: ShardTransport, line: PartChannel) -> None:
-        self._transport, self._line, self._commands = transport, line, list[ArbiterCommand]()
-
-    def tell(self, command: ArbiterCommand) -> None:
-        if isinstance(command, commands.EndOfPass):
-            packed = [(edit.position, _encode(edit)) for edit in command.edits]
-            self._commands.append(msgspec.structs.replace(command, edits=[], packed_edits=packed))
-            self._transport.flush()
-        else:
-            self._commands.append(command)
-
-    def ask(self, command: ArbiterCommand) -> ArbiterReply:
-        self._commands.append(command)
-        self._transport.flush(wants_arbiter_reply=True)
-        return msgspec.msgpack.decode(self._line.receive(), type=ArbiterReply)
-
-    def send(self, wants_arbiter_reply: bool) -> None:
-        if self._commands:
-            self._line.send(_encode(ArbiterBatch(self._commands, wants_arbiter_reply)))
-            self._commands.clear()
