@@ -33,7 +33,7 @@ from galewatch.gate.state import roster
 from galewatch.gate.view.feed import Feed, Feeds
 from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.server.feeder import PASS_GAP_S
-from galewatch.replica.server.worker import FETCH_GAP_S
+from galewatch.replica.server.peers import FETCH_GAP_S
 from galewatch.replica.voting.stances import Stances
 
 WARM_UP_S = 6

@@ -40,6 +40,10 @@ STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)
 GROUPS: Method[None, list[str]] = Method("groups", None, list[str])
 COMPARE: Method[BeliefView, Comparison | None] = Method("compare", BeliefView, Comparison | None)
 SUMMARIES: Method[SummariesWanted, Offer | None] = Method("summaries", SummariesWanted, Offer | None)
+GATHER: Method[SummariesWanted, list[Offer]] = Method("gather", SummariesWanted, list[Offer])
+"""Asks a member's first replicas process for the summaries of all its zone's workers."""
+READ_SLOTS: Method[str, bytes] = Method("read_slots", str, bytes)
+"""Answers with the fleet's slots of the subjects of a signal that the worker reads, as 32-bit numbers."""
 
 # For the other workers of its machine.
 

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import ZONES, LocalMachine, Machine
+from galewatch.cluster.config import ZONES, LocalMachine, Machine, Port
 from galewatch.cluster.workers import worker_port
 from galewatch.errors import Expired, Unavailable
 from galewatch.gate import api as gate_api
@@ -23,6 +23,7 @@ from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.repair import exchange
 from galewatch.replica.repair.deltas import Delta, Excerpt, GraftOutcome
 from galewatch.replica.repair.divergence import BeliefView, Comparison, Fingerprints, Round, settle
+from galewatch.replica.server import gathering
 from galewatch.replica.voting.stances import Stances
 from galewatch.wire.rpc import Link
 
@@ -32,12 +33,16 @@ ANSWER_S = 0.7
 FETCH_S, BULK_S = 0.3, 5.0
 GATHER_S = 0.1
 """Answers that come within this are taken together, which costs less."""
+FETCH_GAP_S, FETCH_GAP_PER_MATE_S = 0.05, 0.012
 BEHIND_S = 1.0
 """If its own zone's word on a series is older, a worker asks the others."""
 LEARNS_ALONE_S = 60.0
 """In so long, a new worker has learnt by itself what is usual."""
 READING_S = 2.0
 """For one excerpt. Old evidence may be in a slow archive. What is not read in time waits a round."""
+
+Offers = list[exchange.Offer]
+_Call = asyncio.Future[exchange.Offer | None] | asyncio.Future[Offers]
 
 
 class PeerWorkers:
@@ -51,6 +56,8 @@ class PeerWorkers:
         """From the furthest peer of the last round, less what that round repaired."""
         self._summaries_distance = 0
         self._new_since = math.inf
+        self._gatherers: dict[str, gathering.Gatherer] = {}
+        """By signal. Only a member's first replicas process is asked to gather."""
         self.outcomes: Counter[GraftOutcome] = Counter()
 
     @property
@@ -63,12 +70,12 @@ class PeerWorkers:
         located = {
             machine: roster.locate(local_machine, machine) for machine in {machine for machine, _ in workers}
         }
-        others = [
+        others = dict.fromkeys(
             (located[m], n)
             for m, n in workers
             if (m.name, n) != (local_machine.machine.name, local_machine.number)
-        ]
-        for gone in [one for one in self._links if one not in others]:
+        )
+        for gone in self._links.keys() - others:
             self._links[gone].close()
         self._links = {
             (m, n): self._links.get((m, n)) or Link(local_machine, m, worker_port(n)) for m, n in others
@@ -105,6 +112,23 @@ class PeerWorkers:
         known = await self._gates.ask(gate_api.RETRACTIONS, stances.index)
         stances.beliefs.surroundings.retract(one for one in known if one.position <= stances.prefix)
 
+    @property
+    def fetch_gap_s(self) -> float:
+        """The least time between two fetches. It grows with the number of workers that each one wakes."""
+        mates = len(self._in_zone(self._local_machine.machine.zone))
+        return (
+            gathering.GAP_S
+            if mates > gathering.DIRECT_MAX
+            else max(FETCH_GAP_S, FETCH_GAP_PER_MATE_S * mates)
+        )
+
+    def gather(self, wanted: exchange.SummariesWanted, tasks: asyncio.TaskGroup) -> "asyncio.Future[Offers]":
+        """Asks its zone's workers on behalf of another worker."""
+        links, gatherer = self._in_zone(self._local_machine.machine.zone), self._gatherers.get(wanted.signal)
+        if gatherer is None or gatherer.links != links:
+            gatherer = self._gatherers[wanted.signal] = gathering.Gatherer(wanted.signal, links, tasks)
+        return gatherer.gather(wanted)
+
     async def fetch_wanted(self, stances: Stances) -> None:
         is_answered = True
         for signal, slots in stances.beliefs.surroundings.take_wanted().items():
@@ -122,25 +146,24 @@ class PeerWorkers:
             self._other_zone(self._helper_turn + self._local_machine.number),
         ):
             if wanted:
-                wanted = await self._ask(stances, self._in_zone(zone), wanted, FETCH_S)
+                wanted = await self._ask(stances, [zone], wanted, FETCH_S)
         if wanted:
             self._helper_turn += 1
-            wanted = await self._ask(stances, self._links.values(), wanted, ANSWER_S)
+            wanted = await self._ask(stances, range(ZONES), wanted, ANSWER_S)
         return wanted is None
 
     async def _ask(
-        self, stances: Stances, links: Iterable[Link], wanted: exchange.SummariesWanted, timeout_s: float
+        self, stances: Stances, zones: Iterable[int], wanted: exchange.SummariesWanted, timeout_s: float
     ) -> exchange.SummariesWanted | None:
         """Returns what it still lacks. After `GATHER_S`, it waits only for workers that it needs."""
-        calls = [link.start(api.SUMMARIES, wanted, timeout_s) for link in links]
+        calls = [call for zone in zones for call in self._start_calls(zone, wanted, timeout_s)]
         slots = np.frombuffer(wanted.slots, "<i8")
         try:
             if calls:
                 await asyncio.wait(calls, timeout=GATHER_S)
             while True:
-                exchange.hear(
-                    stances.beliefs, [offer for one in calls if one.done() and (offer := _answer(one))]
-                )
+                offers = [offer for call in calls if call.done() for offer in _offers_of(call)]
+                exchange.hear(stances.beliefs, offers)
                 calls = [one for one in calls if not one.done()]
                 if not (
                     (lacking := exchange.lacking(stances.beliefs, wanted.signal, slots, BEHIND_S)) and calls
@@ -150,6 +173,13 @@ class PeerWorkers:
         finally:
             for call in calls:
                 call.cancel()
+
+    def _start_calls(self, zone: int, wanted: exchange.SummariesWanted, timeout_s: float) -> list[_Call]:
+        """Asks each worker of a small zone, or the member that gathers for a large one."""
+        if len(links := self._in_zone(zone)) <= gathering.DIRECT_MAX:
+            return [link.start(api.SUMMARIES, wanted, timeout_s) for link in links]
+        members = [link for link in self._gates.beside_gates(Port.REPLICAS) if link.machine.zone == zone]
+        return [link.start(api.GATHER, wanted, timeout_s) for link in members[:1]]
 
     async def catch_up(self, stances: Stances) -> None:
         """For each series that is new to it, a worker takes the summary from one to which it is not. If it is
@@ -275,8 +305,9 @@ class PeerWorkers:
         return excerpt
 
 
-def _answer(call: "asyncio.Future[exchange.Offer | None]") -> exchange.Offer | None:
-    return None if isinstance(call.exception(), Unavailable) else call.result()
+def _offers_of(call: _Call) -> Offers:
+    answer = None if isinstance(call.exception(), Unavailable) else call.result()
+    return [answer] if isinstance(answer, exchange.Offer) else answer or []
 
 
 async def _ask_for(link: Link, wanted: exchange.SummariesWanted, timeout_s: float) -> exchange.Offer | None:
