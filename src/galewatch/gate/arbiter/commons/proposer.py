@@ -1,0 +1,235 @@
+"""A decider's side of the exchange: it packs shares, waiters and asks, and unpacks the commons' rulings.
+
+The commons stores nothing about a target. A new proposer tells it every share, and the decider's cases tell
+it every waiter, so a commons and its proposers must be made together.
+"""
+
+from collections import Counter
+from typing import NamedTuple
+
+from galewatch.gate.arbiter.commons import wording
+from galewatch.gate.arbiter.commons.rule_tables import RuleTables
+from galewatch.gate.arbiter.commons.shares import NO_SHARE, Shares, share_row
+from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.arbiter.targets import UNTOUCHED, Targets
+from galewatch.gate.exchange import LAST, Ask, Block, Proposal, Ruling, Rulings, Share, Verdict, Want
+from galewatch.gate.messages import InventorySummaryChange
+from galewatch.gate.state.clock import Clock
+from galewatch.native import commons as rows
+from galewatch.native.commons import ASK_ROW, NONE, RULING_ROW, WAITER_ROW
+from galewatch.policy.schema import Budget, Keep, Target
+from galewatch.policy.world import Need, split_key, target_key
+
+STOP_QUEUE = "stop"
+"""The decider wakes these needs itself, so the commons never hears of them."""
+
+_VERDICTS = list(Verdict)
+
+
+class _Kind(NamedTuple):
+    number: int
+    of: Target
+    rule_numbers: dict[str, int]
+    budgets: list[tuple[str, Budget]]
+    keeps: dict[str, int]
+    has_brakes: bool
+
+
+class _Waiter(NamedTuple):
+    ticket: int
+    rule: int
+    flags: int
+
+
+class Proposer:
+    def __init__(self, inventory_summary: InventorySummary, targets: Targets, clock: Clock) -> None:
+        self._inventory_summary, self._fleet, self._states = (
+            inventory_summary,
+            inventory_summary.fleet,
+            targets.states,
+        )
+        self._tables = tables = RuleTables(inventory_summary)
+        self._shares = Shares(inventory_summary, tables, clock)
+        self._kinds = {kind: self._compile(kind) for kind in tables.kinds}
+        self._sent_shares: dict[str, Share] = {}
+        self._stale_shares = set(targets.states)
+        self._granted: dict[str, int] = {}
+        """The slot of each target whose share the commons has raised by itself, by a grant."""
+        self._racks: dict[str, str] = {}
+        """Where each host with a place in a timed budget was last seen."""
+        self._waiters: dict[Need, _Waiter] = {}
+        self._sent_slots: dict[Need, int] = {}
+        self._stale_waiters: set[Need] = set()
+        self._asks: dict[tuple[int, int], tuple[Ask, list[int]]] = {}
+        """By kind and slot, each with the budgets in which it needs another place."""
+        self._ask_rows: list[bytes] = []
+        for key in targets.states:
+            self.recount(key)
+
+    def _compile(self, kind: str) -> _Kind:
+        rules = self._tables.rules[kind]
+        numbers = {rule.name: number for number, rule in enumerate(rules)}
+        return _Kind(
+            self._tables.kind_numbers[kind],
+            self._inventory_summary.policy.actions[kind].target,
+            numbers,
+            [(rule.name, rule.declared) for rule in rules if isinstance(rule.declared, Budget)],
+            {rule.name: numbers[rule.name] for rule in rules if isinstance(rule.declared, Keep)},
+            any(rule.row.spares_people for rule in rules),
+        )
+
+    # What has changed
+
+    def recount(self, key: str) -> None:
+        """Call this when a target's state has changed."""
+        self._stale_shares.add(key)
+        if self._states.get(key, UNTOUCHED).windows:
+            of, target = split_key(key)
+            self._racks[key] = self._fleet.label(of, target, "rack") if of == "host" else ""
+        elif self._racks:
+            self._racks.pop(key, None)
+
+    def rack_of(self, key: str) -> str:
+        """Returns where a host under a timed budget was last counted. After a patch, ask before `follow`."""
+        return self._racks.get(key, "")
+
+    def follow(self, change: InventorySummaryChange) -> None:
+        """Call this after the fleet has followed the change. A target may have another slot or pool now."""
+        if not (self._states or self._sent_shares or self._waiters):
+            return
+        for of, target in self._fleet.followed.reshaped:
+            if (key := target_key(of, target)) in self._states or key in self._sent_shares:
+                self.recount(key)
+            if self._waiters:
+                needs = (Need(kind, target) for kind in self._inventory_summary.kinds_on[of])
+                self._stale_waiters.update(self._waiters.keys() & needs)
+
+    def wants(self, need: Need, is_shadow: bool) -> dict[str, str]:
+        """Returns the queue of each budget that the need is to take, with that budget's name."""
+        flags = rows.IS_SHADOW * is_shadow
+        return {wording.queue_name(name, flags): name for name, _ in self._kinds[need.kind].budgets}
+
+    def place(
+        self, need: Need, ticket: int, rules: dict[str, str], is_open: bool = False, is_called: bool = False
+    ) -> None:
+        """Puts the need in just these queues, each given with its rule. The one that blocked it is first."""
+        waiter = None
+        for queue, rule in rules.items():
+            if queue != STOP_QUEUE and (kind := self._kinds.get(need.kind)):
+                flags = wording.flags_of(queue) | rows.IS_OPEN * is_open | rows.IS_CALLED * is_called
+                waiter = _Waiter(ticket, kind.rule_numbers.get(rule, NONE), flags)
+                break
+        if waiter != self._waiters.get(need):
+            self._stale_waiters.add(need)
+            if waiter:
+                self._waiters[need] = waiter
+            else:
+                del self._waiters[need]
+
+    def ask(self, ask: Ask) -> None:
+        """The target must be in the inventory. Each ask but a `Want.NOTE` gets one ruling."""
+        kind, target = self._kinds[ask.need.kind], ask.need.target
+        if ask.want is Want.NOTE and not kind.has_brakes:
+            return
+        slot, ticket, another = self._fleet.targets[kind.of][target], ask.ticket, []
+        if ask.params is not None and kind.budgets and (state := self._states.get(target_key(kind.of, target))):
+            another = [
+                self._tables.budget_numbers[name]
+                for name, rule in kind.budgets
+                if self._shares.needs_another_place(name, rule, ask, state)
+            ]
+        row = ASK_ROW.pack(
+            rows.LAST_TICKET if ticket is None or ticket == LAST else int(ticket),
+            kind.number,
+            slot,
+            ask.want,
+            rows.IS_SHADOW * ask.is_shadow | rows.BY_PERSON * ask.by_person | rows.HAS_TURN * (ticket is not None),
+            ask.delay,
+            kind.keeps.get(ask.earlier_rule, NONE),
+            len(another),
+        )
+        self._ask_rows.append(row + rows.budget_list(another) if another else row)
+        if ask.want is not Want.NOTE:
+            self._asks[kind.number, slot] = ask, another
+
+    # The exchange
+
+    def take_proposal(self, position: int) -> Proposal:
+        if not (self._stale_shares or self._stale_waiters or self._ask_rows):
+            return Proposal(position)
+        pinned = Counter[tuple[str, str, bool]]()
+        shares, waiters = self._take_shares(pinned), self._take_waiters()
+        asks, self._ask_rows = b"".join(self._ask_rows), []
+        changes = [(*place, change) for place, change in pinned.items() if change]
+        return Proposal(position, shares, waiters, asks, changes)
+
+    def _take_shares(self, pinned: Counter[tuple[str, str, bool]]) -> bytes:
+        sent_shares, share_rows = self._sent_shares, []
+        for key in self._stale_shares:
+            of, target = split_key(key)
+            state, sent = self._states.get(key), sent_shares.pop(key, NO_SHARE)
+            share = self._shares.of_target(of, target, state) if state else NO_SHARE
+            if share is not NO_SHARE:
+                sent_shares[key] = share
+            if share.pinned != sent.pinned:
+                pinned.update(share.pinned)
+                pinned.subtract(sent.pinned)
+            counted_at = self._granted.pop(key, NONE)
+            if counted_at == NONE:
+                if (share.slot, share.row) == (sent.slot, sent.row):
+                    continue
+                counted_at = sent.slot
+            if counted_at not in (NONE, share.slot):
+                share_rows.append(share_row(of, counted_at, b""))
+            if share.row:
+                share_rows.append(share_row(of, share.slot, share.row))
+        self._stale_shares.clear()
+        return b"".join(share_rows)
+
+    def _take_waiters(self) -> bytes:
+        waiter_rows = []
+        for need in self._stale_waiters:
+            kind, waiter = self._kinds[need.kind], self._waiters.get(need)
+            slot = self._fleet.slot_of(kind.of, need.target) if waiter else None
+            if (sent_slot := self._sent_slots.pop(need, None)) not in (None, slot):
+                waiter_rows.append(WAITER_ROW.pack(0, kind.number, sent_slot, NONE, rows.LEAVES))
+            if waiter and slot is not None:
+                self._sent_slots[need] = slot
+                waiter_rows.append(WAITER_ROW.pack(waiter.ticket, kind.number, slot, waiter.rule, waiter.flags))
+        self._stale_waiters.clear()
+        return b"".join(waiter_rows)
+
+    def read(self, rulings: Rulings) -> list[Ruling]:
+        """Returns the rulings in the order in which the commons made them."""
+        found = []
+        for number, slot, verdict, rule, cause, first, second in RULING_ROW.iter_unpack(rulings.rows):
+            if verdict > Verdict.BLOCKED:
+                kind = self._tables.kinds[number]
+                need = Need(kind, self._fleet.name_at(self._kinds[kind].of, slot))
+                found.append(Ruling(need, _VERDICTS[verdict]))
+                continue
+            ask, another = self._asks.pop((number, slot))
+            if verdict == Verdict.BLOCKED:
+                block = self._block(ask, another, rule, cause, first, second, rulings.words)
+                found.append(Ruling(ask.need, Verdict.BLOCKED, block))
+                continue
+            if verdict == Verdict.GRANTED:
+                self._granted[key := self._inventory_summary.key_of(ask.need)] = slot
+                self._stale_shares.add(key)
+            found.append(Ruling(ask.need, _VERDICTS[verdict], None, first))
+        return found
+
+    def _block(
+        self, ask: Ask, another: list[int], number: int, cause: int, first: int, second: int, words: list[str]
+    ) -> Block:
+        (kind, target), tables = ask.need, self._tables
+        rule, of = tables.rules[kind][number], self._kinds[kind].of
+        pool = self._fleet.label(of, target, tables.groupings[rule.row.grouping].label)
+        if not isinstance(rule.declared, Budget):
+            return wording.other_block(rule, ask, cause, words[first], pool)
+        flags = rows.IS_SHADOW * ask.is_shadow | rows.IS_OUT_OF_TURN * (cause == rows.OUT_OF_TURN)
+        counted_for_s = None
+        if rule.row.operand in another:
+            flags |= rows.NEEDS_ANOTHER
+            counted_for_s = self._shares.counted_for_s(rule.declared, ask, self._states[target_key(of, target)])
+        return wording.budget_block(rule.name, rule.declared, pool, flags, first, second, counted_for_s)
