@@ -148,7 +148,14 @@ class Counts:
             ends.extend([end := end + len(part) for part in rows])
         joined = b"".join(waiters), b"".join(asks)
         address = _rule(
-            self._handle, shares, len(shares), *joined, ends.buffer_info()[0], len(asks), first_number, traits_in_use
+            self._handle,
+            shares,
+            len(shares),
+            *joined,
+            ends.buffer_info()[0],
+            len(asks),
+            first_number,
+            traits_in_use,
         )
         replies = []
         for fields in (_ReplyFields * len(asks)).from_address(address):

@@ -5,6 +5,8 @@ budget for the fleet, which follows from what the kind does. A declared budget f
 One for each rack only raises its share, since "one host in each rack" is every host if the racks are small.
 """
 
+from typing import ClassVar
+
 from galewatch.policy.items import WHOLE, Item
 from galewatch.policy.schema import Action, Budget, Policy, Rule, counted_kinds, share_of
 from galewatch.policy.verbs import switch_of
@@ -13,10 +15,13 @@ from galewatch.policy.verbs import switch_of
 class HostCap(Budget, frozen=True, tag="budget"):
     """An implied cap on how many hosts are out of service. A host is out once, whatever the parameters."""
 
+    FLOOR: ClassVar[int] = 1
+    DIVISOR: ClassVar[int] = 2
+
     def limit(self, targets: int) -> int:
         """In a small fleet, one host that stays broken must not block all repairs, so `at_least` is more
         than one. It never applies to over half of the hosts."""
-        return max(1, min(self.at_least, targets // 2), share_of(self.share, targets))
+        return max(self.FLOOR, min(self.at_least, targets // self.DIVISOR), share_of(self.share, targets))
 
 
 def _cap_for(kind: str, policy: Policy, rack_share: float) -> tuple[str, Budget] | None:

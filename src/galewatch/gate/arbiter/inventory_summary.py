@@ -11,19 +11,32 @@ import sys
 from array import array
 from collections import Counter
 from collections.abc import Collection, Iterable
+from functools import cache
+from itertools import chain
 from typing import get_args
 
 import msgspec
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
-from galewatch.gate.messages import InventorySummaryChange, Trait, open_piece
+from galewatch.gate.messages import InventorySummaryChange, TargetSummary, Trait, open_piece
+from galewatch.native import fleet_columns
+from galewatch.native.fleet_columns import NO_STAND_IN, PRESENT, Blobs, FleetColumns, SortColumns
 from galewatch.native.reach import NO_REACH, Reach, reach_of, reach_of_service, services_in
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import Need, Needs
 
 DEPENDENCY_DEPTH_MAX = 3
+SPARE_SLOTS = 256
+_IMPLIED_LABELS = "id", "tenant", "group"
+_TRAIT_BITS = {
+    "unlisted": fleet_columns.UNLISTED,
+    "unready": fleet_columns.UNREADY,
+    "unconfirmed": fleet_columns.UNCONFIRMED,
+    "unsure": fleet_columns.UNSURE,
+    "redundant": fleet_columns.REDUNDANT,
+}
 
 
 class Details(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -35,27 +48,25 @@ class Details(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, 
     templates: dict[str, str] = {}
 
 
-class _Sort:
-    """The hosts, the tenants or the services. Lists go by slot, and keep what has left until it is reused."""
+class Followed(msgspec.Struct, gc=False):
+    """The targets that the last change touched, for those who keep counts by slot."""
 
-    def __init__(self) -> None:
+    reshaped: list[tuple[Target, str]] = []
+    """Those that joined, left, or have other labels, and so may have another slot or pool."""
+    reshaped_slots: "dict[Target, array[int]]" = {}
+    other_slots: "dict[Target, array[int]]" = {}
+    left_hosts: dict[str, int] = {}
+    """Each with the slot that it had."""
+
+
+class _Sort:
+    """The hosts, the tenants or the services. Columns go by slot, and keep what has left until it is reused."""
+
+    def __init__(self, columns: SortColumns) -> None:
         self.slots: dict[str, int] = {}
-        self.names: list[str] = []
-        self.owners: list[str] = []
-        self.details: list[bytes] = []
-        self.serving_hosts = array("i")
-        self.services: dict[int, bytes] = {}
-        """As in `TargetSummary`. Each moves to `reaches` when it is first asked for."""
-        self.reaches: dict[int, Reach] = {}
+        self.columns, self.owners, self.details = columns, array("I"), Blobs(lambda: None)
         self.traits: dict[str, tuple[Trait, ...]] = {}
         self.having: dict[Trait, set[str]] = {trait: set() for trait in get_args(Trait)}
-
-    def make_room(self, slot: int) -> None:
-        more = slot + 1024 - len(self.names)
-        self.names += [""] * more
-        self.owners += [""] * more
-        self.details += [b""] * more
-        self.serving_hosts.extend([0] * more)
 
     def set_traits(self, name: str, traits: tuple[Trait, ...]) -> None:
         for trait in self.traits.pop(name, ()):
@@ -69,7 +80,8 @@ class FleetSummary:
     """The part of an inventory summary that no policy changes."""
 
     def __init__(self, pieces: Iterable[InventorySummaryChange]) -> None:
-        self._sorts = sorts = {of: _Sort() for of in TARGETS}
+        self.columns = FleetColumns()
+        self._sorts = sorts = {of: _Sort(self.columns.sorts[of]) for of in TARGETS}
         self.targets = {of: sort.slots for of, sort in sorts.items()}
         self.protected = {of: sort.having["protected"] for of, sort in sorts.items()}
         self.unlisted = {of: sort.having["unlisted"] for of, sort in sorts.items()}
@@ -80,7 +92,7 @@ class FleetSummary:
         self.tenants_by_label = sorts["tenant"].having["by_label"]
         services = sorts["service"]
         self.unconfirmed, self.redundant = services.having["unconfirmed"], services.having["redundant"]
-        self.service_names, self.serving_hosts = services.names, services.serving_hosts
+        self.service_names, self.serving_hosts = _ServiceNames(self), self.columns.serving_hosts
         """By slot."""
         self.rack_of: dict[str, str] = {}
         self.ready_in_rack = Counter[str]()
@@ -88,40 +100,79 @@ class FleetSummary:
         self._changed_racks: set[str] = set()
         self.pool_of: dict[str, str] = {}
         self._services_in: dict[str, set[str]] = {}
+        self._owner_names: list[str] = []
+        self._owner_numbers: dict[str, int] = {}
+        self.followed = Followed()
         for piece in pieces:
             self.follow(piece)
 
     def follow(self, change: InventorySummaryChange) -> None:
-        for piece in change.packed:
-            self.follow(open_piece(piece))
-        sorts, rack_of = self._sorts, self.rack_of
-        for one in change.targets:
-            of, name, slot = one.of, one.name, one.slot
-            sort = sorts[of]
-            has_traits = one.traits or name in sort.traits
-            if of == "host" and (has_traits or rack_of.get(name) != one.rack):
-                self._place(name, one.rack, slot is not None and "unready" not in one.traits)
-            if of == "service" and one.pool != self.pool_of.get(name, ""):
-                self._set_pool(name, one.pool)
-            if has_traits:
-                sort.set_traits(name, one.traits)
-            if slot is None:
-                sort.services.pop(slot := sort.slots.pop(name, -1), None)
-                sort.reaches.pop(slot, None)
-                continue
-            if name not in sort.slots:
-                if slot >= len(sort.names):
-                    sort.make_room(slot)
-                sort.slots[name], sort.names[slot] = slot, name
-            sort.owners[slot] = sys.intern(one.owner)
-            if of == "service":
-                sort.serving_hosts[slot] = one.serving_hosts
-            else:
-                sort.services[slot] = one.services
-        for of, slot, details in change.details:
-            self._sorts[of].details[slot] = details
-            if of == "host" and (rack := rack_of.get(self.name_at(of, slot))):
-                self._changed_racks.add(rack)
+        self.followed = Followed()
+        for piece in chain(map(open_piece, change.packed), [change]):
+            for target in piece.targets:
+                self._follow_target(target)
+            for of, slot, details in piece.details:
+                if self._sorts[of].details[slot] != details:
+                    self._sorts[of].details[slot] = details
+                    self._note_reshaped(of, name := self.name_at(of, slot), slot)
+                    if of == "host" and (rack := self.rack_of.get(name)):
+                        self._changed_racks.add(rack)
+
+    def _follow_target(self, target: TargetSummary) -> None:
+        of, name, slot = target.of, target.name, target.slot
+        sort = self._sorts[of]
+        former_slot, has_traits = sort.slots.get(name), target.traits or name in sort.traits
+        is_reshaped = slot != former_slot
+        if of == "host" and (has_traits or self.rack_of.get(name) != target.rack):
+            is_reshaped |= self.rack_of.get(name) != target.rack
+            self._place(name, target.rack, slot is not None and "unready" not in target.traits)
+        if has_traits:
+            sort.set_traits(name, target.traits)
+        if slot is None:
+            if former_slot is not None:
+                self._remove(of, name, former_slot)
+            return
+        if former_slot is None:
+            self._add(of, name, slot)
+        if (owner := self._owner_numbers.get(target.owner)) is None:
+            owner = self._owner_numbers[target.owner] = len(self._owner_names)
+            self._owner_names.append(target.owner)
+        is_reshaped |= sort.owners[slot] != owner  # A service's owner is also its label `group`.
+        sort.owners[slot], sort.columns.traits[slot] = owner, _trait_bits(target.traits)
+        if of == "service":
+            self.columns.serving_hosts[slot] = target.serving_hosts
+            if target.pool != self.pool_of.get(name, ""):
+                self._set_pool(name, target.pool)
+        else:
+            sort.columns.reaches[slot] = target.services
+        if is_reshaped:
+            self._note_reshaped(of, name, slot)
+        elif of != "service" or has_traits:  # The counts read a service's hosts where they are.
+            self.followed.other_slots.setdefault(of, array("i")).append(slot)
+
+    def _add(self, of: Target, name: str, slot: int) -> None:
+        sort = self._sorts[of]
+        if slot >= len(sort.owners):
+            self.columns.add_slots(of, more := slot + SPARE_SLOTS - len(sort.owners))
+            sort.details.add_slots(more)
+            sort.owners.frombytes(bytes(sort.owners.itemsize * more))
+        sort.slots[name], sort.columns.names[slot] = slot, name.encode()
+
+    def _remove(self, of: Target, name: str, slot: int) -> None:
+        sort = self._sorts[of]
+        if of == "service":
+            self._set_pool(name, "")
+        else:
+            sort.columns.reaches[slot] = b""
+        if of == "host":
+            self.followed.left_hosts[name] = slot
+        del sort.slots[name]
+        sort.columns.traits[slot], sort.details[slot] = 0, b""
+        self._note_reshaped(of, name, slot)
+
+    def _note_reshaped(self, of: Target, name: str, slot: int) -> None:
+        self.followed.reshaped.append((of, name))
+        self.followed.reshaped_slots.setdefault(of, array("i")).append(slot)
 
     def _place(self, host: str, rack: str, is_ready: bool) -> None:
         """A host that is not in the inventory has no rack."""
@@ -141,13 +192,23 @@ class FleetSummary:
             self._hosts_in.setdefault(rack, set()).add(host)
 
     def _set_pool(self, service: str, pool: str) -> None:
-        if old := self.pool_of.pop(service, ""):
-            self._services_in[old].remove(service)
-            if not self._services_in[old]:
-                del self._services_in[old]
+        """Moves a service into the ring of those that stand in for each other, or out of it."""
+        slots, ring = self.targets["service"], self.columns.next_stand_in
+        slot = before = slots[service]
+        if former := self.pool_of.pop(service, ""):
+            while ring[before] != slot:
+                before = ring[before]
+            ring[before] = ring[slot]
+            ring[slot] = NO_STAND_IN
+            self._services_in[former].remove(service)
+            if not self._services_in[former]:
+                del self._services_in[former]
         if pool:
+            members = self._services_in.setdefault(pool, set())
+            before, ring[slot] = slots[next(iter(members), service)], slot
+            ring[slot], ring[before] = ring[before], slot
             self.pool_of[service] = pool
-            self._services_in.setdefault(pool, set()).add(service)
+            members.add(service)
 
     def with_pool(self, service: str) -> list[str]:
         """The service, and those that stand in for it."""
@@ -165,12 +226,15 @@ class FleetSummary:
         changed, self._changed_racks = self._changed_racks, set()
         return changed
 
+    def slot_of(self, of: Target, target: str) -> int | None:
+        return self._sorts[of].slots.get(target)
+
     def name_at(self, of: Target, slot: int) -> str:
-        return self._sorts[of].names[slot]
+        return self._sorts[of].columns.names[slot].decode()
 
     def owner(self, of: Target, target: str) -> str:
         sort = self._sorts[of]
-        return sort.owners[sort.slots[target]]
+        return self._owner_names[sort.owners[sort.slots[target]]]
 
     def details(self, of: Target, target: str) -> Details:
         sort = self._sorts[of]
@@ -178,6 +242,23 @@ class FleetSummary:
         return (
             _decode_details(encoded) if slot is not None and (encoded := sort.details[slot]) else NO_DETAILS
         )
+
+    def label(self, of: Target, target: str, label: str) -> str:
+        """Returns the value of one of `labels_of`, or nothing if the target lacks it or has left."""
+        if of == "host" and label == "rack":
+            return self.rack_of.get(target, "")
+        slot = self.slot_of(of, target) if label else None
+        return "" if slot is None else self.label_at(of, slot, label)
+
+    def label_at(self, of: Target, slot: int, label: str) -> str:
+        sort = self._sorts[of]
+        if not sort.columns.traits[slot]:
+            return ""
+        if of == "host" and label == "rack":
+            return self.rack_of[self.name_at(of, slot)]
+        if label not in _IMPLIED_LABELS and label.encode() not in sort.details[slot]:
+            return ""  # This spares most targets the decoding.
+        return self.labels_of(of, self.name_at(of, slot)).get(label, "")
 
     def labels_of(self, of: Target, target: str) -> dict[str, str]:
         """As `Topology.labels_of`."""
@@ -195,9 +276,7 @@ class FleetSummary:
             return NO_REACH
         if of == "service":
             return reach_of_service(slot)
-        if slot in sort.services:
-            sort.reaches[slot] = reach_of(sort.services.pop(slot))
-        return sort.reaches[slot]
+        return reach_of(bytes(sort.columns.reaches[slot]))
 
     def touches(self, culprit: Culprit, service: str) -> bool:
         """Whether the service is the culprit, depends on it, or runs there."""
@@ -211,6 +290,19 @@ class FleetSummary:
         for _ in range(DEPENDENCY_DEPTH_MAX):
             reached = reached.union(*[self.details("service", name).depends_on for name in reached])
         return culprit.name in reached
+
+
+class _ServiceNames:
+    def __init__(self, fleet: FleetSummary) -> None:
+        self._names = fleet.columns.sorts["service"].names
+
+    def __getitem__(self, slot: int) -> str:
+        return self._names[slot].decode()
+
+
+@cache
+def _trait_bits(traits: tuple[Trait, ...]) -> int:
+    return PRESENT + sum(_TRAIT_BITS.get(trait, 0) for trait in traits)
 
 
 class InventorySummary(Needs):

@@ -132,7 +132,11 @@ class Proposer:
         if ask.want is Want.NOTE and not kind.has_brakes:
             return
         slot, ticket, another = self._fleet.targets[kind.of][target], ask.ticket, []
-        if ask.params is not None and kind.budgets and (state := self._states.get(target_key(kind.of, target))):
+        if (
+            ask.params is not None
+            and kind.budgets
+            and (state := self._states.get(target_key(kind.of, target)))
+        ):
             another = [
                 self._tables.budget_numbers[name]
                 for name, rule in kind.budgets
@@ -143,7 +147,9 @@ class Proposer:
             kind.number,
             slot,
             ask.want,
-            rows.IS_SHADOW * ask.is_shadow | rows.BY_PERSON * ask.by_person | rows.HAS_TURN * (ticket is not None),
+            rows.IS_SHADOW * ask.is_shadow
+            | rows.BY_PERSON * ask.by_person
+            | rows.HAS_TURN * (ticket is not None),
             ask.delay,
             kind.keeps.get(ask.earlier_rule, NONE),
             len(another),
@@ -195,7 +201,9 @@ class Proposer:
                 waiter_rows.append(WAITER_ROW.pack(0, kind.number, sent_slot, NONE, rows.LEAVES))
             if waiter and slot is not None:
                 self._sent_slots[need] = slot
-                waiter_rows.append(WAITER_ROW.pack(waiter.ticket, kind.number, slot, waiter.rule, waiter.flags))
+                waiter_rows.append(
+                    WAITER_ROW.pack(waiter.ticket, kind.number, slot, waiter.rule, waiter.flags)
+                )
         self._stale_waiters.clear()
         return b"".join(waiter_rows)
 
@@ -231,5 +239,7 @@ class Proposer:
         counted_for_s = None
         if rule.row.operand in another:
             flags |= rows.NEEDS_ANOTHER
-            counted_for_s = self._shares.counted_for_s(rule.declared, ask, self._states[target_key(of, target)])
+            counted_for_s = self._shares.counted_for_s(
+                rule.declared, ask, self._states[target_key(of, target)]
+            )
         return wording.budget_block(rule.name, rule.declared, pool, flags, first, second, counted_for_s)

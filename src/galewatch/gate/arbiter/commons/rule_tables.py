@@ -62,7 +62,9 @@ class RuleTables:
         self.groupings = [Grouping(of) for of in SORTS]
         self.barriers: list[Barrier] = []
         self.budget_rows = [self._budget_row(name, rule) for name, rule in self.budgets.items()]
-        self.rules = {kind: [*self._barriers_for(kind), *self._counted_rules_for(kind)] for kind in self.kinds}
+        self.rules = {
+            kind: [*self._barriers_for(kind), *self._counted_rules_for(kind)] for kind in self.kinds
+        }
         """Each kind's rules, in the order in which they are tested."""
         self.kind_rows: list[KindRow] = []
         self.rule_rows: list[RuleRow] = []
@@ -93,7 +95,9 @@ class RuleTables:
         brakes = [(name, rule) for name, rule in rules if isinstance(rule, Brake) and kind in rule.actions]
         found = [barrier_rule(name, Barrier("brake", name), label_of(rule)) for name, rule in brakes]
         selective = ((name, rule) for name, rule in brakes if rule.select)
-        found += (barrier_rule(DOUBT_RULE, Barrier("doubt", name), label_of(rule)) for name, rule in selective)
+        found += (
+            barrier_rule(DOUBT_RULE, Barrier("doubt", name), label_of(rule)) for name, rule in selective
+        )
         if kind in self._needs.taking_out:
             found.append(barrier_rule(SOURCE_RULE, Barrier("source", ""), SITE))
         return found
@@ -112,7 +116,9 @@ class RuleTables:
                 row = RuleRow(KEEP, rule.hosts)
             found.append(KindRule(name, rule, row))
         # The fleet's budgets go first, so that an alarm which fills every rack's too is one cause.
-        return sorted(found, key=lambda rule: not isinstance(rule.declared, Budget) or rule.declared.per != "fleet")
+        return sorted(
+            found, key=lambda rule: not isinstance(rule.declared, Budget) or rule.declared.per != "fleet"
+        )
 
 
 def rival_of(rule: Exclusive, kind: str) -> str:

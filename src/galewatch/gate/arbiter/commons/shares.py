@@ -58,11 +58,17 @@ class Shares:
                 return Share(slot, row, pinned)
         return Share(pinned=pinned) if pinned else NO_SHARE
 
-    def _pack_afresh(self, of: Target, unfinished: str, held: tuple[_Held, ...], more: tuple[_Place, ...]) -> bytes:
+    def _pack_afresh(
+        self, of: Target, unfinished: str, held: tuple[_Held, ...], more: tuple[_Place, ...]
+    ) -> bytes:
         """Returns a share's row from its unfinished kind on, or nothing if the target counts for nothing."""
         tables = self._tables
         # Until its review after a new policy, a target may name a budget that is not for it.
-        places = {place for place in (*self._numbered_places(held), *more) if tables.budget_sorts.get(place[0]) == of}
+        places = {
+            place
+            for place in (*self._numbered_places(held), *more)
+            if tables.budget_sorts.get(place[0]) == of
+        }
         real = Counter(name for name, _, is_shadow in places if not is_shadow)
         every = Counter(name for name, _ in {place[:2] for place in places})
         out = [is_shadow for kind, _, is_shadow in held if kind in self._inventory_summary.taking_out]
