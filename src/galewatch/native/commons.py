@@ -9,9 +9,9 @@ Python compiles a policy into tables of kinds, rules and budgets. The C then onl
 
 | row    | type  | fields                                                                                   |
 |--------|-------|------------------------------------------------------------------------------------------|
-| share  | int32 | sort, slot, unfinished kind, is out (real, any), count, count × (budget, real, all)      |
+| share  | int32 | sort, slot, unfinished kind, is out (real, any), count, each (budget, real, all)         |
 | waiter | int64 | ticket, kind, slot, rule, flags                                                          |
-| ask    | int64 | ticket, kind, slot, want, flags, delay, earlier rule, count, count × budget              |
+| ask    | int64 | ticket, kind, slot, want, flags, delay, earlier rule, count, each budget                 |
 | ruling | int64 | kind, slot, verdict, rule, cause, first, second                                          |
 
 A rule is numbered among its kind's. An ask lists the budgets in which it needs another place. A grant has its

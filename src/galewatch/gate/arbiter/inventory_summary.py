@@ -60,7 +60,7 @@ class Followed(msgspec.Struct, gc=False):
 
 
 class _Sort:
-    """The hosts, the tenants or the services. Columns go by slot, and keep what has left until it is reused."""
+    """The hosts, the tenants or the services. A slot keeps its name until it is used again."""
 
     def __init__(self, columns: SortColumns) -> None:
         self.slots: dict[str, int] = {}

@@ -11,7 +11,7 @@ from collections.abc import Mapping, Sequence
 from galewatch.gate.arbiter.commons.brakes import Braking
 from galewatch.gate.arbiter.commons.braking import PoolBrakes
 from galewatch.gate.arbiter.commons.pools import Pools
-from galewatch.gate.arbiter.commons.rule_tables import Barrier, RuleTables, label_of
+from galewatch.gate.arbiter.commons.rule_tables import SITE, Barrier, RuleTables, label_of
 from galewatch.gate.arbiter.commons.wording import scope_of
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.exchange import Proposal, Rulings
@@ -22,7 +22,6 @@ from galewatch.gate.state.controls import Controls
 from galewatch.native.commons import CLOSED, NONE, OPEN, Counts
 from galewatch.native.fleet_columns import SORTS, UNCONFIRMED, UNSURE
 from galewatch.policy.schema import Brake, Target
-from galewatch.policy.source_labels import SITE
 
 SOURCE_UNREAD = "the inventory's source has not been read for a minute, so nobody knows what runs there"
 _SOURCE = Barrier("source", "")
@@ -143,10 +142,12 @@ class Commons:
             brake.changed.clear()
         self._are_doubts_stale = False
         if _SOURCE in self._reasons:
-            unread = (
-                site for site in self._controls.sources if self._controls.is_source_unread(site, self._clock)
-            )
-            self._close_only(_SOURCE, dict.fromkeys(unread, SOURCE_UNREAD))
+            self._close_only(_SOURCE, dict.fromkeys(self._unread_sites(), SOURCE_UNREAD))
+
+    def _unread_sites(self) -> list[str]:
+        clock, read = self._clock, self._controls.source_read
+        is_late = max(clock.time - read.time, clock.steady - read.steady) > 60
+        return [""] if is_late and self._controls.setting("inventory") else []
 
     # The exchange
 
@@ -198,6 +199,7 @@ class Commons:
                 if uses.get(name) != use:
                     uses[name] = use
                     changed.add(scope)
-            elif scope in self._uses and self._uses[scope].pop(name, None):
+            elif name in self._uses.get(scope, ()):
+                del self._uses[scope][name]
                 changed.add(scope)
         return {scope: sorted(self._uses[scope].values()) for scope in changed}

@@ -17,8 +17,8 @@ _QUEUE_FLAGS = {", shadow": rows.IS_SHADOW, ", another": rows.NEEDS_ANOTHER, ", 
 _WHY_KEPT = {
     rows.SHORT: "{} would be left with too few hosts in service",
     rows.NOT_CONFIRMED: "no instance of {} is seen to serve, so this may be its last host in service",
-    rows.NOT_SURE: "{} has too few other hosts in service, and may be serving here: the inventory's source has"
-    " yet to list or scrape all its instances",
+    rows.NOT_SURE: "{} has too few other hosts in service, and may be serving here: the inventory's source"
+    " has yet to list or scrape all its instances",
 }
 
 
