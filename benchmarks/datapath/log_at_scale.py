@@ -1,8 +1,9 @@
-"""Five log processes with TLS, under a storm's writes. Each is read as its gate would read it.
+"""Five log processes with TLS, under the writes and reads of a large cluster.
 
-    PYTHONPATH=. python benchmarks/datapath/log_at_scale.py [--scale 10] [--seconds 10]
+    PYTHONPATH=. python benchmarks/datapath/log_at_scale.py [--scale 100] [--storm] [--seconds 5]
 
-Frames are random bytes of a real frame's size, and nothing folds them. Each writer stands for a gateway.
+Payloads are random bytes of the sizes in a recorded log, and nothing folds them. Every gateway, worker,
+executor, gate and feeder has connections of its own. The leader gets one core to itself.
 """
 
 import argparse
@@ -24,93 +25,162 @@ import uvloop
 from galewatch.cluster.config import INSTANCE, LocalMachine
 from galewatch.cluster.folder import prepare_certificates
 from galewatch.errors import Unavailable
+from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import FrameBatch, Kind
-from galewatch.log.ledger.basis import Basis
-from galewatch.log.ledger.orders import FORMAT
 from galewatch.node.children import _ENVIRONMENT, _ROLE_ENVIRONMENTS
-from tests.log.processes import Processes
+from tests.log.processes import Processes, free_machine
+from tests.log.stage import record
 
-FRAMES_PER_S, PATCHES_PER_S = 200, 123
-"""At the scale of 1."""
-FRAME_EVENTS, EVENT_BYTES, WRITERS = 3000, 6, 10
-DEPARTURE_S = 0.012
-"""A gateway of a large cluster sends what it has gathered at most this often."""
-PATCH = FORMAT + msgspec.msgpack.encode({"type": "change", "patch": bytes(250)})
+# These are at the scale of 1, or for each action.
+EVENTS_PER_S, PATCHES_PER_S, GATEWAYS, WORKERS, EXECUTORS = 60_000, 100, 0.5, 2.25, 0.5
+ACTIONS_PER_S, STORM_ACTIONS_PER_S, STORM_BURST = 6, 120, 2
+REPORT_BYTES, MARK_BYTES, STEP_BYTES = 1200, 1000, 270
+EVENT_BYTES, BATCH_EVENTS, PATCH_BYTES = 6, 3000, 250
+ROUND_S, QUIET_REPORT_GAP_S, HEAD_GAP_S = 0.04, 0.2, 0.2
+PROCESSES = 4
+NOISE = random.randbytes(8 << 20)
 
 
-async def write(client, start, options):
-    async def send(due, *entry):
+class Load:
+    """One process's share of the clients. The methods that are named for a role play that role."""
+
+    def __init__(self, options, basis, start):
+        self.options, self.basis, self.start = options, basis, start
+        self.end, self.waits_s, self.read_lags_s = start + options.seconds, [], []
+        self.actions_per_s = options.scale * (STORM_ACTIONS_PER_S if options.storm else ACTIONS_PER_S)
+
+    async def run(self, folder, roles):
+        clients = [LogClient(LocalMachine.load(folder, machine)) for _, machine in roles]
+        for client in clients:
+            await client.append(Kind.RECORD, record("join", 0), resend=True)
+            await client.barrier()
+        async with asyncio.TaskGroup() as self.tasks:
+            for (role, _), client in zip(roles, clients, strict=True):
+                self.tasks.create_task(getattr(self, role)(client))
+        return self.waits_s, self.read_lags_s
+
+    async def beats(self, gap_s):
+        due = self.start + random.random() * gap_s
+        while due < self.end:
+            await asyncio.sleep(due - time.monotonic())
+            yield due
+            due += gap_s
+
+    async def write(self, client, due, *entry, basis=None):
         try:
             await client.append(*entry, resend=True, basis=basis)
         except Unavailable:
-            waits_s.append(np.inf)
+            self.waits_s.append(np.inf)
         else:
-            waits_s.append(time.monotonic() - due)
+            self.waits_s.append(time.monotonic() - due)
 
-    waits_s, rng, seq, due = [], random.Random(), 0, start
-    frame, per_s = rng.randbytes(FRAME_EVENTS * EVENT_BYTES), FRAMES_PER_S + PATCHES_PER_S
-    await client.connect()
-    head = await client.barrier()
-    basis = Basis(head.latest.generation, head.index)
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(check(client, start, options))
-        while (due := due + rng.expovariate(options.scale * per_s / WRITERS)) < start + options.seconds:
-            if due > time.monotonic():
-                await asyncio.sleep(max(due - time.monotonic(), DEPARTURE_S))
-            if rng.random() < PATCHES_PER_S / per_s:
-                tasks.create_task(send(due, Kind.RECORD, PATCH))
-            else:
-                batch = FrameBatch(FRAME_EVENTS, str(os.getpid()), seq := seq + 1, seq)
-                tasks.create_task(send(due, Kind.EVENTS, frame, [batch]))
-    return waits_s
+    async def gateway(self, client):
+        events = EVENTS_PER_S / GATEWAYS * ROUND_S * (STORM_BURST if self.options.storm else 1)
+        frame, patch = NOISE[: int(events * EVENT_BYTES)], record("change", NOISE[:PATCH_BYTES])
+        producers, seq = [f"{id(client)}-{os.getpid()}-{n}" for n in range(round(events / BATCH_EVENTS))], 0
+        self.tasks.create_task(self.ask_for_heads(client, HEAD_GAP_S))
+        async for due in self.beats(ROUND_S):
+            seq += 1
+            batches = [FrameBatch(BATCH_EVENTS, producer, seq, seq) for producer in producers]
+            self.tasks.create_task(self.write(client, due, Kind.EVENTS, frame, batches, basis=self.basis))
+            for _ in range(round(PATCHES_PER_S / GATEWAYS * ROUND_S)):
+                self.tasks.create_task(self.write(client, due, Kind.RECORD, patch, basis=self.basis))
+
+    async def worker(self, client):
+        gap_s = self.options.report_gap_s or (ROUND_S if self.options.storm else QUIET_REPORT_GAP_S)
+        await self.write_often(client, "report", gap_s, REPORT_BYTES / WORKERS / self.options.scale)
+
+    async def executor(self, client):
+        gap_s = ROUND_S if self.options.storm else QUIET_REPORT_GAP_S
+        self.tasks.create_task(self.ask_for_heads(client, gap_s))
+        await self.write_often(client, "steps", gap_s, STEP_BYTES / EXECUTORS / self.options.scale)
+
+    async def write_often(self, client, record_type, gap_s, bytes_an_action):
+        payload = record(record_type, NOISE[: int(self.actions_per_s * gap_s * bytes_an_action)])
+        async for due in self.beats(gap_s):
+            self.tasks.create_task(self.write(client, due, Kind.RECORD, payload))
+
+    async def ask_for_heads(self, client, gap_s):
+        async for _ in self.beats(gap_s):
+            try:
+                await client.barrier()
+            except Unavailable:
+                self.waits_s.append(np.inf)
+
+    async def gate(self, client):
+        mark = msgspec.msgpack.encode(["filler", NOISE[: int(self.actions_per_s * ROUND_S * MARK_BYTES / 5)]])
+        self.tasks.create_task(self.feeder(client))
+        async for due in self.beats(ROUND_S):
+            self.tasks.create_task(self.write(client, due, Kind.MARK, mark))
+
+    async def feeder(self, client):
+        index = 0
+        while time.monotonic() < self.end:
+            if entries := await passes.read_after(client, index):
+                index = entries[-1].index
+                if time.monotonic() > self.start:
+                    self.read_lags_s.append(time.time() - entries[-1].time)
 
 
-async def check(client, start, options):
-    """As an executor does before each of a storm's actions."""
-    await asyncio.sleep(start - time.monotonic())
-    while time.monotonic() < start + options.seconds:
-        await client.barrier()
+def run(folder, roles, *arguments):
+    return uvloop.run(Load(*arguments).run(folder, roles))
 
 
-async def read(client, start, options):
-    index = 1
-    while time.monotonic() < start + options.seconds:
-        index += len(await client.entries(index, wait_s=0.1))
-    return []
-
-
-def run(job, folder, name, start, options):
-    return uvloop.run(job(LogClient(LocalMachine.load(folder, name)), start, options))
+def main_threads_cpu_s(process):
+    return next(
+        thread.user_time + thread.system_time for thread in process.threads() if thread.id == process.pid
+    )
 
 
 async def main(options, folder):
     os.environ.update(_ENVIRONMENT | _ROLE_ENVIRONMENTS["log"] | {INSTANCE: folder.name})
+    leaders_core, *other_cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, other_cores)
     cluster = Processes(folder, **options.settings)
-    cluster.configure(msgspec.structs.replace(cluster.cluster, tls=True))
+    outsiders = [free_machine(f"w{zone}", zone, holds_log=False) for zone in range(5)]
+    machines = cluster.cluster.machines + outsiders
+    cluster.configure(msgspec.structs.replace(cluster.cluster, tls=True, machines=machines))
     prepare_certificates(folder, cluster.cluster)
-    jobs = [(write, "outside")] * WRITERS + [(read, name) for name in cluster.names]
+    roles = [(role, name) for role in ("gate", "feeder") for name in cluster.names]
+    for role, count in ("gateway", GATEWAYS), ("worker", WORKERS), ("executor", EXECUTORS):
+        roles += [(role, outsiders[number % 5].name) for number in range(round(count * options.scale))]
     async with cluster:
-        leader = await cluster.settled()
-        print(f"the leader is process {cluster.running[leader].pid}", flush=True)
-        members, start = [psutil.Process(one.pid) for one in cluster.running.values()], time.monotonic() + 4
-        before = np.array([sum(member.cpu_times()[:2]) for member in members])
-        with ProcessPoolExecutor(len(jobs), multiprocessing.get_context("spawn")) as pool:
-            running = [pool.submit(run, job, folder, name, start, options) for job, name in jobs]
-            waits_s = np.concatenate([one.result() for one in running])
-        cores = np.sort([sum(member.cpu_times()[:2]) for member in members] - before)[::-1] / options.seconds
+        leader, basis = await cluster.settled(), await cluster.allow_joining()
+        names = sorted(cluster.names, key=lambda name: name != leader)
+        members, start = [psutil.Process(cluster.running[name].pid) for name in names], time.monotonic() + 8
+        for thread in members[0].threads():
+            os.sched_setaffinity(thread.id, [leaders_core])
+        print(f"the leader is process {members[0].pid}", flush=True)
+        with ProcessPoolExecutor(PROCESSES, multiprocessing.get_context("spawn")) as pool:
+            shares = [roles[number::PROCESSES] for number in range(PROCESSES)]
+            running = [pool.submit(run, folder, share, options, basis, start) for share in shares]
+            await asyncio.sleep(start - time.monotonic())
+            before = np.array(
+                [(sum(member.cpu_times()[:2]), main_threads_cpu_s(member)) for member in members]
+            )
+            waits_s, lags_s = map(np.concatenate, zip(*[share.result() for share in running], strict=True))
+        after = np.array([(sum(member.cpu_times()[:2]), main_threads_cpu_s(member)) for member in members])
+        cores, main_threads = ((after - before) / options.seconds).round(2).T
+        stored = sum(path.stat().st_size for path in cluster.data(leader).glob("0*"))
         p50, p99 = 1000 * np.percentile(waits_s, [50, 99], method="nearest")
         print(
-            f"{len(waits_s) / options.seconds:.0f} writes/s, {np.isinf(waits_s).sum()} refused, "
-            f"p50 {p50:.0f} ms, p99 {p99:.0f} ms, cores {cores.round(2)}, "
+            f"{len(waits_s) / options.seconds:.0f} writes/s, {stored / options.seconds / 1e6:.0f} MB/s, "
+            f"{np.isinf(waits_s).sum()} refused, p50 {p50:.0f} ms, p99 {p99:.0f} ms, "
+            f"read after {1000 * np.median(lags_s):.0f} ms, cores {cores}, main threads {main_threads}, "
+            f"the leader {'stayed' if await cluster.settled() == leader else 'changed'}, "
             f"{max(member.memory_info().rss for member in members) >> 20} MB, load {os.getloadavg()[0]:.0f}"
         )
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scale", type=float, default=10)
-    parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--scale", type=float, default=100)
+    parser.add_argument(
+        "--storm", action="store_true", help="twice the events, and 120 actions a second a scale"
+    )
+    parser.add_argument("--report-gap-s", type=float, help="between one worker's reports")
+    parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--settings", type=json.loads, default={}, help="""such as '{"round_s": 0.01}'""")
     with tempfile.TemporaryDirectory() as scratch:
         uvloop.run(main(parser.parse_args(), Path(scratch)))

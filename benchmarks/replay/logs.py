@@ -7,6 +7,7 @@ from pathlib import Path
 from galewatch.errors import Malformed
 from galewatch.log import records, segment
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import joined
 from galewatch.log.ledger.rounds import ends_round
 
 PHASES = "storm", "ordinary"
@@ -26,9 +27,9 @@ def read(folder: Path) -> list[Entry]:
                 if path.suffix == ".segment":
                     raise
                 break
-            if entry.index > len(entries) + 1:
+            if entry.first_index > len(entries) + 1:
                 raise SystemExit(f"{folder} lacks entry {len(entries) + 1}: a replay needs the whole log")
-            entries[entry.index - 1 : entry.index] = [entry]
+            entries[entry.first_index - 1 : entry.index] = joined.split([entry])
     if not entries:
         raise SystemExit(f"{folder} holds no log: name a member's, such as run/cluster/data/n1/log")
     return entries

@@ -18,9 +18,12 @@ from galewatch.cluster.config import Cluster, LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.entries import BatchStored, FrameBatch, Kind
+from galewatch.log.ledger.basis import Basis
+from galewatch.log.ledger.joined import MAY_JOIN
 from galewatch.log.server.process import serve
 from galewatch.log.settings import LogSettings
 from galewatch_lab.bench.ports import BLOCK, free_ports
+from tests.log.stage import matching_marks, record
 
 
 def _ports():
@@ -102,7 +105,8 @@ class Processes:
     def start(self, name):
         source = str(Path(sys.modules["galewatch"].__file__).parents[1])
         command = [sys.executable, __file__, self.folder, name, json.dumps(self.settings)]
-        self.running[name] = subprocess.Popen(command, env=os.environ | {"PYTHONPATH": source})
+        paths = os.pathsep.join([source, str(Path(__file__).parents[2])])
+        self.running[name] = subprocess.Popen(command, env=os.environ | {"PYTHONPATH": paths})
 
     def stop(self, name, how=signal.SIGKILL):
         process = self.running.pop(name)
@@ -127,6 +131,20 @@ class Processes:
             return content and len(leaders) == 1 and leaders <= set(self.running) and leaders.pop()
 
         return await eventually(leader)
+
+    async def allow_joining(self):
+        """Stands in for gates of this release, and waits until the log joins records. Returns a basis."""
+        client = self.client()
+
+        async def is_allowed():
+            for mark in matching_marks():
+                await client.append(Kind.MARK, mark, resend=True)
+            return any(entry.payload == MAY_JOIN for entry in await client.entries(1))
+
+        await eventually(is_allowed)
+        await eventually(partial(client.append, Kind.RECORD, record("report", 0), resend=True))
+        head = await eventually(client.barrier)
+        return Basis(head.latest.generation, head.index)
 
 
 if __name__ == "__main__":

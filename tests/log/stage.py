@@ -2,10 +2,16 @@
 
 import itertools
 import random
+from functools import partial
+
+import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.log import segment
 from galewatch.log.entries import Appended, Kind
+from galewatch.log.ledger import joined
+from galewatch.log.ledger.attestations import Mark
+from galewatch.log.ledger.orders import FORMAT
 from galewatch.log.raft.member import Member
 from galewatch.log.segment import Segment, Span
 from galewatch.log.settings import LogSettings
@@ -137,7 +143,7 @@ class Stage:
         self.hold = lambda to, message: False
         self.held = []
         self.answers = {}
-        self._requests = itertools.count()
+        self.requests = itertools.count()
         self._rng = random.Random(0)
 
     @classmethod
@@ -220,7 +226,7 @@ class Stage:
             self.run(self.settings.beat_s)
 
     def submit(self, payload=b"x", batches=(), at=None, kind=Kind.RECORD, **options):
-        request = next(self._requests)
+        request = next(self.requests)
         self.members[at or self.leader].append(
             request, Kind.EVENTS if batches else kind, payload, batches, **options
         )
@@ -228,7 +234,7 @@ class Stage:
         return request
 
     def barrier(self, at=None):
-        request = next(self._requests)
+        request = next(self.requests)
         self.members[at or self.leader].barrier(request)
         self.settle()
         return request
@@ -254,8 +260,8 @@ class Stage:
     def read(self, name, span):
         found, disk = self.members[name].read(span), self.disks[name]
         if isinstance(found, Segment):
-            return segment.read(lambda *extent: disk.read(found.name, *extent), disk.size(found.name), span)
-        return found
+            found = segment.read(partial(disk.read, found.name), disk.size(found.name), span)
+        return found and span.select(joined.split(found))
 
     def log(self, name):
         entries = []
@@ -286,6 +292,15 @@ class Stage:
                 member.job_done()
                 return True
         return bool(work.messages or work.chore)
+
+
+def record(record_type, content):
+    return FORMAT + msgspec.msgpack.encode({"type": record_type, "content": content})
+
+
+def matching_marks(rules=joined.FIRST_RULES):
+    """Returns two gates' marks that confirm the first entry under these rules."""
+    return [msgspec.msgpack.encode(Mark(gate, 0, 0, 1, [(1, "digest")], rules)) for gate in "ab"]
 
 
 def records(log):

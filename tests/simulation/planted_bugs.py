@@ -342,7 +342,21 @@ BUGS = [
         "log",
         "logs differ",
         "log/raft/follower.py",
-        {"store.tail.at(entry.index).term == entry.term": "True"},
+        {"store.tail.at(index).term == entry.term": "True"},
+    ),
+    Bug(
+        "give joined records one another's positions",
+        "joining",
+        "an acknowledged entry is not in the log",
+        "log/raft/sequencer.py",
+        {"BatchStored(position + len(payloads),": "BatchStored(position,"},
+    ),
+    Bug(
+        "count an open segment's entries as one index each",
+        "joining",
+        "a sync was not durable",
+        "log/storage/survey.py",
+        {"entries[-1].index if entries else first_index - 1": "first_index + len(entries) - 1"},
     ),
     Bug(
         "leave producers out of the snapshot",

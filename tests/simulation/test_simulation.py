@@ -37,6 +37,13 @@ def test_the_log_keeps_its_promises_and_the_rare_branches_run():
     assert [branch for branch in RARE_IN_THE_LOG if not marks[branch]] == []
 
 
+def test_joined_records_keep_their_places_and_answers():
+    outcomes = [simulate(Scope.JOINING, seed) for seed in range(30)]
+    assert {outcome.seed: outcome.failure for outcome in outcomes if outcome.failure} == {}
+    marks = sum((Counter(outcome.marks) for outcome in outcomes), Counter())
+    assert marks["log: records were joined"] and marks["log: uncommitted entries were overwritten"]
+
+
 def test_retention_deletes_what_is_old_and_no_more():
     outcomes = [simulate(Scope.RETENTION, seed) for seed in range(15)]
     assert {outcome.seed: outcome.failure for outcome in outcomes if outcome.failure} == {}

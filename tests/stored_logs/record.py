@@ -27,6 +27,7 @@ from galewatch.backtest import rehearsal
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import joined
 from galewatch.log.ledger.attestations import Attested, Mark
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.recovery.remains import entries_in
@@ -161,7 +162,9 @@ def record(source: str, folder: Path) -> str:
             log = from_simulation(name, int(first), *rest)
         case "cluster":
             segments = sorted(Path(*rest).glob("0*"))
-            log = from_cluster(name, [entry for path in segments for entry in entries_in(path.read_bytes())])
+            log = from_cluster(
+                name, joined.split(entry for path in segments for entry in entries_in(path.read_bytes()))
+            )
         case _:
             raise ValueError(f"there is no source {sort!r}")
     storage.write_logs(name, [log], folder)

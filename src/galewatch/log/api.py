@@ -79,6 +79,8 @@ class FromLeader(msgspec.Struct, frozen=True, array_like=True):
     agreed_time: float = 0.0
     median_time: float = 0.0
     """It comes with a head. See `agreed_clock.py`."""
+    takes_joined: bool = False
+    """It comes with an append's answer. The log has no member that cannot read `Kind.RECORDS`."""
 
 
 class ReadLog(msgspec.Struct, frozen=True, array_like=True):

@@ -15,8 +15,10 @@ from galewatch.log import api
 from galewatch.log.agreed_clock import AgreedClock
 from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.entries import Appended, Entry, FrameBatch, Head, Kind, LogStatus
+from galewatch.log.joiner import RecordJoiner
+from galewatch.log.ledger import joined, orders
 from galewatch.log.ledger.attestations import Attested
-from galewatch.log.ledger.basis import Basis
+from galewatch.log.ledger.basis import Basis, can_join
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.ledger.retention import SetRetention
 from galewatch.log.ledger.tokens import Tokens, pack_restatement
@@ -49,6 +51,7 @@ class LogClient:
         """Each barrier sets it."""
         self._local_machine = local_machine
         self._router = Router(local_machine)
+        self._joiner, self._log_takes_joined = RecordJoiner(self._write), False
         self._shunned_until: dict[str, float] = {}
         self._lookouts: dict[str, LivenessProbe] = {}
         self._barriers: list[tuple[float, asyncio.Future[Head]]] = []
@@ -71,7 +74,20 @@ class LogClient:
         Without, it is sent again only if it certainly was not. With a `basis`, it may raise `Outdated`.
         """
         write = api.Write(kind, payload, list(batches), basis, is_modest, is_hurried, is_eager)
-        return _present((await self._router.call(write, resend, _now() + api.PATIENCE_S)).appended)
+        # Only gateways' records have a basis, and only gateways write many at once.
+        may_wait = self._log_takes_joined and kind is Kind.RECORD and basis and not is_hurried
+        if may_wait and can_join(record_type := orders.record_type(payload), basis):
+            return await self._joiner.add(write, record_type, resend)
+        return await self._write(write, resend)
+
+    async def _write(self, write: api.Write, resend: bool) -> Appended:
+        try:
+            reply = await self._router.call(write, resend, _now() + api.PATIENCE_S)
+        except Unavailable:
+            self._log_takes_joined = False  # The log may have been restored from before it did.
+            raise
+        self._log_takes_joined = reply.takes_joined
+        return _present(reply.appended)
 
     async def book(self, work_s: dict[str, float], is_spent: bool = False, key: str | None = None) -> float:
         """Returns how long to wait before appending events that are so much work. See `ration.py`."""
@@ -197,6 +213,7 @@ class LogClient:
     def close(self) -> None:
         if self._barrier_task is not None:
             self._barrier_task.cancel()
+        self._joiner.close()
         self._router.close()
 
     async def _run_barriers(self) -> None:
@@ -242,7 +259,7 @@ class LogClient:
                 failures.append(str(error))
             else:
                 if entries is not None:
-                    return entries
+                    return span.select(joined.split(entries))
         if len(failures) == len(names):
             raise Unavailable("no member can give that part of the log: " + "; ".join(failures))
         return None

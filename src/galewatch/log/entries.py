@@ -1,7 +1,8 @@
 """What the log holds and answers. Payloads are opaque to it.
 
 An *index* numbers Raft entries. A *position* numbers what clients see: each event and each control
-record. One entry covers `count` consecutive positions, possibly none.
+record. One entry covers `count` consecutive positions, possibly none. An entry of joined records also covers
+as many indexes, but no reader of the log is given one: see `ledger/joined.py`.
 """
 
 import enum
@@ -29,6 +30,8 @@ class Kind(enum.IntEnum):
     """A gate's note to the other gates. It takes no position."""
     ARCHIVE = 6
     """A change of the archive. It takes no position."""
+    RECORDS = 7
+    """Several routine records, each at a position and an index of its own."""
 
     @property
     def takes_positions(self) -> bool:
@@ -45,8 +48,9 @@ class FrameBatch(msgspec.Struct, frozen=True, array_like=True):
     """A 64-bit hash of the content, which tells a repeat from a reused number."""
 
 
-class Entry(msgspec.Struct, frozen=True, array_like=True):
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     index: int
+    """Its last index, if it has several."""
     term: int
     first: int
     """Its first position, or the next free one if `count` is 0."""
@@ -60,6 +64,10 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     skipped: list[int]
     """Which of `batches` hold no positions, as repeats or refusals. Readers drop their rows."""
     payload: bytes
+
+    @property
+    def first_index(self) -> int:
+        return self.index - self.count + 1 if self.kind is Kind.RECORDS else self.index
 
     @property
     def last(self) -> int:
@@ -85,7 +93,10 @@ class Appended(msgspec.Struct, frozen=True, array_like=True):
 
     index: int
     verdicts: list[BatchStored | BatchRefused]
-    """One for each batch. A record has exactly one, and an entry without a position has none."""
+    """One for each batch. A record has exactly one, and an entry without a position has none.
+
+    Records that were sent joined have one for all, and `index` is that of the last of them.
+    """
 
 
 class Latest(msgspec.Struct, frozen=True, array_like=True):

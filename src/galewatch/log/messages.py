@@ -89,6 +89,8 @@ class HeartbeatReply(_Message, frozen=True):
     slow_disk: bool = False
     monotonic: float | None = None
     """Releases before 0.9.0 do not send it."""
+    reads_joined: bool = False
+    """The sender can read a `Kind.RECORDS` entry. Release 0.9.0 cannot, and does not send this."""
 
 
 class Append(_Message, frozen=True):

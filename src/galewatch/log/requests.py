@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.log.entries import Appended, BatchRefused, BatchStored, Entry, Head
+from galewatch.log.entries import Appended, Entry, Head
 
 
 class Declined(msgspec.Struct, frozen=True):
@@ -41,10 +41,8 @@ class Requests:
     def answer(self, request: int, answer: Answer) -> None:
         self._answers.append((request, answer))
 
-    def answer_on_commit(
-        self, request: int, entry: Entry, verdicts: list[BatchStored | BatchRefused]
-    ) -> None:
-        self._appends.append(_Waiting(request, entry.term, Appended(entry.index, verdicts)))
+    def answer_on_commit(self, request: int, term: int, answer: Appended) -> None:
+        self._appends.append(_Waiting(request, term, answer))
 
     def committed(self, entries: list[Entry]) -> None:
         appends = self._appends
@@ -52,7 +50,7 @@ class Requests:
             # Terms never fall along the log, so whatever an earlier term has not committed by now is lost.
             while appends and appends[0].term < entry.term:
                 self.answer(appends.popleft().request, Declined("the leader changed before it committed"))
-            if appends and appends[0].term == entry.term and appends[0].answer.index == entry.index:
+            while appends and appends[0].term == entry.term and appends[0].answer.index <= entry.index:
                 waiting = appends.popleft()
                 self.answer(waiting.request, waiting.answer)
 

@@ -11,6 +11,7 @@ import contextlib
 import re
 from collections import Counter
 from collections.abc import Callable, Sequence
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -65,7 +66,7 @@ class Segment(NamedTuple):
 
     @classmethod
     def of(cls, entries: Sequence[Entry]) -> "Segment":
-        return cls(entries[0].index, entries[-1].index, entries[0].first, entries[-1].last)
+        return cls(entries[0].first_index, entries[-1].index, entries[0].first, entries[-1].last)
 
     @classmethod
     def named(cls, name: str) -> "Segment | None":
@@ -85,6 +86,13 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
     start: int
     count: int | None
     max_bytes: int
+
+    def select(self, entries: list[Entry]) -> list[Entry]:
+        """Returns those of these consecutive entries that the span reaches into."""
+        if self.count is None:
+            return entries[bisect.bisect_left(entries, self.start, key=attrgetter("index")) :]
+        stop = self.start + self.count
+        return [entry for entry in entries if entry.last >= self.start and entry.first < stop]
 
 
 class _Block(NamedTuple):
@@ -106,7 +114,7 @@ def footer(entries: Sequence[Entry], offsets: Sequence[int]) -> bytes:
 
 def _begin_block_if_due(blocks: list[_Block], entry: Entry, offset: int) -> None:
     if not blocks or offset - blocks[-1].offset >= _BLOCK_BYTES:
-        blocks.append(_Block(entry.index, entry.first, offset))
+        blocks.append(_Block(entry.first_index, entry.first, offset))
 
 
 def _footer(blocks: list[_Block], end: int) -> bytes:
@@ -139,17 +147,19 @@ def mend(expected: Segment, copies: Sequence[bytes]) -> bytes:
     Each record comes from a copy in which it is whole, or else from the sectors on which most copies agree.
     """
     sources, mended, blocks = [*copies, by_majority(copies)], bytearray(), list[_Block]()
-    for index in range(expected.first_index, expected.last_index + 1):
+    index = expected.first_index
+    while index <= expected.last_index:
         offset = len(mended)
         for data in sources:
             with contextlib.suppress(Malformed):
                 entry, end = records.decode(ENTRY, data, offset)
-                if entry.index == index:
+                if entry.first_index == index:
                     break
         else:
             raise Malformed(f"entry {index} is whole in none of {len(copies)} copies")
         _begin_block_if_due(blocks, entry, offset)
         mended += memoryview(data)[offset:end]
+        index = entry.index + 1
     mended += _footer(blocks, len(mended))
     verify_is(expected, whole := bytes(mended))
     return whole
@@ -166,7 +176,8 @@ def by_majority(copies: Sequence[bytes]) -> bytes:
 
 
 def check_follows(previous: Entry, entry: Entry) -> None:
-    if entry.index != previous.index + 1 or entry.first != previous.last + 1 or entry.term < previous.term:
+    is_next = entry.first_index == previous.index + 1 and entry.first == previous.last + 1
+    if not is_next or entry.term < previous.term:
         raise Malformed(
             f"entry {entry.index} at position {entry.first} does not follow entry {previous.index}"
         )
@@ -194,15 +205,9 @@ def read(read_range: Callable[[int, int], bytes], size: int, span: Span) -> list
     offset = 0
     while offset < len(data):
         entry, offset = records.decode(ENTRY, data, offset)
-        if entry.index != blocks[first].first_index + len(entries):
+        if entry.first_index != (entries[-1].index + 1 if entries else blocks[first].first_index):
             raise Malformed(f"entry {entry.index} is out of place")
         entries.append(entry)
-    if span.count is None:
-        wanted = [entry for entry in entries if entry.index >= span.start]
-    else:
-        wanted = [
-            entry for entry in entries if entry.last >= span.start and entry.first < span.start + span.count
-        ]
-    if not wanted:
+    if not (wanted := span.select(entries)):
         raise Malformed(f"the segment ends before {span.start}")
     return wanted

@@ -59,6 +59,8 @@ class LogSettings:
     segment_entries: int = 16_384
     """These two decide where segments end, so they are part of the format: all members must agree on them."""
     message_bytes: int = 1 << 20
+    joined_bytes: int = 256 << 10
+    """A joined entry holds about this much at most, since whoever wants one of its records reads them all."""
     window_bytes: int = 16 << 20
     """Sent to one follower, and not yet on its disk."""
     admitted_bytes_min: int = 512 << 10

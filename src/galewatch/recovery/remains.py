@@ -60,7 +60,7 @@ class Remains:
     sealed: dict[Segment, Path]
     """Not yet verified."""
     unsealed: dict[int, Entry]
-    """By index: what can be read of the open segments."""
+    """What can be read of the open segments, by each entry's first index."""
     damaged: dict[Path, int] = field(default_factory=dict)
     """The open segments that go on beyond what can be read, each with the last index before that."""
     open_segments: dict[int, bytes] = field(default_factory=dict, repr=False)
@@ -113,12 +113,13 @@ class Remains:
 
     def read_open_segment(self, path: Path, copies: list[bytes]) -> None:
         """The first copy is its own. Where that is damaged, another may have the record."""
-        offset, last, read = 0, self.unsealed.get(_first_index(path) - 1), {}
+        offset, read, before = 0, {}, _first_index(path) - 1
+        last = next((entry for entry in reversed(self.unsealed.values()) if entry.index == before), None)
         knowing = copies[:1]
         agreed = segment.by_majority(copies) if len(copies) > 2 else b""
         while found := _next_entry(copies, agreed, offset, last, knowing):
             last, offset, knowing = found
-            read[last.index] = last
+            read[last.first_index] = last
         is_own = any(one is copies[0] for one in knowing)
         following = self.unsealed.get(last.index + 1) if last and not is_own else None
         if last and following and following.term != last.term:
@@ -186,7 +187,7 @@ def _next_entry(
         with contextlib.suppress(Malformed):
             read.append((*records.decode(segment.ENTRY, data, offset), data))
     for entry, end, data in read:
-        is_of_term = last is None or (entry.index, entry.term) == (last.index + 1, last.term)
+        is_of_term = last is None or (entry.first_index, entry.term) == (last.index + 1, last.term)
         if is_of_term or any(data is one for one in knowing):
             return entry, end, [its for same, _, its in read if same == entry and its is not agreed]
     return None

@@ -89,7 +89,9 @@ class Salvage:
             if attested.confirmed >= entry.index:
                 break
             known = max(known, attested.confirmed, attested.sealed)
-        return next((entry for entry in self.tail if entry.index == known), self.ledger.last)
+        return next(
+            (entry for entry in self.tail if entry.first_index <= known <= entry.index), self.ledger.last
+        )
 
     @property
     def seals(self) -> list[Seal]:

@@ -4,6 +4,7 @@ from collections import Counter
 
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import joined
 from galewatch.log.ledger.ledger import ORIGIN, Members, members_in, numbered_batches
 from galewatch.log.ledger.rounds import ends_round
 from galewatch.log.messages import LogEnd
@@ -24,17 +25,19 @@ def _check_round(host: Host, leader: Member) -> None:
     """Whenever a leader acts, it ends a round that has had its time. The log's own times say how long."""
     state, tail = leader.state, leader.store.tail
     steady = tail.last.steady + state.now - state.appended_at
-    for index in range(tail.last.index, tail.base_index, -1):
-        if ends_round(entry := tail.at(index)):
-            return
+    index = tail.last.index
+    while index > tail.base_index and not ends_round(entry := tail.at(index)):
         if entry.count and steady - entry.steady > state.settings.round_s:
             raise Broken(f"a round stayed open: {host} has appended no tick after entry {index}")
+        index = entry.first_index - 1
 
 
 class Audit:
     def __init__(self, network: Network) -> None:
         self.entries = [ORIGIN]
-        """Everything that any member has ever taken as committed, by index."""
+        """Everything that any member has ever taken as committed, by index, with joined entries split."""
+        self._stored_head = ORIGIN
+        """The newest of them as members store it."""
         self.members: Members | None = None
         self.batches: dict[tuple[str, int], int] = {}
         """The first position of each producer's numbered batches."""
@@ -81,19 +84,28 @@ class Audit:
             if entry.index <= known:
                 self.compare(host, entry)
             else:
-                self._add(host, entry)
+                self._stored_head = entry
+                if entry.kind is Kind.RECORDS:
+                    self._check_joined(host, entry)
+                for part in joined.split([entry]):
+                    self._add(host, part)
         if self.head.index > known:
             self._committed_in_term = max(self._committed_in_term, member.state.term)
-            self._check_durable(host, self.head)
+            self._check_durable(host, self._stored_head)
             for other in self._hosts.values():  # A leader may have been elected before this commit.
                 if other.member is not None and other.member.leads and not other.outsider:
                     self._check_complete(other, other.member)
 
     def compare(self, host: Host, entry: Entry) -> None:
-        if entry.index > self.head.index or entry != self.entries[entry.index]:
+        if joined.split([entry]) != self.entries[entry.first_index : entry.index + 1]:
             raise Broken(
                 f"logs differ: {host} has another committed entry {entry.index}, of term {entry.term}"
             )
+
+    def _check_joined(self, host: Host, entry: Entry) -> None:
+        self._timeline.mark("log: records were joined", f"{entry.count} up to entry {entry.index}")
+        if any(map(ends_round, joined.split([entry]))):
+            raise Broken(f"an order was joined: {host} committed it in entry {entry.index}")
 
     def _check_leader(self, host: Host, member: Member) -> None:
         term = member.state.term

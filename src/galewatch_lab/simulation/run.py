@@ -17,6 +17,7 @@ from galewatch_lab.simulation.disasters import Disasters
 from galewatch_lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch_lab.simulation.episodes import run_episodes
 from galewatch_lab.simulation.holds import run_with_holds
+from galewatch_lab.simulation.joining import JoiningStage
 from galewatch_lab.simulation.log_stage import LogStage
 from galewatch_lab.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch_lab.simulation.restores import restore_at_random
@@ -34,6 +35,7 @@ _LAST_STORM_S = 5.0
 
 class Scope(enum.StrEnum):
     LOG = "log"
+    JOINING = "joining"
     RETENTION = "retention"
     SYSTEM = "system"
     CHANGES = "changes"
@@ -47,6 +49,9 @@ class Scope(enum.StrEnum):
     HOLDS = "holds"
     RESTRAINTS = "restraints"
     EPISODES = "episodes"
+
+
+_LOG_STAGES = {Scope.LOG: LogStage, Scope.JOINING: JoiningStage, Scope.RETENTION: RetentionStage}
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -78,7 +83,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         stack.enter_context(narrating(timeline))
         stack.enter_context(counting_branches(timeline))
         whole_system = system_stage(timeline, follows_a_source=scope is Scope.DISCOVERY)
-        log_alone = {Scope.LOG: LogStage, Scope.RETENTION: RetentionStage}.get(scope)
+        log_alone = _LOG_STAGES.get(scope)
         stage = log_alone(timeline) if log_alone else stack.enter_context(whole_system)
         story: list[asyncio.Task[object]] = []
         stage.outside.programs["clients"] = lambda _: story.append(stage.spawn(_tell(stage, scope)))

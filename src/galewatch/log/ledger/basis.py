@@ -13,9 +13,10 @@ import math
 import msgspec
 
 from galewatch.errors import Unavailable
-from galewatch.log.entries import Entry, Latest
-from galewatch.log.ledger import restraints
+from galewatch.log.entries import Entry, Kind, Latest
+from galewatch.log.ledger import joined, restraints
 from galewatch.log.ledger.orders import FORMAT, type_of
+from galewatch.log.ledger.rounds import ROUTINE_TYPES
 from galewatch.log.ledger.tokens import bears_on_tokens
 
 NAMES_AGE_S_MAX = 5.0
@@ -69,11 +70,19 @@ class Basis(msgspec.Struct, frozen=True, array_like=True):
         return None
 
 
+def can_join(record_type: bytes | None, basis: Basis | None) -> bool:
+    """Whether such a record may share an entry. A patch in that entry must not be able to outdate it."""
+    return record_type in ROUTINE_TYPES and (basis is None or basis.names_index is None)
+
+
 class _Configure(msgspec.Struct):
     policy: msgspec.Raw = msgspec.Raw()
 
 
 def latest_after(latest: Latest, entry: Entry) -> Latest:
+    if entry.kind is Kind.RECORDS:
+        edit = joined.last_patch_index(entry)
+        return latest if edit is None else msgspec.structs.replace(latest, edit=edit)
     if (record := type_of(entry)) in (b"change", b"configure"):
         policy = entry.index if record == b"configure" and _holds_policy(entry) else latest.policy
         return msgspec.structs.replace(latest, edit=entry.index, policy=policy)

@@ -15,7 +15,7 @@ from galewatch.errors import MAY_BE_FORGOTTEN
 from galewatch.log import records
 from galewatch.log.archive_setting import Archives, change_in
 from galewatch.log.entries import BatchRefused, BatchStored, Entry, FrameBatch, Head, Kind, Latest, Retention
-from galewatch.log.ledger import dormant, retention, tokens
+from galewatch.log.ledger import dormant, joined, retention, tokens
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import latest_after
 from galewatch.log.ledger.rounds import is_routine
@@ -163,6 +163,7 @@ class _Snapshot(msgspec.Struct, frozen=True):
     tokens: Tokens | None = None
     dormant_producers: dormant.Dormant = {}
     retention: Retention | None = None
+    may_join: bool = False
 
 
 _SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
@@ -178,6 +179,8 @@ class Ledger:
         self.retention = Retention()
         self.latest = Latest()
         self.tokens: Tokens | None = None
+        self.may_join = False
+        """Whether leaders may append joined records. See `joined.py`."""
         self.producers: OrderedDict[str, bytes] = OrderedDict()
         """The one that has been silent the longest comes first, and is the first to become dormant."""
         self._dormant: dormant.Dormant = {}
@@ -201,7 +204,7 @@ class Ledger:
 
     def apply(self, entry: Entry) -> None:
         if entry.term != self.last.term:
-            self._term_starts.append((entry.index, entry.term))
+            self._term_starts.append((entry.first_index, entry.term))
             del self._term_starts[:-_TERMS_REMEMBERED]
         self.attested.apply(entry)
         if entry.kind is Kind.EVENTS:
@@ -222,6 +225,8 @@ class Ledger:
             self.stop_index = entry.index
         elif entry.kind == Kind.ARCHIVE:
             self.archives = self.archives.after(change_in(entry.payload))
+        elif entry.kind == Kind.MARK and entry.payload == joined.MAY_JOIN:
+            self.may_join = True
         self.tokens = tokens.after(self.tokens, entry)
         self.retention = retention.after(self.retention, self.attested, entry)
         if self.retention.horizon.index > self.attested.expired:
@@ -256,6 +261,7 @@ class Ledger:
                 self.tokens,
                 self._dormant,
                 self.retention,
+                self.may_join,
             )
         )
 
@@ -273,7 +279,7 @@ class Ledger:
         ledger.retention = snapshot.retention or Retention(
             changed_at=snapshot.last.last, own_from=index if generation else 0
         )
-        ledger.tokens = snapshot.tokens
+        ledger.tokens, ledger.may_join = snapshot.tokens, snapshot.may_join
         ledger.attested = snapshot.attested
         ledger.attested.index = snapshot.last.index
         ledger.producers = OrderedDict(snapshot.producers)

@@ -9,7 +9,8 @@ from collections.abc import Iterable
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.orders import record_type
 
-_ROUTINE = frozenset({b"report", b"join", b"claim", b"result", b"steps", b"change", b"paged"})
+ROUTINE_TYPES = frozenset({b"report", b"join", b"claim", b"result", b"steps", b"change", b"paged"})
+_ALWAYS_ROUTINE = Kind.EVENTS, Kind.RECORDS
 
 Span = tuple[int, int]
 """The indexes after the first, up to and including the second."""
@@ -20,7 +21,7 @@ WHOLE_LOG = 0, UNREAD - 1
 
 def is_routine(kind: Kind, payload: bytes) -> bool:
     """Whether an entry of this kind and payload can wait for a tick."""
-    return kind == Kind.EVENTS or (kind == Kind.RECORD and record_type(payload) in _ROUTINE)
+    return kind in _ALWAYS_ROUTINE or (kind == Kind.RECORD and record_type(payload) in ROUTINE_TYPES)
 
 
 def ends_round(entry: Entry, stepwise: Iterable[Span] = ()) -> bool:

@@ -38,6 +38,9 @@ class PendingWrite(msgspec.Struct, frozen=True):
     basis: Basis | None
     came_at: float
     is_modest: bool
+    record_type: bytes | None
+    records: Sequence[bytes]
+    """The routine records in it that may be joined with others. They are all of that type."""
 
     @property
     def is_large_frame(self) -> bool:

@@ -46,12 +46,12 @@ class Follower:
                 state.send(append.sender, AppendRejected(state.name, state.term, previous_index, hint))
             return
         for entry in append.entries:
-            if entry.index <= store.tail.last.index:
-                if entry.index <= store.commit_index or store.tail.at(entry.index).term == entry.term:
+            if (index := entry.first_index) <= store.tail.last.index:
+                if index <= store.commit_index or store.tail.at(index).term == entry.term:
                     continue
-                store.drop_after(entry.index - 1)
+                store.drop_after(index - 1)
             state.append(entry)
-        self._matched = max(self._matched, previous_index + len(append.entries))
+        self._matched = max(self._matched, append.entries[-1].index if append.entries else previous_index)
         self._learn(append.commit)
         self.acknowledge(even_if_repeated=not append.entries)
 

@@ -18,7 +18,8 @@ from galewatch.errors import InvalidInput
 from galewatch.log import messages
 from galewatch.log.archive_setting import change_in
 from galewatch.log.entries import Entry, FrameBatch, Kind, LogStatus
-from galewatch.log.ledger.basis import Basis
+from galewatch.log.ledger import joined, orders
+from galewatch.log.ledger.basis import Basis, can_join
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.messages import LogEnd, Message
 from galewatch.log.raft.admission import PendingWrite
@@ -175,8 +176,10 @@ class Member:
     ) -> bool:
         """Returns False if it only joins others that wait for a round, so that there is no work to take."""
         check_append(kind, payload, batches)
+        record_type, records = _records_in(kind, payload, basis)
         leader = self._leader_for(request)
-        write = PendingWrite(request, kind, payload, batches, basis, self.state.now, is_modest)
+        came_at = self.state.now
+        write = PendingWrite(request, kind, payload, batches, basis, came_at, is_modest, record_type, records)
         return leader is None or leader.append(write, is_hurried, is_eager)
 
     def book(
@@ -380,10 +383,10 @@ class Member:
         is_halted = not state.keeping_up or state.now - state.advanced_at >= state.settings.ready_s
         reaches_room = is_halted and self.census.reaches_room
         whole = fit and self.ready and self.census.whole
-        about_itself = stuck, fit, whole, short, reaches_room, self.store.slow(state.now), state.now
-        state.send(
-            to, messages.HeartbeatReply(state.name, state.term, answered, state.clock.time(), *about_itself)
-        )
+        heading = state.name, state.term, answered, state.clock.time()
+        about_itself = stuck, fit, whole, short, reaches_room, self.store.slow(state.now)
+        reads_joined = True
+        state.send(to, messages.HeartbeatReply(*heading, *about_itself, state.now, reads_joined))
 
     def _settle_role(self) -> None:
         state = self.state
@@ -437,6 +440,20 @@ class Member:
 
     def _read_clock(self) -> None:
         self.state.read_clock()
+
+
+def _records_in(kind: Kind, payload: bytes, basis: Basis | None) -> tuple[bytes | None, Sequence[bytes]]:
+    """Returns the type of a write's records, and those of them that may be joined with other writes'."""
+    if kind == Kind.RECORD:
+        record_type = orders.record_type(payload)
+        return record_type, (payload,) if can_join(record_type, basis) else ()
+    if kind != Kind.RECORDS:
+        return None, ()
+    records = joined.unpack(payload).payloads
+    types = set(map(orders.record_type, records))
+    if len(types) != 1 or not can_join(record_type := types.pop(), basis):
+        raise InvalidInput("records that are sent joined must be of one routine type, and rest on no names")
+    return record_type, records
 
 
 def check_append(kind: Kind, payload: bytes, batches: Sequence[FrameBatch]) -> None:

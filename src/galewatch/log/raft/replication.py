@@ -22,6 +22,7 @@ class ReplicationStream:
         self.stalled = False
         self.slow_disk = False
         self.fit = False
+        self.reads_joined = False
         self.whole = False
         self.short_of_room = False
         self.reaches_room = False
@@ -94,5 +95,5 @@ class ReplicationStream:
             self._to,
             Append(state.name, state.term, tail.end_at(self.sent), entries, state.store.commit_index),
         )
-        self.sent += len(entries)
+        self.sent = entries[-1].index if entries else self.sent
         self.sent_at, self.told_commit = state.now, state.store.commit_index

@@ -1,4 +1,4 @@
-"""The leader's pen: it gives each new entry its positions and its times, and decides which batches it stores.
+"""Gives each new entry of a leader its positions and its times, and decides which batches it stores.
 
 Verdicts rest on entries that have not committed yet. That is sound because a verdict is given out only when
 its own entry commits, and with it everything before.
@@ -6,13 +6,15 @@ its own entry commits, and with it everything before.
 
 from collections.abc import Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from galewatch.log.archive_setting import change_in
-from galewatch.log.entries import BatchRefused, BatchStored, Entry, FrameBatch, Kind
-from galewatch.log.ledger import ledger
-from galewatch.log.ledger.basis import Basis, latest_after
-from galewatch.log.ledger.orders import record_type, type_of
+from galewatch.log.entries import Appended, BatchRefused, BatchStored, Entry, FrameBatch, Kind
+from galewatch.log.ledger import joined, ledger
+from galewatch.log.ledger.basis import latest_after
+from galewatch.log.ledger.orders import type_of
+from galewatch.log.raft.admission import PendingWrite
 from galewatch.log.raft.state import MemberState
 from galewatch.log.requests import Declined
 
@@ -41,19 +43,45 @@ class Sequencer:
                     entry.index,
                 )
 
-    def objection(self, kind: Kind, payload: bytes, basis: Basis | None) -> Declined | None:
-        """Why a write cannot be the next entry, if it cannot."""
-        state, record = self._state, record_type(payload) if kind == Kind.RECORD else None
+    def write(self, write: PendingWrite) -> Appended | Declined:
+        """Appends the write as an entry of its own, unless something speaks against it."""
+        return self._objection(write) or self.append(write.kind, write.payload, write.batches)
+
+    def join(self, writes: Sequence[PendingWrite]) -> list[Appended | Declined]:
+        """Appends the writes' routine records as one entry, and returns each write's own answer."""
+        last, answers = self._state.store.tail.last, list[Appended | Declined]()
+        payloads, through_last_patch, position = list[bytes](), 0, last.last + 1
+        for write in writes:
+            if declined := self._objection(write):
+                answers.append(declined)
+                continue
+            stored = BatchStored(position + len(payloads), len(write.records))
+            payloads += write.records
+            answers.append(Appended(last.index + len(payloads), [stored]))
+            if write.record_type == b"change":
+                through_last_patch = len(payloads)
+        if len(payloads) == 1:
+            self.append(Kind.RECORD, payloads[0], ())
+        elif payloads:
+            payload = msgspec.msgpack.encode(joined.Records(through_last_patch, payloads))
+            self._store(last.index + len(payloads), len(payloads), Kind.RECORDS, [], [], payload)
+        return answers
+
+    def _objection(self, write: PendingWrite) -> Declined | None:
+        """Returns why a write cannot be appended next, if it cannot."""
+        state, record, basis = self._state, write.record_type, write.basis
         if self.latest.generation != (generation := state.members.generation):
             self.latest = replace(self.latest, generation=generation)
-        lack = basis.lacks(self.latest, self.times()[0]) if basis else None
+        lack = (
+            basis.lacks(self.latest, 0.0 if basis.names_index is None else self.times()[0]) if basis else None
+        )
         if record == b"configure" and basis:
             self._patches_wait_until = state.now + PATCHES_WAIT_S if lack else 0.0
         if lack:
             return Declined(f"{lack}, and this machine is behind", outdated=True)
         if record == b"change" and state.now < self._patches_wait_until:
             return Declined("the whole inventory is being replaced")
-        if kind == Kind.ARCHIVE and self._is_from_outdated_setting(payload):
+        if write.kind == Kind.ARCHIVE and self._is_from_outdated_setting(write.payload):
             return Declined("the settings may have changed since that archive was read", overloaded=True)
         return None
 
@@ -65,11 +93,8 @@ class Sequencer:
         change = change_in(payload)
         return change.step == "set" and 0 < change.position < self._settings_position
 
-    def append(
-        self, kind: Kind, payload: bytes, batches: Sequence[FrameBatch]
-    ) -> tuple[Entry, list[BatchStored | BatchRefused]]:
-        state = self._state
-        last = state.store.tail.last
+    def append(self, kind: Kind, payload: bytes, batches: Sequence[FrameBatch]) -> Appended:
+        last = self._state.store.tail.last
         index, first = last.index + 1, last.last + 1
         verdicts: list[BatchStored | BatchRefused] = []
         skipped: list[int] = []
@@ -84,15 +109,27 @@ class Sequencer:
             else:
                 skipped.append(number)
             verdicts.append(verdict)
-        time, steady = self.times()
         payload = payload if count or not kind.takes_positions else b""
-        entry = Entry(index, state.term, first, count, time, steady, kind, list(batches), skipped, payload)
+        self._store(index, count, kind, list(batches), skipped, payload)
+        return Appended(index, verdicts)
+
+    def _store(
+        self,
+        index: int,
+        count: int,
+        kind: Kind,
+        batches: list[FrameBatch],
+        skipped: list[int],
+        payload: bytes,
+    ) -> None:
+        state, (time, steady) = self._state, self.times()
+        first = state.store.tail.last.last + 1
+        entry = Entry(index, state.term, first, count, time, steady, kind, batches, skipped, payload)
         state.append(entry)
         if kind is not Kind.EVENTS:
             self.latest = latest_after(self.latest, entry)
             if type_of(entry) == b"setting":
                 self._settings_position = entry.first
-        return entry, verdicts
 
     def times(self) -> tuple[float, float]:
         """The log time and the steady time that an entry would get now."""

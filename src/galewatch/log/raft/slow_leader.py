@@ -104,9 +104,7 @@ class SlowLeaderDetector:
     def _challenge(self, name: str) -> None:
         """The entry that is next to commit may be all but sent, so it counts as carried."""
         state, store = self._state, self._state.store
-        under_way = store.tail.weight_between(
-            store.commit_index, min(store.commit_index + 1, store.tail.last.index)
-        )
+        under_way = sum(map(weight, store.tail.take(store.commit_index, store.tail.last.index, 0)))
         size = 1 + (self._late_bytes + under_way) * _LINK_PROBE_S / max(self._late_s, _LINK_PROBE_S)
         scale = min(1.0, _LINK_PROBE_BYTES_MAX / size)
         self._challenged[name] = self._races = self._races + 1

@@ -57,6 +57,8 @@ class MemberState:
         self.leader: str | None = None
         self.leader_heard_at = -math.inf
         self.heard_by_leader = False
+        self._goal, self._goal_set_at = 0, -math.inf
+        """How far the cluster was known to have committed, and when that was noted."""
         self.answered_at = -math.inf
         """When there was last a sign that what this member sends arrives."""
         self.kept_up_at = -math.inf
@@ -140,14 +142,17 @@ class MemberState:
 
     def commit(self, index: int, newest: int) -> list[Entry]:
         """Commit up to `index`. The cluster is known to have committed up to `newest`."""
-        if index <= self.store.commit_index:
+        if index <= self.store.commit_index or not (entries := self.store.commit(index)):
             return []
-        entries = self.store.commit(index)
         self.requests.committed(entries)
         if entries[-1].last >= entries[0].first:
             self.advanced_at = self.now
         if newest - index <= _CAUGHT_UP_ENTRIES:
             self.kept_up_at = self.now
+        # One round of a busy log has more entries than that, and its commit is often heard of first.
+        if index >= self._goal:
+            self.kept_up_at = max(self.kept_up_at, self._goal_set_at)
+            self._goal, self._goal_set_at = newest, self.now
         return entries
 
     def note_wall_clock(self, name: str, wall: float, asked_at: float) -> None:

@@ -389,7 +389,9 @@ class _Process:
             return
         match answer:
             case Appended():
-                caller.reply.set_result(api.FromLeader(appended=answer))
+                caller.reply.set_result(
+                    api.FromLeader(appended=answer, takes_joined=member.store.ledger.may_join)
+                )
             case Head() if caller.wants_members:
                 caller.reply.set_result(api.FromLeader(members=member.store.ledger.members or member.members))
             case Head():

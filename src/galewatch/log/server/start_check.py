@@ -19,6 +19,7 @@ from galewatch.log.archive.archiver import Archiver
 from galewatch.log.archive.sightings import Sighting
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head, Kind
+from galewatch.log.ledger import joined
 from galewatch.log.ledger.orders import record_type
 from galewatch.log.raft.member import Member
 from galewatch.log.requests import Declined
@@ -41,9 +42,10 @@ class StartCheck:
         self._is_done = False
 
     def objection(self, write: api.Write) -> Declined | None:
-        if self._is_done or write.kind != Kind.RECORD:
+        if self._is_done or write.kind not in (Kind.RECORD, Kind.RECORDS):
             return None
-        return _UNCHECKED if record_type(write.payload) in _WITH_CLAIMS else None
+        records = joined.unpack(write.payload).payloads if write.kind == Kind.RECORDS else [write.payload]
+        return _UNCHECKED if any(record_type(record) in _WITH_CLAIMS for record in records) else None
 
     async def run(self) -> None:
         with contextlib.closing(LogClient(self._local_machine)) as log:

@@ -178,7 +178,7 @@ class Store:
         self.tail.drop_after(index)
         start = self.tail.segment_starts[-1]
         if start in self._offsets:
-            del self._offsets[start][index - start + 2 :]
+            del self._offsets[start][len(self.tail.between(start - 1, index)) + 1 :]
             name, size = open_name(start), self._offsets[start][-1]
             self._next.steps += [partial(self._disk.truncate, name, size), partial(self._disk.sync, name)]
 

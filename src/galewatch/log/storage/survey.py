@@ -120,9 +120,11 @@ def survey(
     # The witness of a disk in doubt speaks of the time before, so it vouches for none of these bytes.
     synced_index = witness_record.end.last_index if witness_record and found.promises.doubt is None else 0
     for first_index, offsets in found.offsets.items():
-        data, last_index = contents[first_index], first_index + len(offsets) - 2
+        data = contents[first_index]
+        entries = found.tail.between(first_index - 1, found.tail.last.index)[: len(offsets) - 1]
+        last_index = entries[-1].index if entries else first_index - 1
         if offsets[-1] < len(data) or last_index > synced_index:
-            vouched = offsets[max(0, min(synced_index, last_index) - first_index + 1)]
+            vouched = offsets[sum(entry.index <= synced_index for entry in entries)]
             found.repairs.append(
                 partial(_write_anew, disk, open_name(first_index), data[: offsets[-1]], vouched)
             )

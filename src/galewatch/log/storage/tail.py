@@ -34,10 +34,14 @@ def weight(entry: _Content) -> int:
 
 
 class Tail:
+    """As the end of a range, an index inside a joined entry stands for the end of the entry before."""
+
     def __init__(self, base: Entry, settings: LogSettings) -> None:
         self._settings = settings
         self._entries = [base]
         """The first only says what the others follow. It cannot be read."""
+        self._indexes = [base.index]
+        """The last index of each entry."""
         self._weights = [0]
         """Running totals."""
         self._changes: list[tuple[int, Members]] = []
@@ -55,36 +59,40 @@ class Tail:
         return self._changes[-1] if self._changes else None
 
     def at(self, index: int) -> Entry:
-        if index < self.base_index:
-            raise IndexError(f"entry {index} is before the tail, which follows {self.base_index}")
-        return self._entries[index - self.base_index]
+        """Returns the entry that covers this index."""
+        self._require(index)
+        return self._entries[bisect.bisect_left(self._indexes, index)]
 
     def end_at(self, index: int) -> LogEnd:
-        return LogEnd(self.at(index).term, index)
+        """Returns the end of the last entry that does not go past this index."""
+        self._require(index)
+        entry = self._entries[self._slot(index)]
+        return LogEnd(entry.term, entry.index)
 
     def has(self, end: LogEnd) -> bool:
-        return (
-            self.base_index <= end.last_index <= self.last.index and self.at(end.last_index).term == end.term
-        )
+        return self.base_index <= end.last_index <= self.last.index and self.end_at(end.last_index) == end
 
     def last_that_may_match(self, other: LogEnd) -> LogEnd:
-        """Our last entry that a log which ends at `other` could share."""
-        within_term = bisect.bisect_right(self._entries, other.term, key=lambda entry: entry.term) - 1
-        return self.end_at(max(self.base_index, min(other.last_index, self.base_index + within_term)))
+        """Returns our last entry that a log which ends at `other` could share."""
+        within_term = max(0, bisect.bisect_right(self._entries, other.term, key=lambda entry: entry.term) - 1)
+        return self.end_at(max(self.base_index, min(other.last_index, self._indexes[within_term])))
 
     def between(self, after: int, through: int) -> list[Entry]:
-        return self._entries[after - self.base_index + 1 : through - self.base_index + 1]
+        return self._entries[self._slot(after) + 1 : self._slot(through) + 1]
 
     def weight_between(self, after: int, through: int) -> int:
-        return self._weights[through - self.base_index] - self._weights[max(0, after - self.base_index)]
+        if after == through:
+            return 0
+        return self._weights[self._slot(through)] - self._weights[self._slot(after)]
 
     def take(self, after: int, through: int, max_bytes: int) -> list[Entry]:
-        """Like `between`, but stops at `max_bytes`, after at least one entry."""
-        fitting = bisect.bisect_right(self._weights, self._weights[after - self.base_index] + max_bytes) - 1
-        return self.between(after, min(through, max(after + 1, self.base_index + fitting)))
+        """Works like `between`, but stops at `max_bytes`, after at least one entry."""
+        start = self._slot(after)
+        fitting = bisect.bisect_right(self._weights, self._weights[start] + max_bytes) - 1
+        return self._entries[start + 1 : min(self._slot(through), max(start + 1, fitting)) + 1]
 
     def read(self, span: Span, through: int) -> list[Entry] | None:
-        """The start of `span`, as far as index `through`, or None if it starts before the tail."""
+        """Returns the start of `span`, as far as index `through`, or None if it starts before the tail."""
         if span.count is None:
             after = span.start - 1
         else:
@@ -99,31 +107,41 @@ class Tail:
         if entry.kind == Kind.MEMBERS:
             self._changes.append((entry.index, members_in(entry)))
         self._entries.append(entry)
-        self._weights.append(self._weights[-1] + weight(entry))
+        self._indexes.append(entry.index)
+        self._weights.append(total := self._weights[-1] + weight(entry))
         self.last = entry
-        before = self.segment_starts[-1] - 1
+        before = self._slot(self.segment_starts[-1] - 1)
         if (
-            entry.index - before >= self._settings.segment_entries
-            or self.weight_between(before, entry.index) >= self._settings.segment_bytes
+            len(self._entries) - 1 - before >= self._settings.segment_entries
+            or total - self._weights[before] >= self._settings.segment_bytes
             or (entry.kind == Kind.MARK and entry.payload == SEGMENT_END)
         ):
             self.segment_starts.append(entry.index + 1)
 
     def drop_after(self, index: int) -> None:
         self.last = self.at(index)
-        del self._entries[index - self.base_index + 1 :]
-        del self._weights[index - self.base_index + 1 :]
+        if self.last.index != index:
+            raise AssertionError(f"index {index} is inside entry {self.last.index}, which cannot be cut")
+        kept = self._slot(index) + 1
+        del self._entries[kept:], self._indexes[kept:], self._weights[kept:]
         self._changes = [change for change in self._changes if change[0] <= index]
         self.segment_starts = [start for start in self.segment_starts if start <= index + 1]
 
     def forget_before(self, segment_start: int) -> None:
-        count = segment_start - 1 - self.base_index
-        if count > 0:
-            del self._entries[:count]
-            del self._weights[:count]
-            self.base_index += count
+        if count := self._slot(segment_start - 1):
+            del self._entries[:count], self._indexes[:count], self._weights[:count]
+            self.base_index = self._indexes[0]
             self._changes = [change for change in self._changes if change[0] >= segment_start]
             self.segment_starts = [start for start in self.segment_starts if start >= segment_start]
 
+    def _slot(self, index: int) -> int:
+        """Returns where the last entry that does not go past this index is kept, or else the base."""
+        return bisect.bisect_right(self._indexes, index, 1) - 1
+
+    def _require(self, index: int) -> None:
+        if not self.base_index <= index <= self.last.index:
+            raise IndexError(f"entry {index} is not in the tail, from {self.base_index} to {self.last.index}")
+
     def _index_holding(self, position: int) -> int:
-        return self.base_index + bisect.bisect_left(self._entries, position, key=lambda entry: entry.last)
+        slot = bisect.bisect_left(self._entries, position, key=lambda entry: entry.last)
+        return self._indexes[slot] if slot < len(self._indexes) else self.last.index + 1

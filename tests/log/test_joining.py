@@ -1,0 +1,253 @@
+"""Routine records share an entry, and each keeps its own position, index and answer."""
+
+import asyncio
+import random
+
+import msgspec
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.log import api, messages
+from galewatch.log.entries import Appended, BatchStored, Entry, FrameBatch, Kind
+from galewatch.log.joiner import RecordJoiner
+from galewatch.log.ledger import joined
+from galewatch.log.ledger.basis import Basis, Outdated
+from galewatch.log.ledger.ledger import ORIGIN
+from galewatch.log.requests import Declined
+from galewatch.log.segment import Segment, Span, mend
+from galewatch.log.settings import LogSettings
+from galewatch.log.storage.tail import Tail
+from galewatch.recovery.remains import Remains
+from tests.log.processes import Processes, eventually
+from tests.log.stage import Stage, matching_marks, record
+
+
+def together(*payloads):
+    return msgspec.msgpack.encode(joined.Records(0, list(payloads)))
+
+
+def confirm(stage, rules=joined.FIRST_RULES):
+    for mark in matching_marks(rules):
+        stage.write(mark, kind=Kind.MARK)
+    stage.run(0.5)
+
+
+@pytest.fixture
+def stage():
+    confirm(stage := Stage.running())
+    return stage
+
+
+def in_one_round(stage, *writes):
+    """Each write is a kind, a payload, and perhaps batches and a basis. Returns their requests' numbers."""
+    requests = [next(stage.requests) for _ in writes]
+    for request, write in zip(requests, writes, strict=True):
+        stage.members[stage.leader].append(request, *write)
+    stage.settle()
+    return requests
+
+
+def write_round(stage, *writes):
+    """Returns the entries that the writes became, as members store them, and each write's answer."""
+    tail = stage.members[stage.leader].store.tail
+    before, requests = tail.last.index, in_one_round(stage, *writes)
+    return tail.between(before, tail.last.index), [stage.answers[request] for request in requests]
+
+
+def reports(count):
+    return [(Kind.RECORD, record("report", number)) for number in range(count)]
+
+
+def test_a_rounds_routine_records_share_an_entry_after_its_frames_with_patches_first(stage):
+    payloads = [record("report", 0), record("change", 1), record("change", 2), record("steps", 3)]
+    entries, answers = write_round(
+        stage,
+        (Kind.RECORD, payloads[0]),
+        (Kind.EVENTS, b"frame", [FrameBatch(5)]),
+        (Kind.RECORDS, together(*payloads[1:3])),
+        (Kind.RECORD, payloads[3]),
+    )
+    assert [entry.kind for entry in entries] == [Kind.EVENTS, Kind.RECORDS, Kind.TICK]
+    parts = joined.split(entries[1:2])
+    assert [part.payload for part in parts] == [*payloads[1:3], payloads[0], payloads[3]]
+    assert [answers[0], *answers[2:]] == [
+        Appended(parts[2].index, [BatchStored(parts[2].first, 1)]),
+        Appended(parts[1].index, [BatchStored(parts[0].first, 2)]),
+        Appended(parts[3].index, [BatchStored(parts[3].first, 1)]),
+    ]
+    assert stage.members[stage.leader].store.ledger.latest.edit == parts[1].index
+
+
+def test_an_order_is_neither_joined_nor_overtaken(stage):
+    entries, _ = write_round(stage, *reports(2), (Kind.RECORD, record("hold", 0)), *reports(2))
+    assert [entry.kind for entry in entries] == [Kind.RECORDS, Kind.RECORD, Kind.RECORDS, Kind.TICK]
+
+
+def test_a_record_with_an_outdated_basis_is_declined_alone(stage):
+    entries, answers = write_round(stage, *reports(2), (Kind.RECORD, record("change", 0), (), Basis(-1, 0)))
+    assert entries[0].count == 2 and answers[2].outdated
+    assert stage.members[stage.leader].store.ledger.latest.edit == 0
+
+
+@pytest.mark.parametrize(
+    "payload",
+    [together(), together(record("hold", 0)), together(record("report", 0), record("change", 0)), b"x"],
+)
+def test_only_routine_records_of_one_type_may_be_sent_joined(stage, payload):
+    with pytest.raises(InvalidInput):
+        stage.submit(payload, kind=Kind.RECORDS)
+
+
+def joins(stage):
+    entries, (*_, answer) = write_round(stage, *reports(2), (Kind.RECORDS, together(record("report", 0))))
+    assert isinstance(answer, Appended) == (entries[0].kind is Kind.RECORDS)
+    return isinstance(answer, Appended)
+
+
+def test_nothing_is_joined_before_the_hand_over():
+    confirm(stage := Stage.running(), joined.FIRST_RULES - 1)
+    assert not joins(stage)
+
+
+def test_nothing_is_joined_while_a_member_runs_the_release_before():
+    stage = Stage(5)
+
+    def as_the_release_before(to, message):
+        if isinstance(message, messages.HeartbeatReply) and message.sender == "e":
+            stage.members[to].receive(msgspec.structs.replace(message, reads_joined=False))
+            return True
+        return False
+
+    stage.hold = as_the_release_before
+    stage.start(*"abcde")
+    stage.until(lambda: stage.leader)
+    while stage.leader == "e":
+        stage.members["e"].hand_over()
+        stage.run(1)
+    confirm(stage)
+    assert not joins(stage)
+    stage.hold = lambda *_: False
+    stage.run(0.5)
+    assert joins(stage)
+
+
+def test_a_new_leader_goes_on_joining_though_a_member_is_down(stage):
+    for _ in range(60):  # The permission is then only in the snapshot.
+        stage.write()
+    stage.lose_power(*stage.names)
+    stage.start(*stage.names[:4])
+    stage.write()
+    assert joins(stage)
+
+
+def test_an_uncommitted_joined_entry_gives_way_to_entries_that_end_inside_it(stage):
+    old, *others = stage.cast
+    write_round(stage, *reports(5))
+    stage.partition([old], others)
+    lost = in_one_round(stage, *reports(30))
+    stage.until(lambda: stage.leader != old and stage.leader)
+    write_round(stage, *reports(3))
+    stage.heal()
+    log = stage.converge()
+    assert sum(entry.payload.startswith(record("report", 0)[:-1]) for entry in log) == 5 + 3
+    assert all(isinstance(stage.answers[request], Declined) for request in lost)
+    stage.lose_power(old)
+    stage.start(old)
+    assert stage.members[old].store.promises.doubt is None
+
+
+def test_sealed_joined_entries_are_read_from_any_record_mended_and_salvaged(stage, tmp_path):
+    for count in range(2, 62):
+        write_round(stage, *reports(count % 7 + 2))
+    log, name = stage.converge(), stage.leader
+    assert [entry.index for entry in log] == list(range(1, len(log) + 1))
+    for entry in log:
+        assert stage.read(name, Span(entry.index, None, 1))[0] == entry
+        assert not entry.count or [e for e in stage.read(name, Span(entry.first, 1, 1)) if e.count] == [entry]
+    disk = stage.disks[name]
+    sealed = disk.ending(".segment")[0]
+    whole = disk.read(sealed, 0, disk.size(sealed))
+    assert (
+        mend(Segment.named(sealed), [bytes(600) + whole[600:], whole[:1500] + bytes(len(whole) - 1500)])
+        == whole
+    )
+    stage.run(1)
+    (tmp_path / "log").mkdir()
+    for file in disk.names():
+        (tmp_path / "log" / file).write_bytes(disk.read(file, 0, disk.size(file)))
+    assert Remains.read(tmp_path).latest().last == stage.members[name].store.tail.last
+
+
+def test_a_follower_that_is_always_one_large_round_behind_is_keeping_up(stage):
+    slow, late = stage.cast[-1], []
+    stage.hold = lambda to, message: to == slow and isinstance(message, messages.Append)
+    for _ in range(40):
+        write_round(stage, (Kind.RECORDS, together(*[record("report", 0)] * 600)))
+        stage.run(0.06)
+        for to, message in late:
+            stage.members[to].receive(message)
+        late, stage.held = stage.held, []
+    assert stage.members[slow].ready
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_tail_gives_any_record_that_an_unjoined_one_would(seed):
+    rng, tail = random.Random(seed), Tail(ORIGIN, LogSettings())
+    for _ in range(30):
+        last, count = tail.last, rng.choice([0, 1, 2, 9])
+        kind = {0: Kind.MARK, 1: Kind.RECORD}.get(count, Kind.RECORDS)
+        payload = together(*[rng.randbytes(4) for _ in range(count)])
+        tail.append(Entry(last.index + max(count, 1), 1, last.last + 1, count, 0, 0, kind, [], [], payload))
+    plain = Tail(ORIGIN, LogSettings())
+    for entry in joined.split(tail.between(0, end := tail.last.index)):
+        plain.append(entry)
+    for _ in range(100):
+        span = Span(rng.randint(1, end + 2), rng.choice([None, 1, 5]), 1 << 20)
+        assert span.select(joined.split(tail.read(span, end))) == span.select(plain.read(span, end))
+
+
+def test_a_client_joins_only_like_records_and_answers_each():
+    sent, bases = [], [Basis(1, 1), Basis(1, 1), Basis(0, 1), Basis(1, 1), Basis(0, 1)]
+
+    async def send(write, resend):
+        sent.append(count := len(joined.unpack(write.payload).payloads))
+        if write.basis.generation == 0:
+            raise Outdated("behind")
+        return Appended(50, [BatchStored(100, count)])
+
+    async def scene():
+        joiner = RecordJoiner(send)
+        answers = [joiner.add(api.Write(Kind.RECORD, b"x", [], basis), b"change", True) for basis in bases]
+        answers[1].cancel()
+        return await asyncio.gather(*answers, return_exceptions=True)
+
+    answers = asyncio.run(scene())
+    assert sent == [3, 2]
+    assert answers[::3] == [Appended(48, [BatchStored(100, 1)]), Appended(50, [BatchStored(102, 1)])]
+    assert isinstance(answers[2], Outdated) and isinstance(answers[4], Outdated)
+
+
+def test_real_members_join_records_and_readers_get_them_one_by_one(tmp_path):
+    async def scene():
+        async with Processes(tmp_path) as cluster:
+            leader, client = await cluster.settled(), cluster.client()
+            basis = await cluster.allow_joining()
+
+            async def write_and_read_back(numbers):
+                payloads = [record("change", number) for number in numbers]
+                writes = [
+                    client.append(Kind.RECORD, payload, resend=True, basis=basis) for payload in payloads
+                ]
+                for payload, answer in zip(payloads, await asyncio.gather(*writes), strict=True):
+                    entry = (await client.entries(answer.index, wait_s=30))[0]
+                    assert (entry.index, entry.kind, entry.payload) == (answer.index, Kind.RECORD, payload)
+                    assert entry in await client.entries_at(answer.verdicts[0].first, 1)
+                return True
+
+            await eventually(lambda: write_and_read_back(range(50)))
+            cluster.stop(leader)
+            await eventually(lambda: write_and_read_back(range(50, 100)))
+            folders = [Remains.read(cluster.data(name).parent) for name in cluster.running]
+            assert any(entry.count == 50 for folder in folders for entry in folder.unsealed.values())
+
+    asyncio.run(scene())
