@@ -11,6 +11,7 @@ import contextlib
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import chain, groupby
+from operator import itemgetter
 from typing import Any
 
 import msgspec
@@ -45,6 +46,7 @@ from galewatch_compat.from_0_5.recall import Recollection
 from galewatch_compat.from_0_8.episodes import give_steps_their_episodes
 from galewatch_compat.from_0_8.holds import keep_what_selectors_held
 from galewatch_compat.from_0_8.undos import name_what_undos_undo
+from galewatch_compat.from_0_9.digests import LAST_RULES, earlier_digest_after
 from galewatch_compat.from_0_9.former_members import settle_former_members
 from galewatch_compat.from_0_9.rows import forget_earlier_intervals, with_earlier_intervals
 
@@ -68,7 +70,11 @@ class MarkedRows:
     def _read(self, mark: MarkWithRows) -> None:
         for index, rows in state_diff.unpack_steps(mark.rows).items():
             if (before := mark.digest_at(index - 1)) is not None:
-                self._steps[state_diff.digest_after(before, index, rows)] = before, rows
+                if mark.rules <= LAST_RULES:
+                    after = earlier_digest_after(before, index, rows)
+                else:
+                    after = state_diff.digest_after(before, index, state_diff.hash_sum_of(rows))
+                self._steps[after] = before, rows
 
     def between(self, first: str, last: str) -> list[ChangedRows]:
         """The steps that lead from one digest to another."""
@@ -148,7 +154,7 @@ class Reopening:
             decision = msgspec.json.decode(line)
             self.history.decisions.recent.append(HistoryRow(decision["number"], decision["time"], line))
         self.history.record_outcomes(rows.judged)
-        for act in rows.ended:
+        for act in sorted(rows.ended, key=itemgetter("number")):
             self.history.actions.recent.append(
                 HistoryRow(act["number"], act["finished"], msgspec.json.encode(act))
             )
@@ -223,7 +229,7 @@ class Reopening:
         if self._inferred_intervals:
             forget_earlier_intervals(self.observations.tables, self._sealed_at, self.clock.position)
         shard = ShardState(_without_lines(self._shard.observations.save()), saved.partition.dismissals)
-        state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
+        state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter, saved.commons)
         gate = Gate(checkpoint.encode(state))
         self.history.record(gate.take_over())
         return gate

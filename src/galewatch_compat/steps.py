@@ -23,6 +23,7 @@ from galewatch_compat.from_0_5.world import world_from_0_5_0
 from galewatch_compat.from_0_6.debts import debts_from_0_6_0
 from galewatch_compat.from_0_7 import move_traces
 from galewatch_compat.from_0_8.holds import separate_holds
+from galewatch_compat.from_0_9.arbiter import divide_the_arbiter
 from galewatch_compat.from_0_9.former_members import set_former_actuators_aside
 from galewatch_compat.from_0_9.heirs import add_tables_for_heirs
 from galewatch_compat.from_0_9.incidents import keep_open_incidents
@@ -49,8 +50,10 @@ def drop_working_state(state: Plain) -> None:
     for section, its in state.items():
         if section.startswith("partition"):
             state[section] = {name: its[name] for name in ("observed", "dismissals") if name in its}
-    lasting = "targets", "cases", "bad_deploys", "outages", "brakes"
-    state["arbiter"] = {name: state["arbiter"].get(name, {}) for name in lasting}
+    checkpoint.gather_deciders(state)
+    for name in "silent_hosts", "silent_series":
+        state.get("commons", {}).pop(name, None)
+        state["arbiter"].pop(name, None)  # Up to 0.9.0, they were there.
     for case in state["arbiter"]["cases"].values():
         for name in "level", "slot", "awaits", "wake_at":
             case.pop(name, None)
@@ -127,6 +130,7 @@ def _from_0_9_0(state: Plain) -> None:
     upgrade_restraints(state)
     keep_open_incidents(state["memory"])
     set_former_actuators_aside(state)
+    divide_the_arbiter(state)
 
 
 def _state_of_case(case: Plain) -> Plain:

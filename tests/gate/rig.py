@@ -1,6 +1,7 @@
 """A gate driven by hand: the test plays the log, the five replicas and the executors."""
 
 import copy
+from itertools import chain
 
 import msgspec
 import numpy as np
@@ -17,6 +18,7 @@ from galewatch.gate.arbiter.cases import Blocked
 from galewatch.gate.arbiter.commons.asks import Ask
 from galewatch.gate.arbiter.commons.holdings import Holdings
 from galewatch.gate.gate import Gate
+from galewatch.gate.transport import COMMONS
 from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.policy.inventory import Inventory, Patch, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
@@ -59,7 +61,10 @@ def assert_view_is_true(gate):
         need: case.state.rule for need, case in cases.by_need.items() if isinstance(case.state, Blocked)
     }
     recounted = Holdings(
-        arbiter.inventory_summary, arbiter.targets, arbiter.state.silent_hosts, arbiter.commons.queues
+        arbiter.inventory_summary,
+        arbiter.targets,
+        gate.coordinator.state.silent_hosts,
+        arbiter.commons.queues,
     )
     assert view.budgets == {rack: uses for rack, uses in recounted.take_budget_uses().items() if uses}
     rollbacks = arbiter.slots.open_rollbacks()
@@ -73,7 +78,7 @@ def assert_view_is_true(gate):
 def capture_whole(gate):
     """Gives all that a capture leaves for later. Cutting it into 64 partitions would take most of a test."""
     dealers = checkpoint.dealers_sections(gate.world, gate.dealer.state)
-    others = Captured(dealers + checkpoint.arbiters_sections(gate.memory, gate.arbiter.state))
+    others = Captured(chain(dealers, gate.parts[COMMONS].sections()))
     folds = [
         (one.observations.capture(), np.flatnonzero(one.observations.world.series_signal))
         for one in gate.shards

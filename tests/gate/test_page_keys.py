@@ -24,7 +24,7 @@ def fixed_starts():
 
 
 def test_each_key_in_the_source_is_routed_by_its_whole_name():
-    routing, starts = rig_with().gate.arbiter.routing, set(fixed_starts())
+    routing, starts = rig_with().gate.coordinator.routing, set(fixed_starts())
     assert {"failed", "no better", "query", "protected"} <= starts
     for start in sorted(one for one in starts if not one.startswith(WITH_A_REASON)):
         labels = routing.of_page(f"{start} drain_host h0", "")

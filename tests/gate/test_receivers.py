@@ -93,7 +93,7 @@ def test_a_page_is_for_those_who_match_its_name_kind_and_target():
     ],
 )
 def test_each_sort_of_page_has_its_labels(key, source, labels):
-    found = rig_with().gate.arbiter.routing.of_page(key, source)
+    found = rig_with().gate.coordinator.routing.of_page(key, source)
     assert " ".join(found.get(name, "-") for name in ("page", "kind", "target")) == labels
     assert found.get("team") == TEAMS.get(found.get("target"))
 
@@ -185,7 +185,7 @@ def test_a_page_that_overflows_still_reaches_its_team(monkeypatch):
     for team in "db", "web":
         put(rig, team, "page=failed", f"team={team}")
     for host in "h0", "h1":
-        rig.gate.arbiter.pages.notify(pages.PageRequest(f"failed drain_host {host}", "", {}))
+        rig.gate.coordinator.pages.notify(pages.PageRequest(f"failed drain_host {host}", "", {}))
     assert short(rig.pages["more failed"].owed) == ["db", "web"]
 
 

@@ -85,7 +85,7 @@ def test_just_the_racks_with_too_few_healthy_hosts_are_braked_as_hosts_come_go_a
         rig.wait(1)
         counted = {host: rack for host, (rack, role) in placed.items() if not selects or role == "work"}
         sizes, well = Counter(counted.values()), Counter(counted[host] for host in healthy & counted.keys())
-        states = rig.gate.arbiter.state.brakes
+        states = rig.gate.coordinator.state.brakes
         assert {key[-1]: (state.healthy, state.total) for key, state in states.items()} == {
             rack: (well[rack], size) for rack, size in sizes.items() if size >= 5
         }

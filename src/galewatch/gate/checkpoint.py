@@ -3,12 +3,15 @@
 It is a map of *sections*. Each process captures its own, and reads only those that it needs:
 
     the dealer    format, series, world, dealer
-    the arbiter   memory, arbiter
+    the commons   memory, commons
+    a decider     deciders.N for each of its own partitions
     a shard       partitions.N for each of its own, and partition, which all shards hold alike
 
-Marks' rows and upgrades see it in one piece, as a `Checkpoint`. A gate can open that too.
+So any number of deciders and shards can open any seal. Marks' rows and upgrades see it in one piece, as a
+`Checkpoint`, in which `arbiter` stands for all the deciders' sections. A gate can open that too.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any, Final, Literal, TypeVar
 
@@ -24,12 +27,13 @@ from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
 from galewatch.evidence.stored.split import partitioner
 from galewatch.gate.arbiter.arbiter import ArbiterState
 from galewatch.gate.arbiter.cases import Case, Escalated
+from galewatch.gate.arbiter.coordinator import CommonsState
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.memory import DealerState, Memory
 from galewatch.gate.state_diff import ChangeTracker
-from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.partitions import PARTITIONS, decider_partition
 from galewatch.policy.slots import Numbering
-from galewatch.policy.world import World
+from galewatch.policy.world import World, split_key
 
 T = TypeVar("T")
 
@@ -46,6 +50,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     memory: Memory
     partition: ShardState
     arbiter: ArbiterState
+    commons: CommonsState
 
     def capture(self) -> Captured:
         fields = (section(*one) for one in capture(self, _BULK).sections if one[0] != "format")
@@ -59,7 +64,7 @@ _BULK = (
     *(f"memory.{name}" for name in _DEALERS_BULK),
     *(f"partition.observed.{name}" for name in OBSERVED_BULK),
 )
-OF_PARTITION = "partitions."
+OF_PARTITION, OF_DECIDERS = "partitions.", "deciders."
 EVERY_PARTITION = range(PARTITIONS)
 
 
@@ -86,11 +91,38 @@ def dealers_sections(world: World, state: DealerState) -> list[Section]:
     return [_format_section(), size, section("world", _later(world.pack_later())), its_own]
 
 
-def arbiters_sections(memory: Memory, state: ArbiterState) -> list[Section]:
+def commons_sections(memory: Memory, state: CommonsState) -> list[Section]:
     return [
         section("memory", capture(DealerState().joined_with(memory), ["receipts"])),
-        section("arbiter", capture(state, ["targets", "cases"])),
+        section("commons", capture(state, ["outages.excused"])),
     ]
+
+
+_PARTITION_OF_KEY: dict[str, Callable[[Any], int]] = {
+    "targets": lambda key: decider_partition(split_key(key)[1]),
+    "cases": lambda need: decider_partition(need.target),
+    "bad_deploys": lambda need: decider_partition(need.target),
+    "ranks": decider_partition,
+    "rank_floors": int,
+}
+"""For each of a decider's tables, gives the partition that a key belongs to."""
+
+
+def deciders_sections(state: ArbiterState) -> Iterator[Section]:
+    """Each table is sorted by key, so no layout shows in it. A blank partition has no section."""
+    tables = {name: rows.copy() for name, rows in msgspec.structs.asdict(state).items()}
+
+    def sections() -> Iterator[Section]:
+        keys = defaultdict[int, defaultdict[str, list[Any]]](lambda: defaultdict(list))
+        for name, rows in tables.items():
+            partition_of_key = _PARTITION_OF_KEY[name]
+            for key in rows:
+                keys[partition_of_key(key)][name].append(key)
+        for number, by_table in sorted(keys.items()):
+            own = {name: {key: tables[name][key] for key in sorted(some)} for name, some in by_table.items()}
+            yield section(f"{OF_DECIDERS}{number}", capture(ArbiterState(**own), tables))
+
+    return sections()
 
 
 def shards_sections(
@@ -138,11 +170,24 @@ def dealers_state(saved: Sections | None) -> tuple[World, DealerState]:
     return world, DealerState.taken_from(read(saved, "memory", Memory))
 
 
-def arbiters_state(saved: Sections | None) -> tuple[Memory, ArbiterState, ChangeTracker]:
-    memory = read(saved, "memory", Memory) if saved else Memory()
-    state = read(saved, "arbiter", ArbiterState) if saved else ArbiterState()
+def commons_state(saved: Sections | None) -> tuple[Memory, CommonsState]:
+    if not saved:
+        return Memory(), CommonsState()
+    memory = read(saved, "memory", Memory)
     DealerState.taken_from(memory)
-    return memory, state, watch(memory, state)
+    return memory, read(saved, "commons", CommonsState)
+
+
+def deciders_state(saved: Sections | None, own: Collection[int] = EVERY_PARTITION) -> ArbiterState:
+    state, names = ArbiterState(), set(saved or ())
+    if saved and "arbiter" in names:
+        for name, rows in msgspec.structs.asdict(read(saved, "arbiter", ArbiterState)).items():
+            setattr(state, name, {key: rows[key] for key in rows if _PARTITION_OF_KEY[name](key) in own})
+    for number in sorted(own):
+        if saved and (wanted := f"{OF_DECIDERS}{number}") in names:
+            for name, rows in msgspec.structs.asdict(read(saved, wanted, ArbiterState)).items():
+                getattr(state, name).update(rows)
+    return state
 
 
 def shards_states(saved: Sections | None, own: Collection[int]) -> Iterator[ShardState]:
@@ -166,16 +211,26 @@ def decode(saved: bytes | Sections) -> Checkpoint:
     memory = read(sections, "memory", Memory)
     if "dealer" in set(sections):
         memory = read(sections, "dealer", DealerState).joined_with(memory)
-    shard, arbiter = read(sections, "partition", ShardState), read(sections, "arbiter", ArbiterState)
-    return Checkpoint(FORMAT, read(sections, "world", bytes), memory, shard, arbiter)
+    world, shard = read(sections, "world", bytes), read(sections, "partition", ShardState)
+    commons = read(sections, "commons", CommonsState)
+    return Checkpoint(FORMAT, world, memory, shard, deciders_state(sections), commons)
 
 
 def gather_lasting_state(state: dict[str, Any]) -> None:
     """Moves it to where marks' rows address it, in a checkpoint that was decoded without types."""
     state["memory"].update(state.pop("dealer", {}))
-    for name, its in state.items():
+    for name in state:
         if name.startswith(OF_PARTITION):
-            state["partition"].setdefault("dismissals", {}).update(its.pop("dismissals", {}))
+            state["partition"].setdefault("dismissals", {}).update(state[name].pop("dismissals", {}))
+    gather_deciders(state)
+
+
+def gather_deciders(state: dict[str, Any]) -> None:
+    """Joins the deciders' sections into `arbiter`, in a checkpoint that was decoded without types."""
+    arbiter = state.setdefault("arbiter", {"targets": {}, "cases": {}})
+    for name in [name for name in state if name.startswith(OF_DECIDERS)]:
+        for table, rows in state.pop(name).items():
+            arbiter.setdefault(table, {}).update(rows)
 
 
 # Lasting state
@@ -185,8 +240,8 @@ _WORKING = (
         f"memory.{name}"
         for name in ("digest", "clock", "roster", "chores_steady", "chores_time", "stop_seen_at")
     ),
-    "arbiter.silent_hosts",
-    "arbiter.silent_series",
+    "commons.silent_hosts",
+    "commons.silent_series",
 )
 """What follows from the log's entries or from the evidence, or matters for a moment only."""
 
@@ -209,8 +264,12 @@ class Noted(msgspec.Struct, frozen=True):
     """By position."""
 
 
-def watch(memory: Memory, arbiter: ArbiterState) -> ChangeTracker:
-    return ChangeTracker({"memory": memory, "arbiter": arbiter}, _WORKING, {"arbiter.cases": lasting_part})
+def watch_commons(memory: Memory, state: CommonsState) -> ChangeTracker:
+    return ChangeTracker({"memory": memory, "commons": state}, _WORKING, {})
+
+
+def watch_decider(state: ArbiterState) -> ChangeTracker:
+    return ChangeTracker({"arbiter": state}, (), {"arbiter.cases": lasting_part})
 
 
 def lasting_part(case: Case) -> Case | None:

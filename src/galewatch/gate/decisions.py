@@ -1,11 +1,12 @@
 """A decision, as clients see it."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from galewatch.evidence.causes import Culprit
 from galewatch.policy.schema import Params
+from galewatch.policy.world import Need
 
 Outcome = Literal["act", "no_action", "merged", "blocked", "escalated"]
 
@@ -53,3 +54,19 @@ class Decision(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Replicas that had voted and were not counted in favour: dissenters, and those that lagged."""
     cause: Culprit | None = None
     """Under the rule `cause`: what the errors were put down to."""
+
+
+UNNUMBERED = 0
+
+
+class Decided(NamedTuple):
+    """One new decision."""
+
+    number: int
+    """A grant brings its number. Any other decision is `UNNUMBERED` until the coordinator has it.
+    Each exchange leaves a gap before its grants, for the decisions that were made since the last."""
+    exchange: int
+    """How many exchanges with the commons this round had begun by then."""
+    need: Need
+    line: bytes
+    """The decision's JSON, which begins with that number."""

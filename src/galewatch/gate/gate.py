@@ -16,6 +16,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
 from galewatch.gate import checkpoint as checkpoints
 from galewatch.gate.arbiter.arbiter import Arbiter
+from galewatch.gate.arbiter.coordinator import Coordinator
 from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.checkpoint import EVERY_PARTITION
 from galewatch.gate.dealer.arbiter_link import ArbiterLink
@@ -91,6 +92,10 @@ class Gate:
     @property
     def world(self) -> World:
         return self.dealer.world
+
+    @property
+    def coordinator(self) -> Coordinator:
+        return self._arbiter.coordinator
 
     @property
     def arbiter(self) -> Arbiter:

@@ -10,7 +10,7 @@ every command so far, so only rare entries use it.
 Invariant: nobody changes a command, or anything in it, once it has been told.
 """
 
-from typing import Any, Literal, Protocol, TypeVar, cast
+from typing import Literal, Protocol, TypeVar
 
 import msgspec
 
@@ -23,7 +23,7 @@ from galewatch.gate.state.clock import Lapse, Moment
 from galewatch.gate.state.controls import EndedVeto
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.roster import Roster, RosterWorker
-from galewatch.gate.state_diff import ChangedRows
+from galewatch.gate.state_diff import EncodedRows, encode_rows
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.slices.cut import Cut, PolicyCut
 from galewatch.policy.topology import ClosedEpoch
@@ -389,30 +389,16 @@ class Hindsight(PartCommand, frozen=True):
     findings: ShardReply
 
 
-class DealerChanges(msgspec.Struct, frozen=True, array_like=True):
-    """The dealer's lasting rows, each table encoded. No other part has rows in those tables."""
+class DealerChanges:
+    """Encodes the dealer's lasting rows for a `Close`."""
 
-    removed: dict[str, bytes]
-    put: dict[str, bytes]
-
-    @classmethod
-    def of(cls, rows: ChangedRows) -> "DealerChanges | None":
-        if not (rows.removed or rows.put):
-            return None
-        encode = msgspec.msgpack.encode
-        return cls(*({path: encode(its) for path, its in one.items()} for one in (rows.removed, rows.put)))
-
-    def add_to(self, rows: ChangedRows) -> None:
-        """The rows can then only be encoded."""
-        for ours, theirs in (self.removed, rows.removed), (self.put, rows.put):
-            for path, encoded in ours.items():
-                theirs[path] = cast(Any, msgspec.Raw(encoded))
+    of = staticmethod(encode_rows)
 
 
 class Close(PartCommand, frozen=True):
     """The round is over."""
 
-    changes: DealerChanges | None
+    changes: EncodedRows | None
     """Of the dealer's lasting state."""
 
 

@@ -68,7 +68,7 @@ class PassOutcome(msgspec.Struct, omit_defaults=True, gc=False):
     ordered: bool = False
     """As in `Output`."""
     whole: bytes = b""
-    """In an arbiter's first outcome: its memory and its targets' states, to which later steps apply."""
+    """In an arbiter's first outcome: the memory and each decider's targets, to which later steps apply."""
 
 
 class CatalogRevision(NamedTuple):

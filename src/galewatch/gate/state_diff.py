@@ -4,21 +4,29 @@
 the like. With its changes in the log, a later release can rebuild it without knowing how this one decided
 (`reopen.py`). The evidence is folded again, and votes and open slots are dropped, so neither is logged.
 
+Each process encodes and hashes its own rows, and the coordinator joins the bytes. A step's digest covers the
+*sum* of those hashes, so it does not depend on which process had a row, or on the order of the rows.
+
 A row is addressed as in a checkpoint: by the dotted path of a struct or a dictionary, and a key in that.
 
 Invariant: a watched field is a dictionary or holds a frozen value, and a dictionary's values are frozen too.
 A change in place would go unseen. So would a dictionary that is replaced: use `refill`.
 """
 
-from collections.abc import Callable, Collection, Mapping, MutableMapping
+from collections.abc import Callable, Collection, Iterable, Mapping, MutableMapping, Sequence
+from itertools import repeat
 from operator import attrgetter
 from typing import Any
 
 import msgspec
 import xxhash
 import zstandard
+from msgspec import Raw
 
 _ABSENT: Any = object()
+_HASHES = 1 << 64
+_ARRAY_32, _MAP_32 = b"\xdd", b"\xdf"  # MessagePack's headers, each followed by a length.
+_encode, _hash = msgspec.msgpack.Encoder().encode, xxhash.xxh3_64_intdigest
 
 Trim = Callable[[Any], object]
 """Gives the part of a row that lasts, or None if none does."""
@@ -35,7 +43,7 @@ class ChangedRows(msgspec.Struct, omit_defaults=True):
     decisions: list[bytes] = []
     """As JSON."""
     ended: list[Any] = []
-    """The actions that ended."""
+    """The actions that ended, in any order."""
     judged: list[tuple[int, str]] = []
     """Actions' outcomes, each after the number of its decision."""
 
@@ -49,18 +57,80 @@ class ChangedRows(msgspec.Struct, omit_defaults=True):
             _table_at(state, path).update(rows)
 
 
-NO_ROWS = ChangedRows()
-
-
 def _table_at(state: dict[str, Any], path: str) -> dict[Any, Any]:
     for name in path.split("."):
         state = state.setdefault(name, {})
     return state
 
 
-def digest_after(digest: str, index: int, rows: bytes) -> str:
+Run = tuple[int, bytes]
+"""A number of items, and the MessagePack of one after another."""
+
+
+class EncodedRows(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One process's share of a step's `ChangedRows`."""
+
+    removed: dict[str, Run]
+    put: dict[str, Run]
+    ended: Run
+    hash_sum: int
+
+
+def encode_rows(rows: ChangedRows) -> EncodedRows | None:
+    """Encodes and hashes the rows and the actions that ended. Returns None if there are none."""
+    if not (rows.removed or rows.put or rows.ended):
+        return None
+    ended = list(map(_encode, rows.ended))
+    hash_sum, removed, put = sum(map(_hash, ended)), dict[str, Run](), dict[str, Run]()
+    for sign, tables, runs in ("-", rows.removed, removed), ("+", rows.put, put):
+        for path, table in tables.items():
+            pairs = list(map(_encode, table.items()))
+            hash_sum += sum(map(_hash, pairs, repeat(_hash(f"{sign}{path}".encode()))))
+            # Without its first byte, the array of a key and a value is an item of a map.
+            runs[path] = len(pairs), b"".join([pair[1:] for pair in pairs])
+    return EncodedRows(removed, put, (len(ended), b"".join(ended)), hash_sum % _HASHES)
+
+
+def join_rows(
+    parts: Sequence[EncodedRows], origin: bytes, decisions: list[bytes], judged: list[tuple[int, str]]
+) -> tuple[bytes, int]:
+    """Returns a step's encoded `ChangedRows`, and the sum of their hashes. It opens no row."""
+    removed, put = _joined_tables(part.removed for part in parts), _joined_tables(part.put for part in parts)
+    ended = [part.ended for part in parts if part.ended[0]]
+    fields = {"origin": origin, "removed": removed, "put": put, "decisions": decisions, "judged": judged}
+    fields["ended"] = ended and _joined(_ARRAY_32, ended)
+    hash_sum = sum(part.hash_sum for part in parts) + _hash(_encode((origin, decisions, judged)))
+    return _encode({name: value for name, value in fields.items() if value}), hash_sum % _HASHES
+
+
+def _joined_tables(parts: Iterable[dict[str, Run]]) -> dict[str, Raw]:
+    runs: dict[str, list[Run]] = {}
+    for part in parts:
+        for path, run in part.items():
+            runs.setdefault(path, []).append(run)
+    return {path: _joined(_MAP_32, table) for path, table in runs.items()}
+
+
+def _joined(header: bytes, runs: list[Run]) -> Raw:
+    count = sum(count for count, _ in runs)
+    return Raw(b"".join([header, count.to_bytes(4, "big"), *(body for _, body in runs)]))
+
+
+class _UnopenedRows(ChangedRows):
+    put: dict[str, dict[Any, Raw]] = {}
+    ended: list[Raw] = []
+
+
+def hash_sum_of(step: bytes) -> int:
+    """Works out again what `join_rows` gave, from the encoded rows that a mark has carried."""
+    rows = msgspec.msgpack.decode(step, type=_UnopenedRows)
+    parts = [part] if (part := encode_rows(rows)) else []
+    return join_rows(parts, rows.origin, rows.decisions, rows.judged)[1]
+
+
+def digest_after(digest: str, index: int, hash_sum: int) -> str:
     """Each digest covers the one before, so a confirmed one vouches for every row that led to it."""
-    return xxhash.xxh3_64_hexdigest(b"%s %d %s" % (digest.encode(), index, rows))
+    return xxhash.xxh3_64_hexdigest(b"%s %d %d" % (digest.encode(), index, hash_sum))
 
 
 def pack_steps(steps: dict[int, bytes]) -> bytes:

@@ -16,6 +16,12 @@ def partition_of(of: Target, name: str) -> int:
     return xxhash.xxh3_64_intdigest(f"{of}:{name}".encode()) % PARTITIONS
 
 
+def decider_partition(name: str) -> int:
+    """Returns the partition in which deciders keep a target. It ignores the target's sort, because a host and
+    a tenant of one name share their fences."""
+    return xxhash.xxh3_64_intdigest(name.encode()) % PARTITIONS
+
+
 def partitions_of(of: Target, names: Iterable[str]) -> NDArray[np.uint8]:
     """`partition_of` each, with no step of Python for a name."""
     hashes = map(xxhash.xxh3_64_intdigest, map(f"{of}:".encode().__add__, map(str.encode, names)))

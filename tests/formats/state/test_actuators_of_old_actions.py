@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from galewatch.gate import records
+from galewatch.gate import checkpoint, records
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.overview import overview
 from galewatch_compat.steps import name_actuators
@@ -19,7 +19,7 @@ def test_it_went_to_the_present_actuator_unless_there_was_another(founded_with, 
     rig.fail("h5")
     rig.do("drain_host", "h5")
     rig.record(records.Setting("actuator", present))
-    state = msgspec.msgpack.decode(rig.gate.checkpoint())
+    checkpoint.gather_deciders(state := msgspec.msgpack.decode(rig.gate.checkpoint()))
     del state["arbiter"]["targets"]["host:h5"]["in_force"]["drain_host"]["actuator"]
     state["memory"]["controls"]["founded_with"] = {"actuator": founded_with} if founded_with else {}
 

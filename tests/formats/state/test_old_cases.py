@@ -30,7 +30,7 @@ OPEN = {"slot": ["g/1", 5.0], "awaits": {"n1": 3}, "wake_at": 18.0}
     ],
 )
 def test_a_case_of_0_7_0_keeps_what_lasts(old, state):
-    saved = msgspec.msgpack.decode(Rig().gate.checkpoint())
+    checkpoint.gather_deciders(saved := msgspec.msgpack.decode(Rig().gate.checkpoint()))
     saved["format"], saved["arbiter"]["cases"] = 4, {NEED: old}
     steps.upgrade(saved)
     assert checkpoint.decode(msgspec.msgpack.encode(saved)).arbiter.cases == {NEED: Case(state=state)}

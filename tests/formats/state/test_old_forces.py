@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from galewatch.gate import records
+from galewatch.gate import checkpoint, records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.repair import Lost
 from galewatch.gate.history.rows import Chunk, HistoryRow, HistoryRows
@@ -21,6 +21,7 @@ PARAMS = {"grace_s": 30.0}
 def upgrade(rig, has_log=True, in_chunk=False, is_lost=False):
     """Takes from each force what 0.6.0 did not keep, and recalls it. Says whether all of that came back."""
     before, state = dict(rig.gate.arbiter.targets.states), msgspec.msgpack.decode(rig.gate.checkpoint())
+    checkpoint.gather_deciders(state)
     for target in state["arbiter"]["targets"].values():
         for force in target.get("in_force", {}).values():
             for name in "params", "rollback", "half_undone":

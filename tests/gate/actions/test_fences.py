@@ -132,11 +132,12 @@ def test_a_refusal_begins_no_generation_in_a_log_that_was_never_away(rig):
 
 def test_the_fences_of_a_target_that_was_forgotten_still_rise(rig, monkeypatch):
     monkeypatch.setattr(fences, "TARGETS_MAX", 1)
+    monkeypatch.setattr(fences, "decider_partition", lambda name: 0)  # Each partition forgets by itself.
     first = (act := claimed(rig)).fence
     rig.result(act, "done")
     claimed(rig, host="h15")
     rig.wait(1000)
-    assert list(rig.gate.memory.totals.ranks) == ["h15"]
+    assert list(rig.gate.arbiter.state.ranks) == ["h15"]
     assert claimed(rig, "undrain_host").fence > first
 
 

@@ -82,12 +82,12 @@ def plant_in_gate(name):
             raise ValueError("planted")
         return load(content)
 
-    def planted_state(saved, read_state=checkpoint.arbiters_state):
-        memory, state, watch = read_state(saved)
+    def planted_state(saved, read_state=checkpoint.commons_state):
+        memory, state = read_state(saved)
         if saved and (unsound := HERE / "unsound-from").exists():
             index = checkpoint.dealers_state(saved)[1].clock.index
             memory.totals.fence += index >= int(unsound.read_text())
-        return memory, state, watch
+        return memory, state
 
     def planted_sizing(local_machine, series, share, processes=sizing.processes):
         chosen = processes(local_machine, series, share)
@@ -108,7 +108,7 @@ def plant_in_gate(name):
         return await read(log, from_index, *limits)
 
     handover.load, Slots.consider, Shard.requested = planted_load, planted_consider, planted_request
-    sizing.processes, layout.YOUNG_S, checkpoint.arbiters_state = planted_sizing, 0, planted_state
+    sizing.processes, layout.YOUNG_S, checkpoint.commons_state = planted_sizing, 0, planted_state
     Shard.salvage = planted_salvage
     Dealer.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
 

@@ -4,10 +4,10 @@ from functools import partial
 
 import msgspec
 
+from galewatch.evidence.deploys.losses import Loss
 from galewatch.evidence.deploys.redeploys import Repeat
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
-from galewatch.gate.arbiter import series_pages
 from galewatch.gate.arbiter.aftermath.aftercare import Aftercare
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
 from galewatch.gate.arbiter.aftermath.ladders import Ladders
@@ -15,15 +15,16 @@ from galewatch.gate.arbiter.aftermath.outcome_checks import OutcomeChecks
 from galewatch.gate.arbiter.asking import OpenAsk, OpenAsks
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.commons.asks import LAST, Ask, Block
-from galewatch.gate.arbiter.commons.brakes import Brakes, Braking
+from galewatch.gate.arbiter.commons.brakes import Brakes
 from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.arbiter.coordinator import Coordinator
+from galewatch.gate.arbiter.excuses import Excuses
+from galewatch.gate.arbiter.fences import Fences, Rank
 from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.orders import Orders
-from galewatch.gate.arbiter.outages import Outage, Outages
-from galewatch.gate.arbiter.paging.notices import Notices
-from galewatch.gate.arbiter.paging.routing import PageRouting
+from galewatch.gate.arbiter.paging.requests import NoticeRequests, PageRequests
 from galewatch.gate.arbiter.paging.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.requests import OperatorRequests
@@ -33,35 +34,37 @@ from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.messages import InventorySummaryChange, open_piece
 from galewatch.gate.need_status import NeedStatus
-from galewatch.gate.news import News, SilenceNews
+from galewatch.gate.news import News
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.memory import Memory
-from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER, soonest
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need, split_key, target_key
 
-TWO_CLUSTERS = (
-    "The series of {} come from two clusters, so no action is taken on it. Name this one, as in"
-    " `galewatch settings set match cluster=prod`, and retract any fault or deploy that the other has sent"
-)
-BLIND_SHARE = 0.1
-"""A person is paged when more than this share of a signal's series that ever reported have gone silent."""
-
 
 class ArbiterState(msgspec.Struct):
+    """A decider's own state. A seal sorts each table by key, so nothing may depend on their order."""
+
     targets: dict[str, TargetState] = {}
     cases: dict[Need, Case] = {}
-    silent_hosts: dict[str, None] = {}
-    silent_series: int = 0
     bad_deploys: dict[Need, BadDeploy] = {}
-    outages: dict[str, Outage] = {}
-    brakes: dict[str, Braking] = {}
+    ranks: dict[str, Rank] = {}
+    rank_floors: dict[int, int] = {}
 
 
 class Arbiter:
-    def __init__(self, inventory_summary: InventorySummary, memory: Memory, state: ArbiterState) -> None:
+    def __init__(
+        self,
+        inventory_summary: InventorySummary,
+        memory: Memory,
+        state: ArbiterState,
+        coordinator: Coordinator,
+        earlier: "Arbiter | None" = None,
+    ) -> None:
+        """`earlier` is the arbiter of the policy before, if this one follows it."""
+        self._coordinator, self._silent_hosts = coordinator, coordinator.state.silent_hosts
         clock, controls = memory.clock, memory.controls
         self.inventory_summary, self._clock, self._controls, self.state = (
             inventory_summary,
@@ -70,22 +73,25 @@ class Arbiter:
             state,
         )
         self.targets = targets = Targets(state.targets, inventory_summary, controls)
-        self.commons = commons = Commons(inventory_summary, clock, controls, targets, state.silent_hosts)
+        self.commons = commons = Commons(inventory_summary, clock, controls, targets, self._silent_hosts)
         self.cases = cases = Cases(state.cases, commons)
-        self.sequence = sequence = DecisionSequence(memory.totals, clock)
-        self.routing = PageRouting(inventory_summary, controls, targets)
-        self.pages = pages = Pages(memory.pages, clock, self.routing)
-        self.notices = notices = Notices(memory.pages.notices, controls, self.routing, pages)
+        self.sequence: DecisionSequence = (
+            earlier.sequence if earlier else DecisionSequence(memory.totals, clock)
+        )
+        self.pages: PageRequests = earlier.pages if earlier else PageRequests(memory.pages, lambda _: True)
+        self.notices: NoticeRequests = earlier.notices if earlier else NoticeRequests(controls)
+        sequence, pages, notices = self.sequence, self.pages, self.notices
         self.holds = holds = Holds(inventory_summary, clock, controls, targets, cases)
         self.vetoes = vetoes = Vetoes(inventory_summary, clock, controls, targets, cases, holds)
-        self._brakes = Brakes(inventory_summary, clock, commons.queues, state.brakes)
+        self._brakes = Brakes(inventory_summary, clock, commons.queues, coordinator.state.brakes)
         self._rules = rules = Rules(
             inventory_summary, targets, cases, controls, clock, self._brakes, holds.coverage
         )
         self._asks = OpenAsks()
         plans = Plans(inventory_summary, clock)
+        fences = Fences(memory, state.ranks, state.rank_floors)
         lifecycle = Lifecycle(
-            inventory_summary, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices
+            inventory_summary, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices, fences
         )
         self._lifecycle = lifecycle
         self.expiry = Expiry(inventory_summary, clock, targets)
@@ -93,8 +99,9 @@ class Arbiter:
         self._outcome_checks = OutcomeChecks(
             inventory_summary, clock, targets, cases, Ladders(inventory_summary, targets, cases, plans, rules)
         )
-        self.outages = outages = Outages(inventory_summary, clock, targets, cases, pages, state.outages)
-        unremedied = Unremedied(inventory_summary, clock, targets, plans, rules, outages, state.bad_deploys)
+        covering = coordinator.state.outages.covering.values()
+        self.excuses = excuses = Excuses(inventory_summary, clock, targets, cases, covering)
+        unremedied = Unremedied(inventory_summary, clock, targets, plans, rules, excuses, state.bad_deploys)
         self.slots = Slots(
             inventory_summary,
             clock,
@@ -109,9 +116,18 @@ class Arbiter:
             sequence,
             pages,
             unremedied,
-            outages,
+            excuses,
         )
-        self.orders = Orders(inventory_summary, memory, targets, cases, lifecycle, pages, notices, holds)
+        self.orders = Orders(
+            inventory_summary,
+            memory,
+            targets,
+            cases,
+            lifecycle,
+            coordinator.pages,
+            coordinator.notices,
+            holds,
+        )
         self.requests = OperatorRequests(
             inventory_summary, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence, commons
         )
@@ -121,14 +137,22 @@ class Arbiter:
         """These two wait because their targets have an ask out."""
         self.retitled: set[str] = set()
         """Targets whose standing the replicas have yet to hear of."""
+        self.losses: list[Loss] = []
+        """As in `Result`."""
 
     def successor(self, policy: Policy, memory: Memory) -> "Arbiter":
         """For a new policy. It takes over the round's output so far, which the gate has yet to collect."""
-        new = Arbiter(InventorySummary(policy, self.inventory_summary.fleet), memory, self.state)
-        new.sequence.decided, new.targets.acts = self.sequence.decided, self.targets.acts
-        new.targets.judged = self.targets.judged
+        new = Arbiter(
+            InventorySummary(policy, self.inventory_summary.fleet),
+            memory,
+            self.state,
+            self._coordinator,
+            self,
+        )
+        new.targets.acts, new.targets.judged = self.targets.acts, self.targets.judged
         new.retitled, new.cases.asked = self.retitled, self.cases.asked
-        new.pages.changed, new.vetoes.changed = self.pages.changed, self.vetoes.changed
+        new.losses, new.vetoes.changed = self.losses, self.vetoes.changed
+        new.excuses.covering, new.excuses.changes = self.excuses.covering, self.excuses.changes
         return new
 
     def hear(self, news: News) -> None:
@@ -144,17 +168,17 @@ class Arbiter:
         if news.hosts:
             self._hear_silent_hosts(set(news.hosts.silent.values()))
         if news.silence:
-            self._notice(news.silence)
+            self.losses = [loss for loss in news.silence.while_firing if not self._is_rolled_back(loss)]
         if self.targets.timers.next_at <= self._clock.time:
             self._due.update(self.targets.timers.due(self._clock.time))
         self.review_targets()
 
     def _hear_silent_hosts(self, silent: set[str]) -> None:
-        for host in sorted(silent ^ self.state.silent_hosts.keys()):
+        for host in sorted(silent ^ self._silent_hosts.keys()):
             if host in silent:
-                self.state.silent_hosts[host] = None
+                self._silent_hosts[host] = None
             else:
-                del self.state.silent_hosts[host]
+                del self._silent_hosts[host]
             self.commons.recount(target_key("host", host))
 
     def _hear_statuses(self, statuses: dict[Need, NeedStatus]) -> None:
@@ -195,42 +219,10 @@ class Arbiter:
                 position = max(position, repeat.notices[-1].position)
         return position
 
-    def _notice(self, silence: SilenceNews) -> None:
-        self.state.silent_series = sum(silent for silent, _ in silence.by_signal.values())
-        causes = {}
-        for signal, (silent, heard) in silence.by_signal.items():
-            if silent > BLIND_SHARE * heard:
-                summary = (
-                    f"{silent} of {heard} series of {signal} have stopped reporting, and support no action"
-                )
-                causes[f"silence {signal}"] = PageRequest(f"blind {signal}", summary, {"signal": signal})
-        for loss in silence.while_firing:
-            signal, subject = loss.signal, loss.subject
-            rollbacks = self.targets[target_key("service", subject)].rollbacks
-            if not any(rollback.time >= loss.fired_ts for rollback, pretended in rollbacks if not pretended):
-                summary = series_pages.LOST.format(signal=signal, subject=subject)
-                causes[f"silence {signal}\n{subject}"] = PageRequest(
-                    f"lost {signal}", summary, {"target": subject}
-                )
-        for key, text, found in (
-            ("crowded", series_pages.CROWDED, silence.crowded),
-            ("outlived", series_pages.OUTLIVED, silence.outlived),
-            ("behind", series_pages.BEHIND, silence.behind),
-            ("unheard", series_pages.UNHEARD, silence.unheard),
-        ):
-            for signal, subject in found:
-                causes[f"silence {key} {signal}\n{subject}"] = PageRequest(
-                    f"{key} {signal}", text.format(signal=signal, subject=subject), {"target": subject}
-                )
-        has_match = self._controls.setting("match") is not None
-        for is_quiet, subject in silence.two_clusters:
-            if not (is_quiet and has_match):  # The site's own cluster may say nothing until there is a fault.
-                summary = TWO_CLUSTERS.format(subject)
-                causes[f"silence two clusters\n{subject}"] = PageRequest(
-                    "two_clusters", summary, {"target": subject}
-                )
-        for source in dict.fromkeys([*self.pages.sources("silence "), *causes]):
-            self.pages.give(source, [causes[source]] if source in causes else [])
+    def _is_rolled_back(self, loss: Loss) -> bool:
+        """Returns whether a rollback explains why a series that was firing has gone."""
+        rollbacks = self.targets[target_key("service", loss.subject)].rollbacks
+        return any(rollback.time >= loss.fired_ts for rollback, pretended in rollbacks if not pretended)
 
     def hear_executor(self, step: records.Claim | records.Result | records.Reverted) -> None:
         if isinstance(step, records.Reverted):
@@ -286,6 +278,7 @@ class Arbiter:
             self._due.add(key)
             if one.slot is None:
                 rack = self.commons.holdings.rack_of(key)
+                self.excuses.withdraw(key)
                 targets.leave(
                     key, change.now, self.expiry.spent(key, rack, self.inventory_summary.policy.actions)
                 )
@@ -293,10 +286,6 @@ class Arbiter:
                 self.retitled.add(key)  # It may be back, or have other replicas.
         self.commons.follow(change)
         self._brakes.follow()
-        if change.details and self.routing.receivers("pages"):
-            self.pages.follow_labels(
-                {self.inventory_summary.fleet.name_at(of, slot) for of, slot, _ in change.details}
-            )
         if self._controls.holds:
             self.vetoes.follow(change)
             self.holds.follow(change)
@@ -361,6 +350,7 @@ class Arbiter:
             waiting = not asked.is_claim and cases[asked.ask.need].waiting
             return not asked.is_claim, waiting.ticket if waiting else LAST, asked.ask.need
 
+        self.sequence.begin_exchange()
         for asked in sorted(self._asks.take(), key=rank):
             asked.obey(self.commons.ask(asked.ask))
             self.review_targets()
@@ -424,7 +414,7 @@ class Arbiter:
             later_causes, cares_at = self._aftercare.review(key)
             causes, wake_at = causes + unhelped + later_causes, min(wake_at, judges_at, cares_at)
         if state.excuse:
-            wake_at = min(wake_at, self.outages.review_target(key))
+            wake_at = min(wake_at, self.excuses.review_target(key))
         if has_changed or state.departures or time >= state.wake_at:
             unexpired = states.get(key)
             returns, expires_at = self.expiry.review(key)
@@ -433,6 +423,8 @@ class Arbiter:
                 self.commons.recount(key)
         else:  # Nothing expires before the timer that is set. Leaving that as it is also saves a row.
             wake_at = min(soonest(time, wake_at), state.wake_at)
+        if causes and (act := targets[key].unfinished):
+            causes = [cause._replace(action_kind=act.kind) for cause in causes]
         self.pages.give(f"target {key}", causes)
         targets.wake(key, wake_at)
 

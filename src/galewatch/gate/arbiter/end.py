@@ -3,48 +3,29 @@ IO."""
 
 from collections.abc import Callable
 from operator import attrgetter
-from typing import Any
-
-import msgspec
 
 from galewatch.errors import Refusal
-from galewatch.evidence.premises import Plan
 from galewatch.gate import messages as commands
-from galewatch.gate import records, retractions, state_diff
+from galewatch.gate import records, retractions
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
-from galewatch.gate.arbiter.fences import Fences
+from galewatch.gate.arbiter.coordinator import CommonsState, Coordinator
+from galewatch.gate.arbiter.fences import begin_fences
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.arbiter.result_writer import ResultWriter
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, ControlFlags, ShardReply
 from galewatch.gate.news import News, merged
-from galewatch.gate.output import ArbiterCounts, PassOutcome, StateStep
+from galewatch.gate.output import PassOutcome
 from galewatch.gate.state.answers import OrderAnswers
 from galewatch.gate.state.memory import Memory, OrderAnswer, remember
 from galewatch.gate.state.pages import PageRequest
-from galewatch.gate.support import Mood
+from galewatch.gate.state_diff import ChangeTracker
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need
 
-PAGES_EVERY_S = 1.0
 VETOES_EVERY_S = 3600.0
 POLICIES_MAX = 1000
 FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
-_DISMISSALS = "partition.dismissals"
-
-
-class _Unsent(msgspec.Struct):
-    """What has been gathered for the next `PassOutcome`."""
-
-    steps: list[StateStep] = []
-    retitled: list[str] = []
-    slots: dict[Need, tuple[bool, bool]] = {}
-    polls: dict[Need, tuple[int, Mood]] = {}
-    rollbacks: dict[Need, Plan] = {}
-    answers: dict[int, OrderAnswer] = {}
-    seats: list[commands.PlacementChanged | commands.WorkerLiveness] = []
-    policy: Policy | None = None
-    paged: bool = False
-    ordered: bool = False
 
 
 class ArbiterEnd:
@@ -52,21 +33,23 @@ class ArbiterEnd:
         self,
         inventory_summary: InventorySummary,
         memory: Memory,
+        commons: CommonsState,
+        lasting: ChangeTracker,
         state: ArbiterState,
-        watch: state_diff.ChangeTracker,
+        deciders_lasting: ChangeTracker,
         news: Callable[[], list[News]],
         send: Callable[[PassOutcome], None],
         origin: Callable[[], bytes],
     ) -> None:
-        """`watch` is over the memory and the state. `news` gives the next from each shard, and `origin` the
-        checkpoint of a blank gate."""
-        self.memory, self._clock = memory, memory.clock
-        self._lasting, self._news, self._origin = watch, news, origin
-        self.arbiter = Arbiter(inventory_summary, memory, state)
+        """`news` gives the next from each shard, and `origin` the checkpoint of a blank gate."""
+        self.memory, self._clock, self._news = memory, memory.clock, news
+        policy, fleet = inventory_summary.policy, inventory_summary.fleet
+        self.coordinator = Coordinator(policy, fleet, memory, commons, lasting, origin)
+        self._results = ResultWriter(deciders_lasting)
+        self.arbiter = Arbiter(inventory_summary, memory, state, self.coordinator)
         self._answers = OrderAnswers(memory.clock, memory.receipts)
-        self._dismissals: dict[Need, Any] = {}
         self._in_play: list[Need] = []
-        self._send, self._unsent, self._has_sent = send, _Unsent(policy=inventory_summary.policy), False
+        self._send, self._has_sent = send, False
 
     def ask(self, command: ArbiterCommand) -> ArbiterReply:
         self._answers.has_obeyed, self._in_play = False, []
@@ -104,20 +87,22 @@ class ArbiterEnd:
             case commands.Advance(lapse):
                 self._clock.follow(lapse)
             case commands.PatchVerdict(position, answer):
-                self._unsent.answers[position] = answer
+                self.coordinator.answer(position, answer)
             case commands.InventorySummaryChange():
                 self.arbiter.follow(command)
+                self.coordinator.follow_inventory(command)
             case commands.Chores():
                 self._do_chores(command)
             case commands.WorkerLiveness() | commands.PlacementChanged():
                 command.copy_to(self.memory.roster)
-                self._unsent.seats.append(command)
+                self.coordinator.follow_seats(command)
             case commands.Hear(waiting):
                 self._hear(waiting)
             case commands.Settle(decides):
+                self.arbiter.excuses.follow(self.coordinator.outages.take_news())
                 (self.arbiter.settle if decides else self.arbiter.postpone)()
             case commands.Close(changes):
-                self._collect(changes)
+                self.coordinator.close([self._results.take(self.arbiter, self._clock.position)], changes)
             case commands.EndOfPass():
                 self._send(self._outcome(command))
             case _:
@@ -129,7 +114,8 @@ class ArbiterEnd:
             case commands.Absence():
                 self._note_absence(command)
             case commands.ClockStep(by_s):
-                self._unsent.ordered |= arbiter.holds.put_off(by_s)
+                if arbiter.holds.put_off(by_s):
+                    self.coordinator.note_order()
             case commands.NewEra(era):
                 memory.totals.era = era
             case commands.JudgeOrder(order):
@@ -152,7 +138,7 @@ class ArbiterEnd:
                 memory.controls.is_halted = memory.controls.stop is not None
             case commands.HearAfresh():
                 arbiter.review_all()
-                arbiter.hear(self._take_news())
+                self._hear_news()
                 arbiter.drop_leftovers()
             case _ if not isinstance(command, commands.Inquire):
                 raise AssertionError(f"the arbiter cannot follow {command!r}")
@@ -168,21 +154,22 @@ class ArbiterEnd:
         if controls.forgotten_members:
             self._page_forgotten_members()
         if not (controls.is_halted and controls.fails_while_halted) and self.arbiter.holds.expire():
-            self._unsent.ordered = True
-        if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
-            if not controls.is_halted:
-                self.arbiter.outages.review()
-            self.arbiter.pages.review()
+            self.coordinator.note_order()
+        self.coordinator.do_chores(before)
         if before // VETOES_EVERY_S != now // VETOES_EVERY_S:
             self.arbiter.vetoes.forget_departed()
 
     def _take_news(self) -> News:
         news = merged(self._news())
-        self._dismissals |= news.dismissals
-        self._unsent.polls |= news.polls
+        self._results.hear(news)
         if news.departures:
             self.arbiter.vetoes.hear_departures(news.departures)
         return news
+
+    def _hear_news(self) -> None:
+        self.arbiter.hear(news := self._take_news())
+        if news.silence:
+            self.coordinator.hear_silence(news.silence)
 
     def _hear(self, waiting: list[records.Record]) -> None:
         """The statuses come first, so that a claim is judged by all the evidence so far."""
@@ -190,26 +177,21 @@ class ArbiterEnd:
             for need, status in self._take_news().statuses.items():
                 self.arbiter.vetoes.hear(need, status)
         else:
-            self.arbiter.hear(self._take_news())
+            self._hear_news()
         for record in waiting:
             self._hear_record(record)
 
     def _hear_record(self, record: records.Record) -> None:
         arbiter, is_halted = self.arbiter, self.memory.controls.is_halted
+        self.coordinator.hear(record)
         match record:
             case records.Report():
                 arbiter.slots.confirm(record.worker, record.prefix)
-                if record.recoveries and self.memory.roster.in_session(record.worker, record.session):
-                    arbiter.outages.hear(record.worker, record.prefix, record.recoveries)
             case records.Claim() | records.Result() | records.Reverted():
                 arbiter.hear_executor(record)
             case records.Steps():
                 for step in record.steps:
                     arbiter.hear_executor(step)
-            case records.Paged():
-                arbiter.notices.hear(record)
-            case records.Warn():
-                arbiter.pages.warn(PageRequest(record.key, record.summary, {}))
             case records.Request() if is_halted:
                 self._once(record, _refuse_while_halted)
             case records.Request():
@@ -219,63 +201,14 @@ class ArbiterEnd:
 
     def _once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> None:
         self.arbiter.rule_on_claims()
-        self._unsent.answers[self._clock.position] = self._answers.once(order, obey)
-        self._unsent.ordered = True
+        self.coordinator.answer(self._clock.position, self._answers.once(order, obey))
+        self.coordinator.note_order()
 
     def _outcome(self, end_of_pass: commands.EndOfPass) -> PassOutcome:
-        arbiter, cases, unsent, self._unsent = self.arbiter, self.arbiter.cases, self._unsent, _Unsent()
-        outcome = PassOutcome(
-            end_of_pass,
-            self.memory.digest,
-            ArbiterCounts(len(cases.open), cases.blocked, arbiter.state.silent_series),
-            blockers=cases.take_blockers(),
-            budgets=arbiter.commons.holdings.take_budget_uses(),
-            **msgspec.structs.asdict(unsent),
-        )
         if not self._has_sent:
-            self._has_sent, outcome.whole = True, msgspec.msgpack.encode((self.memory, arbiter.state.targets))
-            outcome.slots = {need: (bool(case.slot), case.parked) for need, case in cases.by_need.items()}
-            outcome.rollbacks = arbiter.slots.open_rollbacks()
-        return outcome
-
-    def _collect(self, dealers: commands.DealerChanges | None) -> None:
-        unsent, arbiter, cases = self._unsent, self.arbiter, self.arbiter.cases
-        self._extend_digest(dealers)
-        if arbiter.retitled or cases.asked:
-            unsent.retitled += arbiter.retitled
-            unsent.slots |= cases.asked
-            arbiter.retitled.clear()
-            cases.asked.clear()
-        if planned := arbiter.slots.planned:
-            unsent.rollbacks |= planned
-            planned.clear()
-        unsent.paged |= arbiter.pages.changed
-        unsent.ordered |= arbiter.vetoes.changed
-        arbiter.pages.changed = arbiter.vetoes.changed = False
-
-    def _extend_digest(self, dealers: commands.DealerChanges | None) -> None:
-        decided, acts = self.arbiter.sequence.decided, self.arbiter.targets.acts
-        memory, index, rows = self.memory, self._clock.index, self._lasting.take()
-        if dealers:
-            dealers.add_to(rows)
-        for need in sorted(self._dismissals):
-            dismissal = self._dismissals.pop(need)
-            (rows.put if dismissal else rows.removed).setdefault(_DISMISSALS, {})[need] = dismissal
-        if decided or acts:
-            rows.decisions = decided
-            rows.ended = sorted([act for act in acts if act.finished is not None], key=attrgetter("number"))
-        if judged := self.arbiter.targets.judged:
-            rows.judged = sorted(judged.items())
-            judged.clear()
-        if rows != state_diff.NO_ROWS:
-            rows.origin = b"" if memory.digest else self._origin()
-            encoded = msgspec.msgpack.encode(rows)
-            memory.digest = state_diff.digest_after(memory.digest, index, encoded)
-            self._unsent.steps.append(
-                StateStep(index, memory.digest, encoded, bool(decided or acts or rows.judged))
-            )
-        decided.clear()
-        acts.clear()
+            self._has_sent, (result, targets) = True, self._results.first(self.arbiter, self._clock.position)
+            self.coordinator.introduce([result], [targets])
+        return self.coordinator.take_outcome(end_of_pass, self.arbiter.commons.holdings.take_budget_uses())
 
     # Edits
 
@@ -308,14 +241,15 @@ class ArbiterEnd:
             shadow = records.SetMode(kind, "shadow", author=order.author, reason="it is new")
             memory.controls.set_mode(shadow, position)
         if order.founders:
-            Fences(memory).begin()
+            begin_fences(memory)
 
     def _follow_policy(self, policy: Policy, is_founding: bool) -> None:
         old, memory = self.arbiter.inventory_summary.policy, self.memory
         if not is_founding:
             states, expiry = self.arbiter.state.targets, self.arbiter.expiry
             edits.follow_policy(old, policy, states, memory.controls, expiry, self._clock.position)
-        self.arbiter, self._unsent.policy = self.arbiter.successor(policy, memory), policy
+        self.arbiter = self.arbiter.successor(policy, memory)
+        self.coordinator.follow_policy(policy)
         self.arbiter.review_all()
         self.arbiter.orders.follow_actuators()
 
@@ -331,7 +265,9 @@ class ArbiterEnd:
                 f"{kind} is vetoed on {target}, and the halted gates may have missed a recovery."
                 f" If its symptom is a new one, run `galewatch release {target} --kind {kind}`"
             )
-            self.arbiter.pages.notify(PageRequest(f"unwatched {kind} {target}", summary, {"target": target}))
+            self.coordinator.pages.notify(
+                PageRequest(f"unwatched {kind} {target}", summary, {"target": target})
+            )
 
     def _page_inherited_vetoes(self) -> None:
         count, self.memory.controls.inherited_vetoes = self.memory.controls.inherited_vetoes, 0
@@ -339,7 +275,7 @@ class ArbiterEnd:
             f"Vetoes from before the upgrade no longer end when their symptoms go, and there are {count}."
             " `galewatch status` lists them. Release those whose targets have been repaired"
         )
-        self.arbiter.pages.notify(PageRequest("inherited_vetoes", summary, {}))
+        self.coordinator.pages.notify(PageRequest("inherited_vetoes", summary, {}))
 
     def _page_forgotten_members(self) -> None:
         names, self.memory.controls.forgotten_members = self.memory.controls.forgotten_members, ()
@@ -348,7 +284,7 @@ class ArbiterEnd:
             " as a drill. They are no longer stopped from here. If this cluster replaces them, wipe them or"
             " change the actuator's credentials. If it is a drill, unset its actuators, pager and receivers"
         )
-        self.arbiter.pages.notify(PageRequest("former_members", summary, {}))
+        self.coordinator.pages.notify(PageRequest("former_members", summary, {}))
 
     # Mishaps
 
@@ -362,7 +298,7 @@ class ArbiterEnd:
                 " If its machines were only down, all is well. If they were put back from snapshots, every"
                 " later stop, hold and action is forgotten: run `galewatch stop`, and check the fleet"
             )
-            self.arbiter.pages.notify(PageRequest("away", summary, {}))
+            self.coordinator.pages.notify(PageRequest("away", summary, {}))
 
     def _skip(self, skip: commands.Skip) -> None:
         """A lost report costs its session. Anything else stops all actions, since nobody knows what was
@@ -376,7 +312,7 @@ class ArbiterEnd:
         if skip.has_lost_facts:
             cause += ". Any facts and deploy notices in it could not be read: send them again first"
         if skip.is_report and not earlier:
-            self.arbiter.pages.notify(PageRequest(key, f"A report was lost: {cause}", {}))
+            self.coordinator.pages.notify(PageRequest(key, f"A report was lost: {cause}", {}))
         else:
             if controls.is_halted or len(controls.set_aside_at) == FAILURES_TO_HALT:
                 controls.fails_while_halted, controls.is_halted = controls.is_halted, True
@@ -384,7 +320,7 @@ class ArbiterEnd:
             self.arbiter.orders.stop_unasked(key, cause)
             controls.unseen_stop = self._clock.index
             self.arbiter.wind_down("the gates failed on an entry, and stopped all actions")
-        self._unsent.ordered = True
+        self.coordinator.note_order()
 
 
 def _refuse_while_halted() -> None:

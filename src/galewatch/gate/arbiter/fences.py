@@ -7,14 +7,16 @@ target refuses that, which is the only way for the log to learn that it has forg
 cluster or generation starts its ranks from the clock, and so above all that a target has had from before.
 """
 
-from itertools import islice
-from typing import get_args
+import heapq
+from collections import defaultdict
+from typing import NamedTuple, get_args
 
 from galewatch.actuators.fence import RANK_MIN, fence_of, given_at, rank_of
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.records import Result
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.memory import Memory
+from galewatch.policy.partitions import PARTITIONS, decider_partition
 from galewatch.policy.schema import Target
 from galewatch.policy.world import target_key
 
@@ -22,7 +24,8 @@ RANKS_SINCE = 1_700_000_000
 """Counted from here, a Unix second is a rank that fits a signed 64-bit fence."""
 RANK_BY_CLOCK_MAX = (1 << 31) - (1 << 24)
 TARGETS_MAX = 100_000
-"""Beyond this, the longest idle is forgotten, and every rank is kept above what it had."""
+"""Each partition remembers its share of these. It then forgets the longest idle, and keeps all its later
+ranks above what those had."""
 CALL_ARRIVES_IN_S = 10.0
 """An executor settles a call that it has not heard back from by then. If that is void, it is tried again."""
 _TYPES: tuple[Target, ...] = get_args(Target)
@@ -32,19 +35,36 @@ def _rank_at(second: int) -> int:
     return min(max(second - RANKS_SINCE, RANK_MIN), RANK_BY_CLOCK_MAX)
 
 
+class Rank(NamedTuple):
+    """The last rank that a target was given, and the position at which it was."""
+
+    rank: int
+    position: int
+
+
+_NO_RANK = Rank(0, 0)
+
+
+def begin_fences(memory: Memory) -> None:
+    """Call it at the cluster's founding. Its targets may remember the fences of one that it replaces."""
+    memory.totals.fence = max(memory.totals.fence, fence_of(_rank_at(int(memory.clock.time)), 0))
+
+
 class Fences:
     """Ranks go by the target's name alone, as a webhook's fences do: a host and a tenant may share one.
 
     Such *namesakes* must not fence each other off. So their calls go out in turn (`awaits_namesake`), and an
-    action that a namesake has overtaken gets a new fence for its next attempt.
+    action that a namesake has overtaken gets a new fence for its next attempt. Namesakes are always in
+    one partition, and so in one decider.
     """
 
-    def __init__(self, memory: Memory) -> None:
+    def __init__(self, memory: Memory, ranks: dict[str, Rank], floors: dict[int, int]) -> None:
+        """`floors` has, for each partition, the highest rank that it has forgotten."""
         self._totals, self._clock, self._controls = memory.totals, memory.clock, memory.controls
-
-    def begin(self) -> None:
-        """At the cluster's founding. Its targets may remember the fences of one that it replaces."""
-        self._totals.fence = max(self._totals.fence, fence_of(_rank_at(int(self._clock.time)), 0))
+        self._ranks, self._floors = ranks, floors
+        self._names_in = defaultdict[int, set[str]](set)
+        for name in ranks:
+            self._names_in[decider_partition(name)].add(name)
 
     def next_for(self, target: str) -> int:
         """It uses up no rank. Only `take` does, so an action that is never sent lifts no later one."""
@@ -55,28 +75,38 @@ class Fences:
 
         If the log has been away since the commit, a lost history may have sent the action under its fence.
         """
-        totals, fence = self._totals, act.fence
-        if act.attempt > 1 and totals.ranks.get(act.target, 0) <= rank_of(fence):
+        fence = act.fence
+        if act.attempt > 1 and self._ranks.get(act.target, _NO_RANK).rank <= rank_of(fence):
             return fence
-        if rank_of(fence) <= self._last_rank(act.target) or given_at(fence) <= totals.away_from:
+        if rank_of(fence) <= self._last_rank(act.target) or given_at(fence) <= self._totals.away_from:
             fence = self.next_for(act.target)
-        totals.ranks.pop(act.target, None)
-        if len(totals.ranks) >= TARGETS_MAX:
-            # Several go at a time, since a dictionary takes ever longer to find its oldest key.
-            for idle in list(islice(totals.ranks, 1 + TARGETS_MAX // 1000)):
-                totals.fence = max(totals.fence, fence_of(totals.ranks.pop(idle), 0))
-        totals.ranks[act.target] = rank_of(fence)
+        self._remember(act.target, rank_of(fence))
         return fence
 
     def give_back(self, act: ActionRecord) -> None:
-        """Its target has not heard of it."""
+        """Frees the action's rank, since its target has not heard of it."""
         if self._is_newest(act):
-            self._totals.ranks[act.target] -= 1
+            self._remember(act.target, rank_of(act.fence) - 1)
 
     def keep(self, act: ActionRecord) -> None:
         """Undoes `give_back`, since the target may bear its fence after all."""
         if rank_of(act.fence) > self._last_rank(act.target):
-            self._totals.ranks[act.target] = rank_of(act.fence)
+            self._remember(act.target, rank_of(act.fence))
+
+    def _remember(self, target: str, rank: int) -> None:
+        if target not in self._ranks:
+            self._make_room(partition := decider_partition(target))
+            self._names_in[partition].add(target)
+        self._ranks[target] = Rank(rank, self._clock.position)
+
+    def _make_room(self, partition: int) -> None:
+        """Forgets many at a time, since finding the longest idle takes a look at them all."""
+        names, ranks, limit = self._names_in[partition], self._ranks, TARGETS_MAX // PARTITIONS
+        if names and len(names) >= limit:
+            count = len(names) - limit + 1 + limit // 8
+            idle = heapq.nsmallest(count, names, lambda name: (ranks[name].position, name))
+            names.difference_update(idle)
+            self._floors[partition] = max(self._floors.get(partition, 0), *(ranks.pop(n).rank for n in idle))
 
     def awaits_namesake(self, act: ActionRecord, targets: Targets) -> bool:
         """Whether a call about another target of this name may still be on its way."""
@@ -103,8 +133,10 @@ class Fences:
         )
 
     def _is_newest(self, act: ActionRecord) -> bool:
-        return self._totals.ranks.get(act.target) == rank_of(act.fence)
+        return act.target in self._ranks and self._ranks[act.target].rank == rank_of(act.fence)
 
     def _last_rank(self, target: str) -> int:
-        totals = self._totals  # A generation's number is the second at which it began.
-        return max(totals.ranks.get(target, 0), _rank_at(self._controls.generation), rank_of(totals.fence))
+        own = self._ranks.get(target, _NO_RANK).rank
+        floor = self._floors.get(decider_partition(target), 0) if self._floors else 0
+        # A generation's number is the second at which it began.
+        return max(own, floor, _rank_at(self._controls.generation), rank_of(self._totals.fence))

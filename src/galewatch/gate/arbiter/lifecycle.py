@@ -25,7 +25,7 @@ from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.effects import switched, undone_by
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
-from galewatch.gate.arbiter.paging.notices import Notices
+from galewatch.gate.arbiter.paging.requests import NoticeRequests, PageRequests
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import (
@@ -43,7 +43,7 @@ from galewatch.gate.records import Claim, Learnt, Result, Reverted
 from galewatch.gate.state.actions import ATTEMPTS_MAX, ActionRecord, State
 from galewatch.gate.state.controls import UNAPPROVED
 from galewatch.gate.state.memory import Memory
-from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import (
@@ -74,8 +74,9 @@ class Lifecycle:
         rules: Rules,
         vetoes: Vetoes,
         sequence: DecisionSequence,
-        pages: Pages,
-        notices: Notices,
+        pages: PageRequests,
+        notices: NoticeRequests,
+        fences: Fences,
     ) -> None:
         self._inventory_summary, self._memory, self._clock, self._controls = (
             inventory_summary,
@@ -85,7 +86,7 @@ class Lifecycle:
         )
         self._notices = notices
         self._targets, self._cases, self._rules, self._vetoes = targets, cases, rules, vetoes
-        self._plans, self._sequence, self._pages, self._fences = plans, sequence, pages, Fences(memory)
+        self._plans, self._sequence, self._pages, self._fences = plans, sequence, pages, fences
 
     def commit(self, need: Need, planned: Plan, by: str) -> Ordered:
         """Starts the action of the decision that is about to be put out."""

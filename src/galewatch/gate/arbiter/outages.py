@@ -1,47 +1,40 @@
-"""Deploys that the replicas have found innocent, and the outages that they blame instead.
+"""Outages: what the replicas blame, in place of the deploys that they have excused.
 
-An *excuse* holds one service's rollback back. An *outage* is all excuses with one culprit, and has a page
-unless all of them hold back only shadows.
+An *outage* is all excuses with one culprit, in whichever deciders. It has a page unless all of them hold back
+only shadows.
 
-    excuse:  stands ──two workers see the culprit well; the service stays well; a deploy; an hour──▶ ended
-    outage:  open ──its last excuse ends──▶ idle ──a minute passes──▶ forgotten, and its page resolved
-               ▲────────a new excuse─────────┘
+    open ──its last excuse ends──▶ idle ──a minute passes──▶ forgotten, and its page resolved
+      ▲────────a new excuse─────────┘
 
-Both ends of an excuse void the service's votes, so what follows is a new episode. An excuse can only delay an
-action, and its end only lets the replicas vote again. So no rule's safety rests on either.
+This reads no target's state. A host or a service that is being remedied needs no page, so before one pages,
+the deciders are asked about it in `OutageNews`, and answer in that round's results.
 """
 
 import heapq
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import msgspec
 from msgspec.structs import replace
 
 from galewatch.cluster.workers import machine_of
-from galewatch.evidence.causes import Culprit, Excuse
-from galewatch.evidence.deploys.releases import current_release
-from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.inventory_summary import InventorySummary
-from galewatch.gate.arbiter.targets import Targets
+from galewatch.evidence.causes import Culprit
+from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.records import Recovery
+from galewatch.gate.result import Excused, OutageNews
 from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state_diff import refill
 from galewatch.gate.timers import NEVER
-from galewatch.policy.world import Need, split_key, target_key
 
 WITNESSES_MIN = 2
 WITNESS_LASTS_S = 10.0
 """A worker repeats what it has seen for as long as that is so."""
-WELL_S = 60.0
-"""A service that flaps in an outage keeps its excuse, or each flap would be one more chance to err."""
-EXCUSE_S_MAX = 3600.0
-"""A culprit that has gone silent is never seen healthy, so the replicas are asked again."""
 IDLE_S = 60.0
 ONE_OUTAGE_S = 60.0
 """One outage shows first under several names. Those within this long may share a page."""
 PAGES_AT_ONCE_MAX = 3
-REMEDY_HELPS_IN_S = 60.0
 SERVICES_NAMED_MAX = 5
 
 _FLEET = Culprit("fleet")
@@ -69,143 +62,139 @@ class Outage(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """When it was last open, it held back no real rollback."""
 
 
+class OutageState(msgspec.Struct):
+    by_name: dict[str, Outage] = {}
+    excused: dict[str, Excused] = {}
+    """The excuses that stand, by service."""
+    covering: dict[str, Culprit] = {}
+    """What `OutageNews.covering` last said, by name. A decider that opens a seal starts from this."""
+    to_ask: dict[str, Culprit] = {}
+    """The culprits that have just been blamed, for the next `OutageNews.asked`."""
+
+
 class Outages:
     def __init__(
-        self,
-        inventory_summary: InventorySummary,
-        clock: Clock,
-        targets: Targets,
-        cases: Cases,
-        pages: Pages,
-        rows: dict[str, Outage],
+        self, state: OutageState, fleet: FleetSummary, clock: Clock, controls: Controls, pages: Pages
     ) -> None:
-        self._inventory_summary, self._clock, self._targets, self._cases = (
-            inventory_summary,
-            clock,
-            targets,
-            cases,
-        )
-        self._pages, self._rows = pages, rows
-        self._excused = defaultdict[Culprit, set[str]](set)
-        """The targets under each culprit, and some that no longer are."""
-        for key, state in targets.states.items():
-            if state.excuse and state.excuse.stands:
-                self._excused[state.excuse.culprit].add(key)
-
-    # Excuses
-
-    def excuse(self, need: Need, culprit: Culprit, deploy: int, since: float) -> None:
-        key = self._inventory_summary.key_of(need)
-        earlier = old if (old := self._targets.standing_for(need).excuse) and old.deploy == deploy else None
-        # A shadow that took a real kind's excuse over would hide it from that kind.
-        kind = earlier.kind if earlier and self._targets.is_shadow(need) else need.kind
-        since, paused_s = (max(since, earlier.until), earlier.paused_s) if earlier else (since, 0.0)
-        self._put(key, Excuse(culprit, kind, deploy, min(since, self._clock.time), paused_s=paused_s))
-        self._excused[culprit].add(key)
-        outage = self._rows.get(name := _name(culprit)) or Outage(culprit, 0, idle_since=0.0)
-        if outage.idle_since < NEVER:
-            self._rows[name] = replace(outage, position=self._clock.position, sightings={}, idle_since=NEVER)
-            self._page(self._rows[name])
+        self._state, self._rows = state, state.by_name
+        self._fleet, self._clock, self._controls, self._pages = fleet, clock, controls, pages
+        self._services = defaultdict[Culprit, set[str]](set)
+        """The services that each culprit excuses."""
+        for service, excused in state.excused.items():
+            self._services[excused.culprit].add(service)
+        self._recovered: list[tuple[Culprit, float]] = []
+        self._waiting: list[Culprit] = []
+        """The culprits whose pages wait to be asked about in this round."""
+        self._asked: list[Culprit] = []
 
     def hear(self, worker: str, prefix: int, recoveries: Iterable[Recovery]) -> None:
+        """Takes a worker's word that some culprits are well. Two machines' words end an outage."""
         time = self._clock.time
         for recovery in recoveries:
             outage = self._rows.get(name := _name(recovery.culprit))
             if outage is None or outage.idle_since < NEVER or prefix < outage.position:
                 continue
-            sightings = {w: one for w, one in outage.sightings.items() if time - one.heard < WITNESS_LASTS_S}
-            sightings[machine_of(worker)] = SeenHealthy(recovery.ts if recovery.ts < time else time, time)
+            sightings = {
+                machine: seen
+                for machine, seen in outage.sightings.items()
+                if time - seen.heard < WITNESS_LASTS_S
+            }
+            sightings[machine_of(worker)] = SeenHealthy(min(time, recovery.ts), time)
             if len(sightings) < WITNESSES_MIN:
                 self._rows[name] = replace(outage, sightings=sightings)
-                continue
-            healthy_from = max(one.healthy_from for one in sightings.values())
-            for key in sorted(self._excused.pop(outage.culprit, ())):
-                if excuse := self._standing(key, outage.culprit):
-                    self._end(key, excuse, healthy_from)
-            self._rows[name] = replace(outage, sightings={}, idle_since=time)
+            else:
+                self._recovered.append((outage.culprit, max(s.healthy_from for s in sightings.values())))
+                self._rows[name] = replace(outage, sightings={}, idle_since=time)
 
-    def review_target(self, key: str) -> float:
-        """Ends or drops its excuse if need be. Returns when to look again."""
-        state, time = self._targets[key], self._clock.time
-        if (excuse := state.excuse) is None:
-            return NEVER
-        action = self._inventory_summary.policy.actions.get(excuse.kind)
-        within_s = (action and action.reverts_deploy_within_s) or 0
-        if not excuse.stands:
-            if time > (kept_until := excuse.until + max(within_s, EXCUSE_S_MAX)):
-                self._targets.put(key, replace(state, excuse=None))
-            return kept_until
-        status = self._cases[Need(excuse.kind, split_key(key)[1])].status
-        rollbacks = self._targets.standing(key, self._targets.is_pretended(excuse)).rollbacks
-        is_outdated = (
-            status.notices and current_release(status.notices, rollbacks, within_s).position != excuse.deploy
-        )
-        well_since = min(excuse.well_since, time) if status.has_gone else NEVER
-        ends_at = min(well_since + WELL_S, excuse.since + EXCUSE_S_MAX)
-        if time >= ends_at or is_outdated or not within_s:
-            self._end(key, excuse, min(well_since, time))
-        elif well_since != excuse.well_since:
-            self._targets.put(key, replace(state, excuse=replace(excuse, well_since=well_since)))
-        return ends_at
+    def take_news(self) -> OutageNews:
+        """Returns what the deciders must hear in this round."""
+        state, covering = self._state, None
+        if not (self._rows or state.covering):
+            return _NO_NEWS
+        real = {name: outage.culprit for name, outage in self._rows.items() if not outage.is_shadow}
+        if real != state.covering:
+            refill(state.covering, real)
+            covering = list(real.values())
+        self._asked = list(dict.fromkeys([*self._waiting, *state.to_ask.values()]))
+        recovered, self._recovered, self._waiting = self._recovered, [], []
+        state.to_ask.clear()
+        return OutageNews(recovered, covering, self._asked)
 
-    def _end(self, key: str, excuse: Excuse, until: float) -> None:
-        until = max(until, excuse.since)
-        self._put(key, replace(excuse, until=until, paused_s=excuse.paused_s + until - excuse.since))
+    def follow(self, excuses: dict[str, Excused | None], remedied: Collection[Culprit]) -> None:
+        """Takes what all deciders say at the end of a round."""
+        opened = []
+        for service, excused in sorted(excuses.items()):
+            self._put_excuse(service, excused)
+            if excused and self._open(excused.culprit):
+                opened.append(excused.culprit)
+        for culprit in self._asked:
+            outage = self._rows.get(_name(culprit))
+            if (
+                outage
+                and outage.idle_since == NEVER
+                and culprit not in remedied
+                and self._needs_page(culprit)
+            ):
+                self._page(culprit)
+        self._asked, self._waiting = [], []
+        for culprit in filter(self._needs_page, opened):
+            if _may_be_remedied(culprit):
+                self._state.to_ask[_name(culprit)] = culprit
+            else:
+                self._page(culprit)
 
-    def _put(self, key: str, excuse: Excuse) -> None:
-        state = replace(self._targets[key], excuse=excuse)
-        self._targets.put(key, state.settled(self._clock.position, self._targets.is_pretended(excuse)))
+    def _put_excuse(self, service: str, excused: Excused | None) -> None:
+        if earlier := self._state.excused.pop(service, None):
+            self._services[earlier.culprit].remove(service)
+            if not self._services[earlier.culprit]:
+                del self._services[earlier.culprit]
+        if excused:
+            self._state.excused[service] = excused
+            self._services[excused.culprit].add(service)
 
-    def _standing(self, key: str, culprit: Culprit) -> Excuse | None:
-        excuse = self._targets[key].excuse
-        return excuse if excuse and excuse.stands and excuse.culprit == culprit else None
+    def _open(self, culprit: Culprit) -> bool:
+        """Opens the culprit's outage, and returns False if it was open already."""
+        outage = self._rows.get(name := _name(culprit)) or Outage(culprit, 0, idle_since=0.0)
+        if outage.idle_since == NEVER:
+            return False
+        self._rows[name] = replace(outage, position=self._clock.position, sightings={}, idle_since=NEVER)
+        return True
 
     # Pages
 
-    def touch(self, service: str) -> bool:
-        """Whether some outage's page covers the service."""
-        real = (outage for outage in self._rows.values() if not outage.is_shadow)
-        return any(self._inventory_summary.fleet.touches(outage.culprit, service) for outage in real)
-
     def review(self) -> None:
-        """Call it about once a second."""
+        """Call it about once a second, before that round's `take_news`."""
         time = self._clock.time
         for name, outage in list(self._rows.items()):
             if time >= outage.idle_since + IDLE_S:
                 del self._rows[name]
                 self._pages.give(_source(outage.culprit), [])
-            elif outage.idle_since == NEVER and not self._has_excuses(outage.culprit):
+            elif outage.idle_since < NEVER:
+                continue
+            elif outage.culprit not in self._services:
                 self._rows[name] = replace(outage, sightings={}, idle_since=time)
-            elif outage.idle_since == NEVER:
-                self._page(outage)
+            elif self._needs_page(outage.culprit):
+                (self._waiting.append if _may_be_remedied(outage.culprit) else self._page)(outage.culprit)
         self._page_cycles()
 
-    def _has_excuses(self, culprit: Culprit) -> bool:
-        keys = self._excused[culprit]
-        while keys and not self._standing(key := next(iter(keys)), culprit):
-            keys.remove(key)
-        if not keys:
-            del self._excused[culprit]
-        return bool(keys)
-
-    def _page(self, outage: Outage) -> None:
-        culprit, time = outage.culprit, self._clock.time
-        if not self._holds_back_a_real_rollback(culprit):
-            self._rows[_name(culprit)] = replace(outage, page_key="", is_shadow=True)
+    def _needs_page(self, culprit: Culprit) -> bool:
+        """Returns whether an open outage should page, remedies aside. One of shadows loses its page here."""
+        outage, excused = self._rows[name := _name(culprit)], self._state.excused
+        if not (services := self._services.get(culprit)):
+            return False
+        if all(self._controls.mode(excused[service].kind) == "shadow" for service in services):
+            self._rows[name] = replace(outage, page_key="", is_shadow=True)
             self._pages.give(_source(culprit), [])
-            return
+            return False
         if outage.is_shadow:
-            self._rows[_name(culprit)] = outage = replace(outage, is_shadow=False)
-        if outage.page_key or self._is_being_remedied(culprit) or self._is_named_already(culprit):
-            return
-        first = self._page_to_share(culprit)
-        key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {_name(culprit)}", time)
-        self._rows[_name(culprit)] = replace(outage, page_key=key, paged_at=paged_at)
-        self._pages.give(_source(culprit), [self._cause(key, culprit, self._in_cycle(culprit))])
+            self._rows[name] = replace(outage, is_shadow=False)
+        return not (outage.page_key or self._is_named_already(culprit))
 
-    def _holds_back_a_real_rollback(self, culprit: Culprit) -> bool:
-        excuses = (self._standing(key, culprit) for key in self._excused[culprit])
-        return any(excuse and not self._targets.is_pretended(excuse) for excuse in excuses)
+    def _page(self, culprit: Culprit) -> None:
+        name, first = _name(culprit), self._page_to_share(culprit)
+        key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {name}", self._clock.time)
+        self._rows[name] = replace(self._rows[name], page_key=key, paged_at=paged_at)
+        self._pages.give(_source(culprit), [self._request(key, culprit, self._in_cycle(culprit))])
 
     def _page_cycles(self) -> None:
         """Names each deploy that may have broken its culprit, even one that is excused after the page."""
@@ -214,14 +203,14 @@ class Outages:
             services = self._in_cycle(outage.culprit) if outage.page_key else ()
             if services != outage.in_cycle:
                 self._rows[name] = replace(outage, in_cycle=services)
-                cause = self._cause(outage.page_key, outage.culprit, services)._replace(covers_others=True)
+                request = self._request(outage.page_key, outage.culprit, services)
                 for service in services:
-                    self._pages.give(_source_in_cycle(service), [cause])
+                    self._pages.give(_source_in_cycle(service), [request._replace(covers_others=True)])
         are_named = {service for outage in self._rows.values() for service in outage.in_cycle}
         for service in sorted(were_named - are_named):
             self._pages.give(_source_in_cycle(service), [])
 
-    def _cause(self, key: str, culprit: Culprit, in_cycle: tuple[str, ...]) -> PageRequest:
+    def _request(self, key: str, culprit: Culprit, in_cycle: tuple[str, ...]) -> PageRequest:
         services = list(dict.fromkeys([*in_cycle, *self._some_services(culprit)]))[:SERVICES_NAMED_MAX]
         names, deploys = ", ".join(services), ", ".join(map(self._deploy_of, services))
         summary = f"The replicas blame {culprit} for errors in {names}, and do not roll back {deploys}"
@@ -234,28 +223,26 @@ class Outages:
         return PageRequest(key, summary, details)
 
     def _deploy_of(self, service: str) -> str:
-        excuse = self._targets[target_key("service", service)].excuse
-        notices = self._cases[Need(excuse.kind, service)].status.notices if excuse else ()
-        return f"the deploy of {notices[-1].version} to {service}" if notices else f"the deploy to {service}"
+        version = self._state.excused[service].version
+        return f"the deploy of {version} to {service}" if version else f"the deploy to {service}"
 
     def _in_cycle(self, culprit: Culprit) -> tuple[str, ...]:
         """Returns a few of the services that a dependency excuses, and depends on to any depth."""
-        if culprit.kind != "dependency" or not self._excused.get(culprit):
+        if culprit.kind != "dependency" or culprit not in self._services:
             return ()
-        details, reached, ahead = self._inventory_summary.fleet.details, set[str](), {culprit.name}
+        details, reached, ahead = self._fleet.details, set[str](), {culprit.name}
         while (
             ahead := {name for service in ahead for name in details("service", service).depends_on} - reached
         ):
             reached |= ahead
-        excused = (service for service in reached if self._standing(target_key("service", service), culprit))
-        return tuple(heapq.nsmallest(SERVICES_NAMED_MAX, excused))
+        return tuple(heapq.nsmallest(SERVICES_NAMED_MAX, reached & self._services[culprit]))
 
     def _page_to_share(self, culprit: Culprit) -> Outage | None:
-        """A recent outage that this may be another name for. Or, if many have come at once, the last."""
+        """Returns a recent outage that this may be another name for or, if many came at once, the last."""
         recent = [
-            one
-            for one in self._rows.values()
-            if one.page_key and self._clock.time - one.paged_at < ONE_OUTAGE_S
+            outage
+            for outage in self._rows.values()
+            if outage.page_key and self._clock.time - outage.paged_at < ONE_OUTAGE_S
         ]
         for other in recent[:SERVICES_NAMED_MAX]:
             are_hosts = other.culprit.kind == culprit.kind == "host"
@@ -265,37 +252,28 @@ class Outages:
                 or self._could_explain(culprit, other.culprit)
             ):
                 return other
-        return recent[-1] if len({one.page_key for one in recent}) >= PAGES_AT_ONCE_MAX else None
+        return recent[-1] if len({outage.page_key for outage in recent}) >= PAGES_AT_ONCE_MAX else None
 
     def _could_explain(self, culprit: Culprit, other: Culprit) -> bool:
-        """Whether it touches a service that the other excuses."""
-        return any(
-            self._inventory_summary.fleet.touches(culprit, service) for service in self._some_services(other)
-        )
+        """Returns whether the culprit touches a service that the other excuses."""
+        return any(self._fleet.touches(culprit, service) for service in self._some_services(other))
 
     def _some_services(self, culprit: Culprit) -> list[str]:
-        keys = (key for key in self._excused.get(culprit, ()) if self._standing(key, culprit))
-        return [split_key(key)[1] for key in heapq.nsmallest(SERVICES_NAMED_MAX, keys)]
+        return heapq.nsmallest(SERVICES_NAMED_MAX, self._services.get(culprit, ()))
 
     def _is_named_already(self, culprit: Culprit) -> bool:
-        """By the page of a wider outage."""
-        wider = [_FLEET]
-        if culprit.kind == "host" and culprit.name in self._inventory_summary.targets["host"]:
-            wider.append(Culprit("rack", self._inventory_summary.fleet.rack_of[culprit.name]))
-        return any(one != culprit and (row := self._rows.get(_name(one))) and row.page_key for one in wider)
+        """Returns whether the page of a wider outage stands for the culprit too."""
+        wider = [] if culprit == _FLEET else [_FLEET]
+        if culprit.kind == "host" and culprit.name in self._fleet.targets["host"]:
+            wider.append(Culprit("rack", self._fleet.rack_of[culprit.name]))
+        return any((outage := self._rows.get(_name(other))) and outage.page_key for other in wider)
 
-    def _is_being_remedied(self, culprit: Culprit) -> bool:
-        """Whether an action on the culprit itself is being decided, is under way, or has only just ended."""
-        if culprit.kind not in ("dependency", "host"):
-            return False
-        key, time = (
-            target_key("host" if culprit.kind == "host" else "service", culprit.name),
-            self._clock.time,
-        )
-        real = (past for past in self._targets[key].past if not past.shadow)
-        return any(
-            need in self._cases.open for need in self._inventory_summary.needs_on(*split_key(key))
-        ) or any(time - past.dated.time < REMEDY_HELPS_IN_S for past in real)
+
+_NO_NEWS = OutageNews()
+
+
+def _may_be_remedied(culprit: Culprit) -> bool:
+    return culprit.kind in ("dependency", "host")
 
 
 def _name(culprit: Culprit) -> str:

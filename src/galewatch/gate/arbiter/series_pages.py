@@ -30,3 +30,7 @@ UNDO_IN_DOUBT = (
     " `galewatch settings set match cluster=prod`. If this one has nothing more to send, run"
     " `galewatch act {kind} {subject}`"
 )
+TWO_CLUSTERS = (
+    "The series of {subject} come from two clusters, so no action is taken on it. Name this one, as in"
+    " `galewatch settings set match cluster=prod`, and retract any fault or deploy that the other has sent"
+)

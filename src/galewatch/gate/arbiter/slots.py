@@ -32,9 +32,10 @@ from galewatch.gate.arbiter.cases import (
 )
 from galewatch.gate.arbiter.commons.asks import LAST, Ask, Block
 from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.arbiter.excuses import Excuses
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.outages import Outages
+from galewatch.gate.arbiter.paging.requests import PageRequests
 from galewatch.gate.arbiter.paging.unremedied import Unremedied
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
@@ -43,7 +44,7 @@ from galewatch.gate.arbiter.turns import ItemTurns
 from galewatch.gate.decisions import Ordered, Outcome, Voter
 from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.support import ReplicaVote, VoteTally
@@ -99,9 +100,9 @@ class Slots:
         asks: OpenAsks,
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
-        pages: Pages,
+        pages: PageRequests,
         unremedied: Unremedied,
-        outages: Outages,
+        excuses: Excuses,
     ) -> None:
         self._inventory_summary, self._clock, self._roster, self._cases = (
             inventory_summary,
@@ -111,7 +112,7 @@ class Slots:
         )
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
-        self._plans, self._commons, self._outages = plans, commons, outages
+        self._plans, self._commons, self._excuses = plans, commons, excuses
         self._turns, self._actions = (
             ItemTurns(inventory_summary, targets, plans, rules),
             inventory_summary.policy.actions,
@@ -358,7 +359,7 @@ class Slots:
                 reason = f"the replicas blame {tally.culprit}, {len(current)} to {len(tally.ayes)}"
                 self._close(need, case, "no_action", reason, grounds, current, rule=CAUSE)
                 since = max(case.status.failing_since, grounds.plan.deployed)
-                self._outages.excuse(need, tally.culprit, grounds.plan.deploy, since)
+                self._excuses.excuse(need, tally.culprit, grounds.plan.deploy, since)
                 return Case(case.status)
             awaited = awaited or tally.noes
         rest = case.rest

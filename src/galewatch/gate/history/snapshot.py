@@ -2,7 +2,7 @@
 
     seal ──names──▶ manifest ──names──▶ files of parts ──hold──▶ sections
 
-A *section* is the state of one owner, such as the arbiter or one partition. A *part* is one section, or those
+A *section* is the state of one owner, such as the commons or one partition. A *part* is one section, or those
 of some consecutive partitions. The process that holds a part writes it. A small part lies in the manifest
 itself, so a small fleet's seal is one file.
 
@@ -20,7 +20,7 @@ import zstandard
 
 from galewatch.capture import Parts, Section, sections_in
 from galewatch.errors import Unavailable
-from galewatch.gate.checkpoint import OF_PARTITION
+from galewatch.gate.checkpoint import OF_DECIDERS, OF_PARTITION
 from galewatch.gate.history.files import Files, in_pieces
 from galewatch.gate.history.rows import History
 from galewatch.policy.partitions import PARTITIONS
@@ -75,10 +75,10 @@ def write_parts(
     sections: Iterable[Section],
     partitions: Collection[int] = range(PARTITIONS),
 ) -> Written:
-    """`fleet_series` is the whole catalog's size. A shard gives its own `partitions`, and those in order."""
+    """`fleet_series` is the whole catalog's size. A shard or decider gives its `partitions`, in order."""
     written = Written()
-    for part, its in groupby(sections, lambda section: _part_of(section[0], fleet_series)):
-        if isinstance(part, range) and not set(part) <= set(partitions):
+    for (_, numbers), its in groupby(sections, lambda section: _part_of(section[0], fleet_series)):
+        if not set(numbers) <= set(partitions):
             written.loose.update((name, zstandard.compress(b"".join(some), _LEVEL)) for name, some in its)
         else:
             written.parts.append(_write_part(files, index, its))
@@ -97,16 +97,19 @@ def write_manifest(files: Files, index: int, fleet_series: int, shares: Collecti
     return files.create(KIND, index, [_MANIFEST, msgspec.msgpack.encode(parts)], _LEVEL)
 
 
-def _part_of(section: str, fleet_series: int) -> str | range:
-    if not section.startswith(OF_PARTITION):
-        return section
+def _part_of(section: str, fleet_series: int) -> tuple[str, range]:
+    """Returns what the sections of its part are called, and their partitions if they have any."""
+    stem, number = _place_of(section)
+    if number < 0:
+        return stem, range(0)
     width = max(1, PARTITIONS >> (fleet_series // SERIES_PER_PART).bit_length())
-    first = _place_of(section)[0] // width * width
-    return range(first, first + width)
+    first = number // width * width
+    return stem, range(first, first + width)
 
 
-def _place_of(section: str) -> tuple[int, str]:
-    return int(section.removeprefix(OF_PARTITION)) if section.startswith(OF_PARTITION) else -1, section
+def _place_of(section: str) -> tuple[str, int]:
+    stem, _, number = section.partition(".")
+    return (stem, int(number)) if section.startswith((OF_PARTITION, OF_DECIDERS)) else (section, -1)
 
 
 def _write_part(files: Files, index: int, sections: Iterable[Section]) -> Part:

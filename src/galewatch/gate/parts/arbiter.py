@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import chain
 
 from galewatch.capture import Section, Sections
 from galewatch.gate import checkpoint
@@ -54,12 +55,22 @@ class ArbiterPart:
         summary = InventorySummary(opening.policy, FleetSummary(map(commands.open_piece, opening.pieces)))
         saved, self._saved = self._saved, None
         send_outcome = partial(self._send, HISTORY)
+        (memory, commons), state = checkpoint.commons_state(saved), checkpoint.deciders_state(saved)
         self.end = ArbiterEnd(
-            summary, *checkpoint.arbiters_state(saved), self._take_news, send_outcome, self._origin
+            summary,
+            memory,
+            commons,
+            checkpoint.watch_commons(memory, commons),
+            state,
+            checkpoint.watch_decider(state),
+            self._take_news,
+            send_outcome,
+            self._origin,
         )
 
     def _take_news(self) -> list[News]:
         return [news for queue in self._news if (news := queue.popleft())]
 
     def sections(self) -> Iterable[Section]:
-        return checkpoint.arbiters_sections(self.end.memory, self.end.arbiter.state)
+        commons = checkpoint.commons_sections(self.end.memory, self.end.coordinator.state)
+        return chain(commons, checkpoint.deciders_sections(self.end.arbiter.state))

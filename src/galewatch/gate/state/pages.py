@@ -53,7 +53,7 @@ class PageRouter(Protocol):
     def settings(self) -> dict[str, str]: ...
     def receivers(self, gets: str) -> dict[str, Receiver]: ...
     def matching(self, gets: str, each: Iterable[Labels]) -> set[str]: ...
-    def of_page(self, key: str, source: str) -> Labels: ...
+    def of_page(self, key: str, source: str, action_kind: str = "") -> Labels: ...
     def target_in(self, key: str) -> str: ...
 
 
@@ -74,6 +74,8 @@ class PageRequest(NamedTuple):
     """A person must see to it whatever else shares its page, as with a bad deploy."""
     stands_for: str = ""
     """For an overflow page, the key that had no room."""
+    action_kind: str = ""
+    """The kind of the unfinished action on its source's target, if there is one."""
 
 
 class Given(NamedTuple):
@@ -115,7 +117,7 @@ def _shared(each: Iterable[Labels]) -> Labels:
     )
 
 
-def _target_in(source: str) -> str:
+def target_in(source: str) -> str:
     """A source is `target OF:TARGET`, or else has its target after a line break."""
     return source.partition(":" if source.startswith("target ") else "\n")[2]
 
@@ -128,7 +130,7 @@ def targets_of(state: PageState, key: str) -> list[str]:
         return given if own and not own.resolved else _overflow_key(given)
 
     sources = (source for source, keys in state.sources.items() if key in map(page_of, keys))
-    return sorted(set(map(_target_in, sources)) - {""})
+    return sorted(set(map(target_in, sources)) - {""})
 
 
 def _overflow_key(key: str) -> str:
@@ -140,7 +142,7 @@ def _is_overflow(key: str) -> bool:
 
 
 def _unrecorded(key: str, source: str) -> Given:
-    target = _target_in(source)
+    target = target_in(source)
     return Given(0, PageRequest(key, f"The page '{key}' still stands for {target}", {"target": target}))
 
 
@@ -180,6 +182,11 @@ class Pages:
         """For each overflow page, the keys that have a source and no page of their own."""
         self._matched = defaultdict[str, dict[str, str]](dict)
         """By key and receiver, the source that last matched. It is tried first, which only saves time."""
+        self._action_kinds = {
+            (said.cause.key, source): said.cause.action_kind
+            for source, given in state.given.items()
+            for said in given
+        }
         for source, keys in state.sources.items():
             for key in keys:
                 self._givers[key].add(source)
@@ -231,7 +238,8 @@ class Pages:
     def _join(self, source: str, cause: PageRequest) -> Given:
         key, after = cause.key, self._state.raised
         self._givers[key].add(source)
-        its_own = (self._router.of_page(one, source) for one in [key])
+        self._action_kinds[key, source] = cause.action_kind
+        its_own = (self._router.of_page(one, source, cause.action_kind) for one in [key])
         if key in self._standing and not self._reaches_more(key, its_own):
             if self._clock.steady - self._state.listed[key].steady >= SAME_ALARM_S:
                 cause = cause._replace(covers_others=False)
@@ -251,10 +259,11 @@ class Pages:
     def _leave(self, source: str, key: str, said: Given | None) -> None:
         state, page_key = self._state, self._page_for(key)
         if (news := state.news.get(page_key)) and key in (news.key, news.stands_for):
-            is_about_its_target = news.details.get("target") == _target_in(source)
+            is_about_its_target = news.details.get("target") == target_in(source)
             if news.summary.endswith(said.cause.summary) if said else is_about_its_target:
                 del state.news[page_key]
         self._givers[key].remove(source)
+        self._action_kinds.pop((key, source), None)
         if not self._givers[key]:
             del self._givers[key]
             self._resolve(key)
@@ -275,7 +284,7 @@ class Pages:
         sources = self._givers.get(key, {""})
         for name in names:
             for source in chain(sources & {matched.get(name, "")}, sources):
-                if receivers[name].matches(self._router.of_page(key, source)):
+                if receivers[name].matches(self._labels_of(key, source)):
                     matched[name] = source
                     break
             else:
@@ -360,7 +369,7 @@ class Pages:
 
     def follow_labels(self, targets: Container[str]) -> None:
         """The inventory has changed what it says of these."""
-        about = (keys for source, keys in self._state.sources.items() if _target_in(source) in targets)
+        about = (keys for source, keys in self._state.sources.items() if target_in(source) in targets)
         found = set(map(self._page_for, chain.from_iterable(about)))
         found.update(key for key in self._standing if self._router.target_in(key) in targets)
         for key in sorted(found & self._standing):
@@ -490,7 +499,7 @@ class Pages:
         keys = self._overflowed.get(cause.key, [cause.key])
         if len(sources := {source for key in keys for source in self._givers.get(key, ())}) <= 1:
             return cause.summary, cause.details
-        targets = ", ".join(heapq.nsmallest(TARGETS_NAMED_MAX, map(_target_in, sources)))
+        targets = ", ".join(heapq.nsmallest(TARGETS_NAMED_MAX, map(target_in, sources)))
         return f"{cause.summary} (and {len(sources) - 1} more)", cause.details | {"targets": targets}
 
     def _raise(self, cause: PageRequest, repeats: int = 0) -> None:
@@ -533,7 +542,7 @@ class Pages:
         receivers = self._router.receivers("pages")
         for name, episode in earlier.incidents.items():
             untold = (source for source, after in joined.items() if after >= episode.number)
-            labels = (self._router.of_page(key, source) for source in untold)
+            labels = (self._labels_of(key, source) for source in untold)
             if name in names and not any(map(receivers[name].matches, labels)):
                 kept[name] = episode
         return kept
@@ -547,7 +556,10 @@ class Pages:
         """One or more sets: each source's."""
         for one in sorted({*self._overflowed.get(key, ()), stands_for} - {""}) or [key]:
             for source in sorted(self._givers.get(one, [""])):
-                yield self._router.of_page(one, source)
+                yield self._labels_of(one, source)
+
+    def _labels_of(self, key: str, source: str) -> Labels:
+        return self._router.of_page(key, source, self._action_kinds.get((key, source), ""))
 
     def _reaches_more(self, key: str, each: Iterable[Labels]) -> bool:
         return not self._router.matching("pages", each) <= set(self._state.listed[key].receivers)

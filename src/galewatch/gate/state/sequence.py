@@ -1,14 +1,13 @@
-"""Numbers the slots, decisions and actions, and keeps the running hash of what has been decided."""
+"""Names a decider's slots and actions, and writes its decisions. The coordinator puts those in sequence."""
 
 from collections.abc import Sequence
 from operator import attrgetter
 
 import msgspec
-import xxhash
 
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.decisions import Decision, Ordered, Outcome, Voter
+from galewatch.gate.decisions import UNNUMBERED, Decided, Decision, Ordered, Outcome, Voter
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.world import Need
 
@@ -25,9 +24,7 @@ class Totals(msgspec.Struct):
     digest: str = ""
     """A rolling hash of all decisions."""
     fence: int = 0
-    """Every new fence is above this one. See `fences.py` for it and the next two."""
-    ranks: dict[str, int] = {}
-    """The last that each target was given. The longest idle comes first."""
+    """Every new fence is above this one. See `fences.py` for it and the next."""
     away_from: float = 0.0
     """The log time at which the log's latest absence began."""
     era: str = "0"
@@ -37,8 +34,9 @@ class Totals(msgspec.Struct):
 class DecisionSequence:
     def __init__(self, totals: Totals, clock: Clock) -> None:
         self._totals, self._clock = totals, clock
-        self.decided: list[bytes] = []
-        """The JSON of each new decision, until the round's end."""
+        self._decided: list[Decided] = []
+        self._exchanges = self._numbers_taken = 0
+        """These three are of the present round."""
         self._opened_at, self._opened = -1, dict[str, int]()
         """How many slots each need has opened at that position."""
 
@@ -55,7 +53,15 @@ class DecisionSequence:
 
     @property
     def next_number(self) -> int:
-        return self._totals.decisions + 1
+        return self._totals.decisions + self._numbers_taken + 1
+
+    def begin_exchange(self) -> None:
+        """Leaves a gap for the decisions that have no number yet, so that later grants come after them."""
+        self._exchanges, self._numbers_taken = self._exchanges + 1, len(self._decided)
+
+    def take(self) -> list[Decided]:
+        decided, self._decided, self._exchanges, self._numbers_taken = self._decided, [], 0, 0
+        return decided
 
     def next_action_id(self, cluster: str) -> str:
         return f"{cluster}-{self._totals.era}-{self.next_number}"
@@ -83,7 +89,7 @@ class DecisionSequence:
         if not clock.is_fresh(prefix):
             raise AssertionError(f"slot {slot.name} would close at {clock.position} on prefix {prefix}")
         decision = Decision(
-            number=self.next_number,
+            number=self.next_number if action or by != AGENT else UNNUMBERED,
             position=clock.position,
             time=clock.time,
             slot=slot.name,
@@ -103,8 +109,6 @@ class DecisionSequence:
             others=list(others),
             cause=cause,
         )
-        line = msgspec.json.encode(decision)
-        self._totals.decisions += 1
-        self._totals.digest = xxhash.xxh3_64_hexdigest(self._totals.digest.encode() + line)
-        self.decided.append(line)
+        self._numbers_taken += decision.number != UNNUMBERED
+        self._decided.append(Decided(decision.number, self._exchanges, need, msgspec.json.encode(decision)))
         return decision

@@ -45,7 +45,10 @@ class _State(msgspec.Struct):
 
 class GateView:
     def __init__(self, first: PassOutcome) -> None:
-        memory, targets = msgspec.msgpack.decode(first.whole, type=tuple[_Memory, dict[str, TargetState]])
+        memory, shares = msgspec.msgpack.decode(
+            first.whole, type=tuple[_Memory, list[dict[str, TargetState]]]
+        )
+        targets = {key: state for share in shares for key, state in share.items()}
         self.memory: _Memory = memory
         self.targets: dict[str, TargetState] = targets
         self._mirror = Mirror({"memory": memory, "arbiter": _State(targets)})

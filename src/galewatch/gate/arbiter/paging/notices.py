@@ -4,21 +4,11 @@ from msgspec.structs import replace
 
 from galewatch.gate.arbiter.paging.routing import PageRouting
 from galewatch.gate.records import Paged, setting_digest
-from galewatch.gate.state.actions import ActionRecord
+from galewatch.gate.result import FinishedAction
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.pages import ActionNotice, PageRequest, Pages, without
 
 WAITING_MAX = 20_000
-
-
-def _summary(act: ActionRecord) -> str:
-    """Only its parameters tell an action on one unit or instance from that on another."""
-    given = ", ".join(
-        f"{name}={value if isinstance(value, str) else f'{value:.15g}'}"
-        for name, value in sorted(act.params.items())
-    )
-    summary = f"{act.kind} of {act.target}: {act.state}" + (f" ({given})" if given else "")
-    return f"{summary}. {act.note}" if act.note else summary
 
 
 class Notices:
@@ -27,13 +17,13 @@ class Notices:
     ) -> None:
         self._waiting, self._controls, self._routing, self._pages = waiting, controls, routing, pages
 
-    def tell_of(self, act: ActionRecord) -> None:
-        if act.state not in ("done", "failed") or not self._routing.receivers("notices"):
+    def tell_of(self, act: FinishedAction) -> None:
+        if not self._routing.receivers("notices"):
             return
         labels = self._routing.of_target(act.of, act.target) | {"kind": act.kind, "state": act.state}
         if not (owed := self._routing.matching("notices", [labels])):
             return
-        self._waiting[act.number] = ActionNotice(act.id, _summary(act), labels, tuple(sorted(owed)))
+        self._waiting[act.number] = ActionNotice(act.id, act.summary, labels, tuple(sorted(owed)))
         self._pages.changed = True
         if len(self._waiting) > WAITING_MAX:
             for name in self._waiting.pop(next(iter(self._waiting))).owed:

@@ -4,13 +4,12 @@ from collections.abc import Iterable
 from functools import lru_cache
 
 from galewatch.actuators.receivers.setting import Receiver, parse
-from galewatch.gate.arbiter.inventory_summary import InventorySummary
-from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.records import role_of
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.page import Labels
 from galewatch.gate.state.pages import STANDING_MAX
-from galewatch.policy.schema import Target
+from galewatch.policy.schema import Policy, Target
 from galewatch.policy.world import split_key
 
 _PHRASES = (
@@ -31,8 +30,8 @@ def _parts_of(key: str) -> tuple[str, str, str]:
 
 
 class PageRouting:
-    def __init__(self, inventory_summary: InventorySummary, controls: Controls, targets: Targets) -> None:
-        self._inventory_summary, self._controls, self._targets = inventory_summary, controls, targets
+    def __init__(self, policy: Policy, fleet: FleetSummary, controls: Controls) -> None:
+        self.policy, self._fleet, self._controls = policy, fleet, controls
 
     def generation(self) -> int:
         return self._controls.generation
@@ -68,7 +67,7 @@ class PageRouting:
 
     def of_target(self, of: Target, target: str) -> Labels:
         """A label that the message itself gives is missing where it does not apply."""
-        given = self._inventory_summary.fleet.labels_of(of, target).items()
+        given = self._fleet.labels_of(of, target).items()
         return {name: text for name, text in given if name not in ("kind", "state", "page")} | {
             "target": target
         }
@@ -77,9 +76,9 @@ class PageRouting:
         """The target that the key of a page about an event names, if it names any."""
         return _parts_of(key)[2]
 
-    def of_page(self, key: str, source: str) -> Labels:
+    def of_page(self, key: str, source: str, action_kind: str = "") -> Labels:
         """For one of its sources. A page about an event has none, and its key names any target."""
-        actions = self._inventory_summary.policy.actions
+        actions = self.policy.actions
         words, kind, rest = _parts_of(key)
         topic, _, target = source.partition("\n")
         about: Labels = {}
@@ -87,11 +86,10 @@ class PageRouting:
             case ["need", kind] if kind in actions:
                 about = self.of_target(actions[kind].target, target)
             case ["target", *_]:
-                about = self.of_target(*split_key(target_key := source.removeprefix("target ")))
-                if kind not in actions and (act := self._targets[target_key].unfinished):
-                    kind = act.kind
+                about = self.of_target(*split_key(source.removeprefix("target ")))
+                kind = kind if kind in actions else action_kind
             case ["silence", *_, signal]:
-                kind, declared = "", self._inventory_summary.policy.signals.get(signal)
+                kind, declared = "", self.policy.signals.get(signal)
                 if target and declared:
                     about = self.of_target("service" if declared.of == "instance" else declared.of, target)
             case ["outage", "rack"]:

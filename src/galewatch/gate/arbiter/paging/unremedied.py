@@ -17,8 +17,8 @@ from galewatch.evidence.deploys.look_back import look_back_s
 from galewatch.evidence.deploys.releases import UNKNOWN, History, Release
 from galewatch.evidence.premises import window
 from galewatch.gate.arbiter.cases import Blocked, Case, Dismissed, Open
+from galewatch.gate.arbiter.excuses import Excuses
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
-from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
@@ -53,7 +53,7 @@ class Unremedied:
         targets: Targets,
         plans: Plans,
         rules: Rules,
-        outages: Outages,
+        excuses: Excuses,
         rows: dict[Need, BadDeploy],
     ) -> None:
         self._inventory_summary, self._clock, self._targets, self._rules, self._rows = (
@@ -63,7 +63,7 @@ class Unremedied:
             rules,
             rows,
         )
-        self._plans, self._outages = plans, outages
+        self._plans, self._excuses = plans, excuses
 
     def has_row(self, need: Need) -> bool:
         return need in self._rows
@@ -113,7 +113,7 @@ class Unremedied:
             return [], NEVER  # A slot ends within seconds, and a block has its own page.
         objection = self._rules.objection(need, by_person=False)
         is_held = objection is not None and not objection.page_key  # By a person, who then knows.
-        if is_held or (not status.is_stalled and self._outages.touch(need.target)):
+        if is_held or (not status.is_stalled and self._excuses.touch(need.target)):
             return [], time + FAILING_S
         self._rows[need] = row = self._row(need, case, release, expires)
         return [row.cause(need)], NEVER

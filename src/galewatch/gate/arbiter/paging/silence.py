@@ -1,0 +1,45 @@
+"""Pages about series that have fallen silent, or that can lead to no action for another reason."""
+
+from collections.abc import Iterable
+
+from galewatch.evidence.deploys.losses import Loss
+from galewatch.gate.arbiter import series_pages
+from galewatch.gate.news import SilenceNews
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.pages import PageRequest, Pages
+
+BLIND_SHARE = 0.1
+"""A person is paged when more than this share of a signal's series that ever reported have gone silent."""
+
+
+def page_for_silence(pages: Pages, controls: Controls, silence: SilenceNews, losses: Iterable[Loss]) -> None:
+    """Replaces all such pages. `losses` are those of `silence.while_firing` that no rollback explains."""
+    requests = {}
+    for signal, (silent, heard) in silence.by_signal.items():
+        if silent > BLIND_SHARE * heard:
+            summary = f"{silent} of {heard} series of {signal} have stopped reporting, and support no action"
+            requests[f"silence {signal}"] = PageRequest(f"blind {signal}", summary, {"signal": signal})
+    for loss in sorted(losses):
+        summary = series_pages.LOST.format(signal=loss.signal, subject=loss.subject)
+        requests[f"silence {loss.signal}\n{loss.subject}"] = PageRequest(
+            f"lost {loss.signal}", summary, {"target": loss.subject}
+        )
+    for topic, text, found in (
+        ("crowded", series_pages.CROWDED, silence.crowded),
+        ("outlived", series_pages.OUTLIVED, silence.outlived),
+        ("behind", series_pages.BEHIND, silence.behind),
+        ("unheard", series_pages.UNHEARD, silence.unheard),
+    ):
+        for signal, subject in found:
+            requests[f"silence {topic} {signal}\n{subject}"] = PageRequest(
+                f"{topic} {signal}", text.format(signal=signal, subject=subject), {"target": subject}
+            )
+    has_match = controls.setting("match") is not None
+    for is_quiet, subject in silence.two_clusters:
+        if not (is_quiet and has_match):  # The agent's own cluster may say nothing until there is a fault.
+            summary = series_pages.TWO_CLUSTERS.format(subject=subject)
+            requests[f"silence two clusters\n{subject}"] = PageRequest(
+                "two_clusters", summary, {"target": subject}
+            )
+    for source in dict.fromkeys([*pages.sources("silence "), *requests]):
+        pages.give(source, [requests[source]] if source in requests else [])
