@@ -29,6 +29,7 @@ from galewatch_compat.from_0_9.heirs import add_tables_for_heirs
 from galewatch_compat.from_0_9.incidents import keep_open_incidents
 from galewatch_compat.from_0_9.restraints import upgrade_restraints
 from galewatch_compat.from_0_9.rows import forget_inferences
+from galewatch_compat.from_0_9.sources import give_source_to_unnamed_site
 from galewatch_compat.from_0_9.undated_notices import make_holes_of_undated_notices
 from galewatch_compat.notices import notices_from_0_5_0, notices_from_0_6_0
 
@@ -130,6 +131,7 @@ def _from_0_9_0(state: Plain) -> None:
     upgrade_restraints(state)
     keep_open_incidents(state["memory"])
     set_former_actuators_aside(state)
+    give_source_to_unnamed_site(state["memory"]["controls"])
     divide_the_arbiter(state)
 
 

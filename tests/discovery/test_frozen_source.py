@@ -11,13 +11,15 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from galewatch.actuators.kubernetes import api
-from galewatch.discovery import follower, process
+from galewatch.discovery import candidate, follower
 from galewatch.discovery.kubernetes import source
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.source import Found, SourceFailed
 from galewatch.discovery.table import Changed, InventoryTable
 from galewatch.executor.troubles import GRACE_S
 from galewatch.gate.records import Follow
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.sites import SourceState
 from tests.runbooks.site import policy_of
 
 PROMISED_S = 60
@@ -59,7 +61,7 @@ def test_the_log_is_told_of_a_reading_only_if_the_source_has_answered_since_the_
 
     async def reports():
         gates, counts = AsyncMock(), []
-        one = follower.SourceFollower("session", b"", AsyncMock(), gates)
+        one = follower.SourceFollower("session", b"", AsyncMock(), gates, reports := MagicMock())
         one._logged = SimpleNamespace(
             fleet=InventoryTable(), policy=None, version=0, read_at=time.monotonic(), is_compared=True
         )
@@ -67,10 +69,25 @@ def test_the_log_is_told_of_a_reading_only_if_the_source_has_answered_since_the_
             if has_answered:
                 found = Found(InventoryTable(), Changed(), {}, time.monotonic())
             await one._step(AsyncMock(read=AsyncMock(return_value=found)), 0)
-            counts.append(gates.append.await_count)
+            counts.append(reports.add.call_count)
         return counts
 
     assert asyncio.run(reports()) == [1, 1, 2]
+
+
+def take_a_turn(stand_in, monkeypatch):
+    """Returns a candidate that has had its turn, with this stand-in as its follower."""
+    monkeypatch.setattr(candidate, "SourceFollower", MagicMock(return_value=stand_in))
+    turn, surroundings = Follow("n1", "session", "kubernetes:///kubeconfig", ""), MagicMock()
+    surroundings.settings.controls = Controls(sources={"": SourceState((0, 0), turn)})
+    taker = candidate.Candidate("", surroundings)
+
+    async def follow():
+        async with asyncio.TaskGroup() as tasks:
+            await taker.follow(turn, tasks)
+
+    asyncio.run(follow())
+    return taker
 
 
 def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
@@ -78,26 +95,16 @@ def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
     hung = MagicMock(run=AsyncMock(), is_current=False, stepped_at=0, unnoticed_s=unnoticed_s)
     hung.source_is_busy = False
     hung.failure, now = (unnoticed_s, "timed out"), PROMISED_S - GRACE_S - 1
-    monkeypatch.setattr(process, "time", clock)
-    monkeypatch.setattr(process, "LogClient", MagicMock())
-    for name, stand_in in ("SourceFollower", hung), ("GateClient", None), ("Fanout", None):
-        monkeypatch.setattr(process, name, MagicMock(return_value=stand_in))
-
-    async def troubles():
-        server = process.DiscoveryServer(MagicMock())
-        server._settings = MagicMock(**{"controls.following": "session"})
-        async with asyncio.TaskGroup() as tasks:
-            await server._follow(Follow("n1", "session", "kubernetes:///kubeconfig", ""), tasks)
-        return (await server._status(None)).troubles
-
-    assert [trouble.key for trouble in asyncio.run(troubles())] == ["discovery_stalled"]
+    monkeypatch.setattr(candidate, "time", clock)
+    troubles = take_a_turn(hung, monkeypatch).troubles(now)
+    assert [trouble.key for trouble in troubles] == ["discovery_stalled"]
 
 
 def test_node_conditions_are_repeated_only_when_the_source_has_confirmed_them(monkeypatch):
     now = 0
     monkeypatch.setattr(follower, "time", SimpleNamespace(monotonic=lambda: now))
     policy = policy_of("signals: {kubernetes_node_condition: {of: host}}\nconditions: {}")
-    one = follower.SourceFollower("session", b"", AsyncMock(), AsyncMock(), lambda: now)
+    one = follower.SourceFollower("session", b"", AsyncMock(), AsyncMock(), MagicMock(), lambda: now)
     one._logged = SimpleNamespace(
         fleet=InventoryTable(), policy=policy, version=0, read_at=0, is_compared=True
     )

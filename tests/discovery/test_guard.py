@@ -176,6 +176,6 @@ def test_a_missing_subject_that_a_selector_covers_counts_as_held():
     )
     held = [("host", "h10"), ("service", "s1"), ("tenant", "t1")]
     missing = [*held, ("host", "h1"), ("service", "s0"), ("tenant", "t0")]
-    assert asyncio.run(SourceFollower("session", b"", AsyncMock(), gates)._acted_on(logged, missing)) == set(
-        held
-    )
+    assert asyncio.run(
+        SourceFollower("session", b"", AsyncMock(), gates, None)._acted_on(logged, missing)
+    ) == set(held)

@@ -12,6 +12,7 @@ from msgspec.json import encode
 from galewatch.discovery.api import LossAcceptance
 from galewatch.discovery.follower import SourceFollower
 from galewatch.discovery.guard import LossGuard
+from galewatch.discovery.reports import ReadReports
 from galewatch.discovery.source import Found
 from galewatch.discovery.table import InventoryTable
 from galewatch.policy.inventory import parse_inventory
@@ -27,7 +28,7 @@ class Accepting:
 
     def __init__(self, monkeypatch, acted_on=()):
         self.source, self.logged = Following(monkeypatch).source, InventoryTable()
-        self.follower = SourceFollower("session", b"", AsyncMock(), gates := AsyncMock())
+        self.follower = SourceFollower("session", b"", AsyncMock(), gates := AsyncMock(), ReadReports(gates))
         self.reports = gates.append
         self.follower._acted_on = AsyncMock(return_value=acted_on)
         self.follower._logged = SimpleNamespace(

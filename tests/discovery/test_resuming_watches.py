@@ -11,15 +11,15 @@ from kubernetes_asyncio.client import ApiClient
 
 from galewatch.actuators.kubernetes import api
 from galewatch.actuators.kubernetes.api import Api
-from galewatch.discovery import process
+from galewatch.discovery import candidate
 from galewatch.discovery.kubernetes import source as following
 from galewatch.discovery.kubernetes.cursor import Rewound, WatchCursor
 from galewatch.discovery.kubernetes.objects import Metadata, Object
 from galewatch.discovery.open import open_source, read_once
 from galewatch.discovery.source import SourceFailed
 from galewatch.discovery.table import InventoryTable
-from galewatch.gate.records import Follow
 from tests.actuators.kubernetes.scene import drained
+from tests.discovery.test_frozen_source import take_a_turn
 from tests.kubernetes import control_plane
 from tests.programs import PATIENCE_S
 
@@ -153,19 +153,9 @@ def test_a_follower_whose_source_is_busy_keeps_its_turn(monkeypatch, is_busy, ke
     times, clock = itertools.count(10, 10), SimpleNamespace(now=0, monotonic=lambda: clock.now)
     follower = MagicMock(run=AsyncMock(), is_current=False, stepped_at=0, unnoticed_s=0)
     follower.failure, follower.source_is_busy = (0, "it answered"), is_busy
-    monkeypatch.setattr(process, "time", clock)
-    monkeypatch.setattr(process, "asyncio", SimpleNamespace(sleep=ten_seconds_pass))
-    monkeypatch.setattr(process, "LogClient", MagicMock())
-    for name, stand_in in ("SourceFollower", follower), ("GateClient", None), ("Fanout", None):
-        monkeypatch.setattr(process, name, MagicMock(return_value=stand_in))
-
-    async def take_a_turn():
-        server = process.DiscoveryServer(MagicMock())
-        server._settings = MagicMock(**{"controls.following": "session"})
-        async with asyncio.TaskGroup() as tasks:
-            await server._follow(Follow("n1", "session", "kubernetes:///kubeconfig", ""), tasks)
-
-    asyncio.run(take_a_turn())
+    monkeypatch.setattr(candidate, "time", clock)
+    monkeypatch.setattr(candidate, "asyncio", SimpleNamespace(sleep=ten_seconds_pass))
+    take_a_turn(follower, monkeypatch)
     assert clock.now == kept_s
 
 

@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from yarl import URL
 
@@ -20,7 +21,7 @@ from galewatch.log.entries import Entry, Head, Kind, Latest
 from galewatch.log.ledger.basis import latest_after
 from galewatch.log.ledger.orders import pack_record
 from tests.actuators.test_webhook import respond, serving
-from tests.gate.rig import ACTUATOR, Rig
+from tests.gate.rig import Rig
 
 ATTEMPT = Attempt("a-1", 1, 17, "drain_host", "h1", {})
 
@@ -228,6 +229,12 @@ def test_a_gate_that_has_stopped_short_of_the_head_allows_nothing(monkeypatch):
     assert machine.seen == []
 
 
+async def tend_once(machine):
+    reconciler = ActionReconciler(machine, machine, machine, machine, machine)
+    for actuator, in_force in (await reconciler.in_force(lambda _: True)).items():
+        await reconciler.tend(actuator, in_force)
+
+
 class Tended:
     """A drain that is in force at a real gate, and an actuator that wants to write for it."""
 
@@ -237,9 +244,10 @@ class Tended:
         self.rig, self.looked, self.wrote = Rig(), [], []
         self.rig.fail("h5")
         self.rig.do("drain_host", "h5")
+        self.actuators, self.sites = {"actuator": "kubernetes:///kubeconfig"}, {}
 
-    def actuator_for(self, kind):
-        return ACTUATOR
+    def actuator_for(self, kind, target):
+        return self.actuators["actuator"]
 
     async def barrier(self):
         return Head(0, 0)
@@ -250,7 +258,9 @@ class Tended:
             return overview(gate.view)
         if method is api.EXPLAIN:
             return [api.Explanation(portray(gate.shards[0].observations, "host", asked.target), {})]
-        return api.ClusterSettings(0, gate.memory.controls, [], 0, gate.world.policy, "")
+        settings = {"actuator": records.Setting("actuator", self.actuators["actuator"])}
+        controls = msgspec.structs.replace(gate.memory.controls, settings=settings)
+        return api.ClusterSettings(0, controls, [], 0, gate.world.policy, "")
 
     async def confirm(self, target, action, objection):
         if reason := await objection():
@@ -264,7 +274,7 @@ class Tended:
         return {}
 
     def once(self):
-        asyncio.run(ActionReconciler(self, self, self, self, self).tend(ACTUATOR, lambda _: True))
+        asyncio.run(tend_once(self))
         return self.looked, self.wrote
 
 

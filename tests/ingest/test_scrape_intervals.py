@@ -55,7 +55,7 @@ def states(interval, readings, job="node", policy=None, others=()):
     rig.record(records.Follow("n1", "s", SOURCE, None))
     rig.record(records.SourceRead("s", b"", intervals(prometheus.ListMemory(), *jobs)))
     world, found = rig.gate.world, []
-    reader = SeriesReader(world.policy, Directory(), rig.gate.memory.controls.scrape_intervals_s)
+    reader = SeriesReader(world.policy, Directory(), rig.gate.memory.controls.sources[""].scrape_intervals_s)
     for value, gap_s in readings:
         rig.wait(gap_s)
         body = write_request(("hw_errors", {"job": job, "instance": "h5:9100"}, [value]), start=rig.time)

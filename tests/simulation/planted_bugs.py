@@ -625,7 +625,7 @@ BUGS = [
         "follower_wakes_late",
         "the inventory ",
         "gate/dealer/dealer.py",
-        {"if change.session and change.session != self._control_flags.following:": "if False:"},
+        {"if change.session and change.session not in self._control_flags.following:": "if False:"},
     ),
     Bug(
         "doubt every loss",

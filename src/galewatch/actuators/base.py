@@ -80,6 +80,8 @@ class Attempt:
     """Of the item's last bad sample before the decision. Nothing is known against a pod made later."""
     cluster: str = ""
     """The Kubernetes cluster in which the target was discovered, if it was."""
+    site: str = ""
+    """The target's. A named site's prefix begins `target`, and the parameter `host`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -96,6 +98,7 @@ class ActionInForce:
     verb: str = ""
     cluster: str = ""
     """The Kubernetes cluster in which it was carried out, if that is known."""
+    site: str = ""
 
 
 class Outcome(enum.StrEnum):

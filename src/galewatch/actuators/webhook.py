@@ -64,7 +64,9 @@ class Webhook:
 
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
         fields = "id", "attempt", "fence", "kind", "target", "params"
-        body = {name: getattr(attempt, name) for name in fields}
+        body = {name: getattr(attempt, name) for name in fields} | (
+            {"site": attempt.site} if attempt.site else {}
+        )
         headers = {EXPIRES_HEADER: str(int(wall_time.seconds()) + EXPIRES_AFTER_S)}
 
         def on_status(status: int) -> None:

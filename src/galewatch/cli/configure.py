@@ -16,7 +16,7 @@ from yarl import URL
 from galewatch.backtest.backtest import backtest
 from galewatch.backtest.prometheus import base_url
 from galewatch.backtest.trial import Findings, Trial, last_seconds, read_entries, read_world
-from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.connection import HERE, ClusterOption, JsonOption, SiteOption, TokenOption, connect
 from galewatch.cli.durations import duration_option
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
@@ -24,10 +24,11 @@ from galewatch.client.answers import as_answer_to
 from galewatch.ingest import site_match
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import FieldChange, inventory_changes, policy_changes
-from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.inventory import Inventory, parse_inventory
 from galewatch.policy.json_schema import json_schema
 from galewatch.policy.parse import check_as_written, default_policy_text, parse_accepted_policy, parse_policy
 from galewatch.policy.schema import Policy
+from galewatch.policy.sites import replacing
 from galewatch.policy.world import World
 
 PATIENCE_S = 90.0
@@ -152,9 +153,9 @@ def test_policy(
 
 
 @inventory.command("show")
-def show_inventory(cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+def show_inventory(cluster: ClusterOption = HERE, token: TokenOption = None, site: SiteOption = None) -> None:
     """Print the inventory in force."""
-    typer.echo(_get(cluster, token, "/v1/inventory").decode())
+    typer.echo(_get(cluster, token, "/v1/inventory", site).decode())
 
 
 @inventory.command("accept")
@@ -162,9 +163,11 @@ def accept_inventory(
     loss: Annotated[str | None, Argument(help="Its name, from the page or from `status`.")] = None,
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
+    site: SiteOption = None,
 ) -> None:
     """Say that a large loss, which discovery is holding back, is real. Any other loss is refused."""
-    say(f"Removed {ask(cluster, token, 'POST', '/v1/inventory/accept', {'loss': loss})['removed']}.")
+    answer = ask(cluster, token, "POST", "/v1/inventory/accept", {"loss": loss}, query=_at(site))
+    say(f"Removed {answer['removed']}.")
 
 
 @inventory.command("check")
@@ -177,37 +180,57 @@ def check_inventory(file: File) -> None:
 
 @inventory.command("diff")
 def diff_inventory(
-    file: File, cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False
+    file: File,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
+    site: SiteOption = None,
 ) -> None:
     """Show what a file would change."""
-    new = parse_inventory(file.read_bytes())
-    (say_json if json else _say_changes)(inventory_changes(_world(cluster, token).topology.inventory(), new))
+    compare = _comparison(parse_inventory(file.read_bytes()), site, cluster, token)
+    (say_json if json else _say_changes)(compare(_world(cluster, token)))
 
 
 @inventory.command("apply")
 def apply_inventory(
-    file: File, yes: Yes = False, cluster: ClusterOption = HERE, token: TokenOption = None
+    file: File,
+    yes: Yes = False,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    site: SiteOption = None,
 ) -> None:
-    """Show what a file changes, ask, and apply it to the running cluster."""
-    new = parse_inventory(text := file.read_bytes())
-    _apply(
-        "inventory",
-        text,
-        lambda world: inventory_changes(world.topology.inventory(), new),
-        yes,
-        cluster,
-        token,
-    )
+    """Show what a file changes, ask, and apply it. It replaces only the sites that it lists subjects of."""
+    compare = _comparison(parse_inventory(text := file.read_bytes()), site, cluster, token)
+    _apply("inventory", text, compare, yes, cluster, token, site)
 
 
-def _get(cluster: Path, token: str | None, path: str) -> bytes:
+def _comparison(
+    new: Inventory, site: str | None, cluster: Path, token: str | None
+) -> Callable[[World], list[FieldChange]]:
+    named_sites = {listed["name"] for listed in ask(cluster, token, "GET", "/v1/sites", query=_at(site))} - {
+        ""
+    }
+
+    def compare(world: World) -> list[FieldChange]:
+        return inventory_changes(
+            *replacing.before_and_after(world.topology.inventory(), new, site, named_sites)
+        )
+
+    return compare
+
+
+def _at(site: str | None) -> dict[str, str]:
+    return {} if site is None else {"site": site}
+
+
+def _get(cluster: Path, token: str | None, path: str, site: str | None = None) -> bytes:
     def as_written(body: bytes, delimited: bool) -> bytes:
         as_answer_to("GET", path)(body, delimited)
         return body
 
     async def get() -> bytes:
         async with connect(cluster, token) as client:
-            return bytes(await client.request("GET", path, expect_s=10, read=as_written))
+            return bytes(await client.request("GET", path, query=_at(site), expect_s=10, read=as_written))
 
     return asyncio.run(get())
 
@@ -236,6 +259,7 @@ def _apply(
     yes: bool,
     cluster: Path,
     token: str | None,
+    site: str | None = None,
 ) -> None:
     world, generation = _world_and_generation(cluster, token)
     _say_changes(changes := compare(world))
@@ -244,7 +268,7 @@ def _apply(
 
     async def put() -> Any:
         async with connect(cluster, token, PATIENCE_S) as client:
-            query = {"replaces": world.version}
+            query = {"replaces": str(world.version), **_at(site)}
             return await client.request(
                 "PUT",
                 f"/v1/{what}",

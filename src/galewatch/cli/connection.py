@@ -14,6 +14,7 @@ ClusterOption = Annotated[
 TokenOption = Annotated[
     str | None, Option("--token", envvar="GALEWATCH_TOKEN", help="Instead of the one in client.json.")
 ]
+SiteOption = Annotated[str | None, Option("--site", help="The site whose own names are used.")]
 JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
 
 HERE = Path()

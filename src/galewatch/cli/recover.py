@@ -15,7 +15,7 @@ from galewatch.cluster.config import ZONES, Chart, Cluster, Machine, load_cluste
 from galewatch.cluster.folder import check_machines, client_token, parse_machines, prepare_certificates
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
-from galewatch.gate.records import is_outlet
+from galewatch.gate.state.sites import without_outlets
 from galewatch.log.entries import Entry
 from galewatch.recovery.backup import back_up
 from galewatch.recovery.lock import locked
@@ -124,7 +124,7 @@ def recover(
         new_authority = prepare_certificates(folder, cluster)
         cluster = rebuild(folder, cluster, found, token, revoke_tokens is not False)
     if is_drill:
-        logged.settings = {name: value for name, value in logged.settings.items() if not is_outlet(name)}
+        logged.settings = without_outlets(logged.settings)
     for complaint in _gather_credentials(folder, paths, logged):
         typer.echo(complaint)
     typer.echo(f"Rewrote {folder} as generation {cluster.generation}. Start all five log machines from it.")

@@ -1,4 +1,4 @@
-"""`settings`: the actuators, pager, receivers, reasoner, archive, retention and inventory source."""
+"""`settings`: the actuators, pager, receivers, reasoner, archive, retention, inventory source and sites."""
 
 import re
 import sys
@@ -17,10 +17,11 @@ from galewatch.cli.output import say, say_json, say_table
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
 from galewatch.gate.records import SETTING_NAME, SETTINGS, role_of
+from galewatch.gate.state import sites
 from galewatch.gateway.backend import settings
 from galewatch.policy.schema import Policy
 
-_NAMES = f"{', '.join(SETTINGS)}, actuator.NAME or receiver.NAME"
+_NAMES = f"{', '.join(SETTINGS)}, actuator.NAME, receiver.NAME or site.NAME"
 
 
 def _known(name: str) -> str:
@@ -62,6 +63,7 @@ def set_(
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Change a setting on every machine. A URL's password and query go to a file on each, and not the log."""
     value = sys.stdin.read().strip() if value == "-" else value
@@ -74,10 +76,13 @@ def set_(
             raise InvalidInput("--model goes only with the reasoner")
         value = msgspec.json.encode({"models": [{"url": value, "name": one} for one in model]}).decode()
     order = {"name": name, "value": value, "reason": reason}
-    logged = ask(cluster, token, "POST", "/v1/settings", order)["value"]
-    say(f"The {name} is now {logged}")
+    answer = ask(cluster, token, "POST", "/v1/settings", order)
     if (folder_of(cluster) / "cluster.json").exists():
-        _keep_credentials(folder_of(cluster), name, value, logged)
+        _keep_credentials(folder_of(cluster), name, value, answer["value"])
+    if json:
+        say_json(answer)
+        return
+    say(f"The {name} is now {answer['value']}")
     if role_of(name) == "actuator":
         modes = ask(cluster, token, "GET", "/v1/controls")["modes"]
         say_table("Modes", ["kind", "mode"], ([kind, mode["mode"]] for kind, mode in modes.items()))
@@ -86,16 +91,28 @@ def set_(
 def _keep_credentials(folder: Path, name: str, value: str, logged: str) -> None:
     """In DIR too, from which the bundles of a recovered cluster are made."""
     for file in credential_files({name: logged}):
-        if taken := settings.check(name, value, Policy(1, {}, {}, {}), file.removeprefix(f"{name}-"))[1]:
+        tag = file.removeprefix(f"{name}-")[: -1 if role_of(name) == sites.ROLE else None]
+        for taken in settings.check_any(name, value, Policy(1, {}, {}, {}), tag)[1]:
             credentials.keep(folder, taken)
 
 
 @app.command("unset")
-def unset(name: Name, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+def unset(
+    name: Name,
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
+) -> None:
     """Do without it. A kind of action whose actuator is unset is in shadow mode."""
-    ask(cluster, token, "POST", "/v1/settings", {"name": name, "value": None, "reason": reason})
+    answer = ask(cluster, token, "POST", "/v1/settings", {"name": name, "value": None, "reason": reason})
+    if json:
+        say_json(answer)
+        return
     said = {
         "reasoner": "The stand-in reasons again, with its defaults.",
         "inventory": "The inventory stays as it is now.",
     }
+    if role_of(name) == sites.ROLE:
+        said[name] = "The site keeps its subjects and its match. Their actions wait until it is set again."
     say(said.get(name, f"The cluster has no {name} now."))

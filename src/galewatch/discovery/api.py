@@ -16,7 +16,8 @@ class Heard(msgspec.Struct, frozen=True):
 
 
 class DiscoveryStatus(msgspec.Struct, frozen=True):
-    heard: Heard | None
+    heard: list[Heard]
+    """Of the sites for which it is a candidate."""
     troubles: list[Trouble]
 
 
@@ -26,6 +27,7 @@ class LossAcceptance(msgspec.Struct, frozen=True):
     """A repeat gets the first answer."""
     loss: str | None = None
     """The name of the loss that its sender saw."""
+    site: str = ""
 
 
 STATUS: Method[None, DiscoveryStatus] = Method("discovery.status", None, DiscoveryStatus)

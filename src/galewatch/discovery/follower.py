@@ -1,7 +1,8 @@
-"""One turn at following the source: logs how it differs from the inventory, and the deploys that it shows.
+"""One turn at following a site's source: logs how it differs from the inventory, and its deploys.
 
 A turn begins by reading the inventory and then the source, both after the log has fenced the turn before.
 So the inventory never goes back to an older state of the source, however late an old follower wakes.
+The follower works in the site's own names, and gives them the site's prefix only as it writes.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import NoReturn
 
 import msgspec
@@ -19,8 +20,11 @@ from galewatch.discovery import node_conditions
 from galewatch.discovery.api import LossAcceptance
 from galewatch.discovery.guard import LossGuard, missing_from
 from galewatch.discovery.handover import HandoverNotes
+from galewatch.discovery.logged import LoggedSite, without_overruled
+from galewatch.discovery.reading import compute
+from galewatch.discovery.reports import ReadReports
 from galewatch.discovery.source import Deploy, Found, InventorySource, SourceFailed, Subject
-from galewatch.discovery.table import InventoryTable
+from galewatch.discovery.trespassers import Trespassers
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
@@ -32,8 +36,10 @@ from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.log.client import LogClient
 from galewatch.log.entries import FrameBatch, Kind
 from galewatch.policy.catalog import Catalog
-from galewatch.policy.inventory import Patch, parse_patch
-from galewatch.policy.schema import Signal
+from galewatch.policy.inventory import Inventory, Patch, parse_patch
+from galewatch.policy.schema import Target
+from galewatch.policy.sites.names import prefix_of, site_of
+from galewatch.policy.sites.patches import labels_with_whole_ids, with_whole_ids
 from galewatch.policy.world import World
 
 log = logging.getLogger(__name__)
@@ -43,30 +49,9 @@ PATIENCE_S = 30.0
 RETRY_S = 1.0
 FRAME_EVENTS = 10_000
 REREAD_EVERY_S = 300.0
-"""Someone else's patch is noticed no later than this. Each reading costs the gate a copy of the world."""
+"""Someone else's patch is noticed no later than this. Each reading has the gate list the site."""
 REPORT_EVERY_S = 10.0
 """The gate takes a minute without a `SourceRead` to mean that the source is unreadable."""
-
-
-class _Logged:
-    """The follower's copy of what is in force."""
-
-    def __init__(self, packed_world: bytes) -> None:
-        world = World.unpack(packed_world)
-        self.fleet, self.policy, self.version = (
-            InventoryTable(world.topology.inventory()),
-            world.policy,
-            world.version,
-        )
-        self.deploy_signal = world.deploy_signal
-        self.signals = {
-            name: Signal(one.of, one.role) if one.role == "deploy" else one
-            for name, one in self.policy.signals.items()
-        }
-        """The deploys that discovery finds count whatever `metric` and `where` their signal has."""
-        self.read_at = time.monotonic()
-        self.is_compared = False
-        """It has been compared with the whole of the source, so it differs only by what changes next."""
 
 
 class SourceFollower:
@@ -76,10 +61,15 @@ class SourceFollower:
         notes: bytes,
         log_client: LogClient,
         gates: GateClient,
+        reports: ReadReports,
         now: Callable[[], float] = time.time,
+        site: str = "",
     ) -> None:
         """`notes` are those that the turn before left in the log. `now` gives Unix time."""
-        self.session, self.guard = session, LossGuard(notes)
+        self.session, self.guard = session, LossGuard(notes, site)
+        self._site, self._prefix, self._reports = site, prefix_of(site), reports
+        self._named_sites: Container[str] = ()
+        self.trespassers = Trespassers()
         self.is_current = False
         self.stepped_at = time.monotonic()
         """When it last finished a step, well or not."""
@@ -89,7 +79,7 @@ class SourceFollower:
         """How long before that its source may have stopped answering."""
         self.source_is_busy = False
         self._log, self._gates, self._now = log_client, gates, now
-        self._logged: _Logged | None = None
+        self._logged: LoggedSite | None = None
         self._found: Found | None = None
         self._is_unguarded = True
         """The source has given a list that the guard has yet to pass, and the log to take."""
@@ -102,14 +92,15 @@ class SourceFollower:
     async def run(
         self,
         open_source: Callable[[HandoverNotes | None], InventorySource],
-        configured_version: Callable[[], int],
+        settings: Callable[[], api.ClusterSettings],
     ) -> NoReturn:
         # Its imports may be slow, and peers want an answer.
         source = await asyncio.to_thread(open_source, self.guard.handover)
         try:
             while True:
                 try:
-                    await self._step(source, configured_version())
+                    self._named_sites = settings().controls.sites
+                    await self._step(source, settings().version)
                     self.is_current, self.failure = True, None
                 except (SourceFailed, Unavailable, InvalidInput) as error:
                     self._fail(error)
@@ -144,7 +135,9 @@ class SourceFollower:
         async with self._writing:
             logged = self._logged
             if not logged or logged.version < version or time.monotonic() - logged.read_at > REREAD_EVERY_S:
-                logged = self._logged = await asyncio.to_thread(_Logged, await self._packed_world())
+                listed = await self._gates.ask_any(api.SITE_INVENTORY, await self._lookup(), PATIENCE_S)
+                logged = self._logged = await compute(LoggedSite, listed, self._site)
+                self.trespassers = Trespassers()
         found = await source.read(logged.fleet, logged.policy)
         self._is_unguarded |= found.changed is None
         async with self._writing:
@@ -157,13 +150,17 @@ class SourceFollower:
             if found.node_conditions and node_conditions.are_read_by(logged.policy):
                 due = self._conditions.due(found.node_conditions, self._now(), found.nodes_confirmed_at)
                 await self._send(logged, due)
-            if self.guard.handover != self._reported_handover or (
+            if self.trespassers.hide_instances:
+                return  # The gate takes the source for unread, and lets no host go out of service.
+            if self.guard.handover != self._reported_handover:
+                await self._report()
+            elif (
                 self._reported_at < found.answered_at
                 and time.monotonic() - self._reported_at >= REPORT_EVERY_S
             ):
-                await self._report()
+                self._reports.add(self._take_report())
 
-    async def _patch_for(self, found: Found, logged: _Logged) -> Patch:
+    async def _patch_for(self, found: Found, logged: LoggedSite) -> Patch:
         if not (self._is_unguarded or self.guard.is_keeping):
             patch = logged.fleet.patch_to(found.fleet, found.changed if logged.is_compared else None)
             if patch != Patch():
@@ -177,49 +174,77 @@ class SourceFollower:
             await self._report()
         return logged.fleet.patch_to(admitted)
 
-    async def _acted_on(self, logged: _Logged, missing: list[Subject]) -> set[Subject]:
+    async def _acted_on(self, logged: LoggedSite, missing: list[Subject]) -> set[Subject]:
         """The subjects with an action in force, and those of the missing ones that are under a hold."""
         index = (await self._log.barrier()).index
         overview = await self._gates.ask_any(api.OVERVIEW, index)
         settings = await self._gates.ask_any(api.SETTINGS, api.Known(index, -1))
-        kinds, held = logged.policy.actions, set[Subject]()
-        if settings and settings.controls.holds:
-            hold_on = Coverage(settings.controls, logged.fleet.labels_of).hold_on
-            held = {one for one in missing if any(hold_on(*one, kind) for kind in (None, *kinds))}
-        return (
-            held
-            | {(one.of, one.target) for one in overview.unfinished}
-            | {
-                (kinds[force.kind].target, force.target)
-                for force in overview.in_force
-                if force.kind in kinds and not force.shadow
+        kinds, prefix, held = logged.policy.actions, self._prefix, set[Subject]()
+        if settings is None:
+            raise Unavailable("the gate gave no settings")
+
+        def labels_of(of: Target, whole_id: str) -> dict[str, str]:
+            return labels_with_whole_ids(logged.fleet.labels_of(of, whole_id[len(prefix) :]), of, self._site)
+
+        if settings.controls.holds:
+            hold_on = Coverage(settings.controls, labels_of).hold_on
+            held = {
+                (of, name)
+                for of, name in missing
+                if any(hold_on(of, prefix + name, kind) for kind in (None, *kinds))
             }
-        )
+        acted_on = {(action.of, action.target) for action in overview.unfinished} | {
+            (kinds[force.kind].target, force.target)
+            for force in overview.in_force
+            if force.kind in kinds and not force.shadow
+        }
+        return held | {
+            (of, target[len(prefix) :])
+            for of, target in acted_on
+            if site_of(target, settings.controls.sites) == self._site
+        }
 
     async def _report(self) -> None:
-        intervals_s = self._found.fleet.scrape_intervals_s if self._found else {}
-        await self._gates.append(records.SourceRead(self.session, self.guard.notes, intervals_s))
+        before = self._reported_at, self._reported, self._reported_handover
+        try:
+            await self._reports.send(self._take_report())
+        except Unavailable:
+            self._reported_at, self._reported, self._reported_handover = before
+            raise
+
+    def _take_report(self) -> records.SourceRead:
         self._reported_at, self._reported = time.monotonic(), (self.guard.peak, self.guard.losses)
         self._reported_handover = self.guard.handover
+        intervals_s = self._found.fleet.scrape_intervals_s if self._found else {}
+        return records.SourceRead(self.session, self.guard.notes, intervals_s)
 
-    async def _packed_world(self) -> bytes:
-        return await self._gates.ask_any(api.WORLD, (await self._log.barrier()).index, PATIENCE_S)
+    async def _lookup(self) -> api.SiteLookup:
+        return api.SiteLookup((await self._log.barrier()).index, self._site)
 
-    async def _write(self, logged: _Logged, patch: Patch, deploys: dict[str, Deploy], author: str) -> None:
+    async def _write(self, logged: LoggedSite, patch: Patch, deploys: dict[str, Deploy], author: str) -> None:
         if patch == Patch():
             return
-        # Notices go first. Once the inventory has the version, no later follower would send one.
-        await self._announce(logged, deploys)
-        text = msgspec.json.encode(patch)
-        # It is never split: between its parts, the rules would judge a fleet that does not exist.
-        packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text, of_any_size=True)))
-        if len(text) > SMALL_PATCH_BYTES:
-            world = await asyncio.to_thread(World.unpack, await self._packed_world())
-            await asyncio.to_thread(try_out, records.Configure(0, "", patch=packed), world)
-        await self._order(packed, author)
+        news = without_overruled(patch, logged.fleet, self._site)
+        if self._named_sites and not self._site:
+            news = self.trespassers.taken_from(news, self._named_sites)
+        if news != Patch():
+            # Notices go first. Once the inventory has the version, no later follower would send one.
+            await self._announce(logged, deploys)
+            await self._order(await compute(self._packed, logged, news), author)
         logged.fleet.apply(patch)
 
-    async def _announce(self, logged: _Logged, deploys: dict[str, Deploy]) -> None:
+    def _packed(self, logged: LoggedSite, patch: Patch) -> bytes:
+        """It is never split: between its parts, the rules would judge a fleet that does not exist."""
+        text = msgspec.json.encode(with_whole_ids(patch, self._site))
+        packed = records.pack_patch(parse_patch(text, of_any_size=True))
+        if len(text) > SMALL_PATCH_BYTES:  # No site refers to another, so it is tried on its own site alone.
+            before = logged.fleet.inventory()
+            whole = with_whole_ids(Patch(before.hosts, before.tenants, before.services), self._site)
+            world = World.of(logged.policy, Inventory(whole.hosts, whole.tenants, whole.services))
+            try_out(records.Configure(0, "", patch=packed), world)
+        return packed
+
+    async def _announce(self, logged: LoggedSite, deploys: dict[str, Deploy]) -> None:
         if not (deploys and logged.deploy_signal):
             return
         events = [
@@ -228,13 +253,19 @@ class SourceFollower:
         ]
         await self._send(logged, events)
 
-    async def _send(self, logged: _Logged, events: list[Event]) -> None:
+    async def _send(self, logged: LoggedSite, events: list[Event]) -> None:
         if not events:
             return
         # Events are not fenced, and one that is dated by this machine's clock must be from its turn.
-        settings = await self._gates.ask_any(api.SETTINGS, api.Known((await self._log.barrier()).index, -1))
-        if settings is None or settings.controls.following != self.session:
+        if await self._gates.ask_any(api.FOLLOWER, await self._lookup()) != self.session:
             raise Unavailable("another machine has taken over")
+        for event in events:
+            event.service, event.host = (name and self._prefix + name for name in (event.service, event.host))
+        events = [
+            event
+            for event in events
+            if self._site or not site_of(event.service or event.host or "", self._named_sites)
+        ]
         # An empty catalog numbers nothing. So each row carries its names, which no patch can outdate.
         index = SeriesIndex(Catalog(), logged.signals, logged.policy.labels)
         for start in range(0, len(events), FRAME_EVENTS):

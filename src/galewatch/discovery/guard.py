@@ -56,8 +56,9 @@ class _Notes(NamedTuple):
 
 
 class LossGuard:
-    def __init__(self, notes: bytes = b"") -> None:
+    def __init__(self, notes: bytes = b"", site: str = "") -> None:
         """`notes` are those of the follower before."""
+        self._site = site
         self.held: str | None = None
         """The loss that is being held back, in words."""
         self.loss_name = ""
@@ -144,7 +145,8 @@ class LossGuard:
 
     @property
     def advice(self) -> str:
-        return f"If they are really gone, run `galewatch inventory accept {self.loss_name}`."
+        option = f" --site {self._site}" if self._site else ""
+        return f"If they are really gone, run `galewatch inventory accept {self.loss_name}{option}`."
 
     def note_acceptance(self) -> None:
         self.held, self._sizes, self._missing_since = None, {}, dict(self._unlisted_since)

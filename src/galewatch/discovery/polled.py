@@ -13,10 +13,11 @@ from galewatch.actuators.http import Caller, NoAnswer
 from galewatch.discovery import prometheus, targets
 from galewatch.discovery.absences import Absences
 from galewatch.discovery.handover import HandoverNotes
-from galewatch.discovery.reading import read_file
+from galewatch.discovery.reading import compute, read_file
 from galewatch.discovery.source import BUSY_WAIT_MAX_S, Found, SourceFailed
 from galewatch.discovery.table import Changed, InventoryTable
 from galewatch.errors import InvalidInput
+from galewatch.ingest.site_match import Match
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, parse_inventory
 from galewatch.policy.schema import Policy
 
@@ -41,7 +42,7 @@ class _Polled(abc.ABC):
             text = await self._fetch()
             if self._last and text == self._last[0] and logged is self._last[1]:
                 return Found(self._last[2], Changed())
-            fleet = await asyncio.to_thread(self._parse, text, logged, policy)
+            fleet = await compute(self._parse, text, logged, policy)
             # What is inferred also depends on the inventory, and on the time.
             self._last = None if fleet.is_inferred else (text, logged, fleet)
             return Found(fleet)
@@ -68,8 +69,11 @@ class FileSource(_Polled):
 class UrlSource(_Polled):
     every_s = 5.0
 
-    def __init__(self, url: Callable[[], URL], handover: HandoverNotes | None = None) -> None:
+    def __init__(
+        self, url: Callable[[], URL], handover: HandoverNotes | None = None, match: Match = ()
+    ) -> None:
         super().__init__()
+        self._match = match
         self._url, self._caller = url, Caller(bytes_max=INVENTORY_BYTES_MAX)
         self._memory = prometheus.ListMemory(Absences(handover))
         self._has_asked_start = False
@@ -113,7 +117,7 @@ class UrlSource(_Polled):
         if not self._is_prometheus:
             return super()._parse(text, logged, policy)
         fleet = InventoryTable(
-            prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic())
+            prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic(), self._match)
         )
         fleet.is_inferred, fleet.scrape_intervals_s = True, self._memory.intervals_s
         fleet.handover = self._memory.absences.handover()

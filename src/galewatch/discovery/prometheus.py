@@ -32,6 +32,7 @@ from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_P
 from galewatch.discovery.table import InventoryTable
 from galewatch.discovery.targets import ScrapeTarget, intervals_of, parse_targets
 from galewatch.evidence.frames.provenance import BEFORE_ADDRESS
+from galewatch.ingest.site_match import Match, is_foreign
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
 from galewatch.policy.schema import Labels
@@ -51,12 +52,21 @@ class ListMemory:
 
 
 def inventory_of(
-    text: bytes, logged: InventoryTable, names: Labels, memory: ListMemory | None = None, now: float = 0
+    text: bytes,
+    logged: InventoryTable,
+    names: Labels,
+    memory: ListMemory | None = None,
+    now: float = 0,
+    match: Match = (),
 ) -> Inventory:
-    """A target that is down still counts: it is a part of the fleet that fails. It updates `memory`."""
+    """A target that is down still counts: it is a part of the fleet that fails. It updates `memory`.
+
+    A target whose labels contradict the site's `match` is another site's.
+    """
     memory = memory or ListMemory()
     reading = _ListReader(logged, names, memory, now)
-    inventory = reading.inventory(targets := parse_targets(text))
+    targets = [target for target in parse_targets(text) if not (match and is_foreign(match, target.labels))]
+    inventory = reading.inventory(targets)
     reading.note_intervals(intervals_of(targets))
     vars(memory).update(vars(reading.after))
     return inventory

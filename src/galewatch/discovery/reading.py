@@ -1,18 +1,31 @@
-"""Reads a file that may hang, as one on a lost network mount does."""
+"""Work that must not hold up the other sites of a process: a file that may hang, and long computations."""
 
 import asyncio
 import concurrent.futures
 import os
 import stat
 import threading
+from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
+from typing import ParamSpec, TypeVar
 
 from galewatch.errors import InvalidInput
 
 READ_S = 10.0
 HUNG_READS_MAX = 32
 
-_threads = threading.BoundedSemaphore(HUNG_READS_MAX)
+T = TypeVar("T")
+P = ParamSpec("P")
+
+_threads = defaultdict[Path, threading.BoundedSemaphore](lambda: threading.BoundedSemaphore(HUNG_READS_MAX))
+_computing = asyncio.Semaphore(2)
+
+
+async def compute(work: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+    """Runs it on a thread. Many at once would starve the loop, and peers would take the process for dead."""
+    async with _computing:
+        return await asyncio.to_thread(work, *args, **kwargs)
 
 
 async def read_file(path: Path, bytes_max: int) -> bytes:
@@ -21,7 +34,7 @@ async def read_file(path: Path, bytes_max: int) -> bytes:
     Nothing can end a read that hangs. So each has a thread of its own, which holds up neither the other work
     of the process nor its exit.
     """
-    if not _threads.acquire(blocking=False):
+    if not (threads := _threads[path]).acquire(blocking=False):
         raise OSError(f"{HUNG_READS_MAX} reads of {path} have never ended")
     result = concurrent.futures.Future[bytes]()
     result.set_running_or_notify_cancel()
@@ -32,7 +45,7 @@ async def read_file(path: Path, bytes_max: int) -> bytes:
         except (OSError, InvalidInput) as error:
             result.set_exception(error)
         finally:
-            _threads.release()
+            threads.release()
 
     threading.Thread(target=read, daemon=True).start()
     try:

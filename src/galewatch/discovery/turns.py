@@ -1,7 +1,7 @@
 """When a machine should take over following the source. No IO.
 
 Only liveness rests on this. The log says whose turn it is, and refuses the changes of anyone else.
-Members pass on what they have heard of the follower, so one broken link deposes nobody.
+Candidates pass on what they have heard of the follower, so one broken link deposes nobody.
 """
 
 from collections.abc import Iterable
@@ -16,31 +16,32 @@ TURN_S = 1.5
 class FollowerTurns:
     def __init__(self, machine: str, now: float) -> None:
         self._machine = machine
-        self._follower: Follow | None = None
+        self.follower: Follow | None = None
         self._heard_at = now
         self._news: tuple[float, bool] | None = None
         """When the follower was last known to be at work, and whether it was current then."""
 
     def see(self, follower: Follow | None, now: float) -> None:
         """`follower` is the one that the log names."""
-        if follower != self._follower:
-            self._follower, self._heard_at, self._news = follower, now, None
+        if follower != self.follower:
+            self.follower, self._heard_at, self._news = follower, now, None
 
     def hear(self, reports: Iterable[Heard], asked_at: float) -> None:
         for heard in reports:
             news = asked_at - heard.age_s, heard.is_current
-            if self._follower and heard.session == self._follower.session:
+            if self.follower and heard.session == self.follower.session:
                 self._news, self._heard_at = max(self._news or news, news), max(self._heard_at, news[0])
 
     def heard(self, now: float) -> Heard | None:
-        if not (self._follower and self._news):
+        if not (self.follower and self._news):
             return None
-        return Heard(self._follower.session, now - self._news[0], self._news[1])
+        return Heard(self.follower.session, now - self._news[0], self._news[1])
 
-    def is_due(self, members: list[str], now: float) -> bool:
-        """The turn goes round, so it reaches any machine that can read the source."""
-        if self._machine not in members:
+    def is_due(self, candidates: list[str], now: float) -> bool:
+        """The turn goes round the candidates in their order, so it reaches any that can read the source."""
+        if self._machine not in candidates:
             return False
-        last = self._follower.machine if self._follower else ""
-        order = sorted(members, key=lambda name: (name <= last, name))
-        return now - self._heard_at >= SILENT_S * bool(last) + TURN_S * order.index(self._machine)
+        last = self.follower.machine if self.follower else ""
+        first = candidates.index(last) + 1 if last in candidates else 0
+        place = (candidates.index(self._machine) - first) % len(candidates)
+        return now - self._heard_at >= SILENT_S * bool(last) + TURN_S * place

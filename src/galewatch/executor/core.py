@@ -15,6 +15,7 @@ Invariants:
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable, Container
 from dataclasses import dataclass, replace
 from typing import Literal
@@ -30,6 +31,7 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate.records import Claim, Learnt, Result
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.work import ExecutorWork
+from galewatch.policy.sites.names import site_of
 
 TURN_S = 0.5
 """Executors take turns, so that an action usually costs one claim and not one for each zone."""
@@ -115,8 +117,11 @@ class Executor:
         self._jobs: dict[str, ExecutorJob] = {}
         self._zones: list[int] = []
         self._settings: set[str] = set()
-        self._setting_for: Callable[[str], str] = lambda kind: ""
-        self._tickets = self._calling = 0
+        self._setting_for: Callable[[str, str], str] = lambda kind, target: ""
+        self._sites: Container[str] = ()
+        self._tickets = 0
+        self._calling = Counter[str]()
+        """By actuator, so that calls which hang at one site keep none from another."""
         self._log_offset_s = 0.0
         """The log's time, less `now`."""
 
@@ -132,7 +137,9 @@ class Executor:
         """
         found: dict[str, set[str]] = {setting: set() for setting in self._settings}
         for job in (job for job in self._jobs.values() if not job.act.off_limits):
-            found.setdefault(self._actuator_of(job.act), set()).add(self._setting_for(job.act.kind))
+            found.setdefault(self._actuator_of(job.act), set()).add(
+                self._setting_for(job.act.kind, job.act.target)
+            )
         return {setting: its - {""} for setting, its in found.items() if setting}
 
     @property
@@ -167,6 +174,7 @@ class Executor:
     def see(self, work: ExecutorWork, now: float) -> None:
         self._zones, self._log_offset_s = work.zones, work.time - now
         self._settings, self._setting_for = set(work.actuators.values()), work.actuator_for
+        self._sites = work.sites or ()
         if work.whole:
             listed = {act.id for act in work.acts}
             self._jobs = {action: job for action, job in self._jobs.items() if action in listed}
@@ -201,7 +209,7 @@ class Executor:
                     job.executing_since = now
                 else:
                     job.asking = step.verb
-                self._calling += 1
+                self._calling[step.actuator] += 1
                 calls.append(step)
             elif step is not None:
                 records.append(step)
@@ -224,7 +232,7 @@ class Executor:
         return call.verb == "abort" or not job.act.abort
 
     def learn(self, call: ActuatorCall, reply: ActuatorReply, now: float) -> None:
-        self._calling -= 1
+        self._calling[call.actuator] -= 1
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket:
             return
@@ -307,7 +315,7 @@ class Executor:
         if not usable or now < job.due:
             return None
         if act.state == "pending":
-            may_claim = act.approve_by is None and self._calling < CALLS_IN_FLIGHT_MAX
+            may_claim = act.approve_by is None and self._calling[self._actuator_of(act)] < CALLS_IN_FLIGHT_MAX
             return self._claim(job, now) if may_claim else None
         verb: Verb = "abort" if act.abort else "settle"
         if job.asking == verb or (awaits_answer and not act.abort):
@@ -385,11 +393,12 @@ class Executor:
             act.item,
             act.ailed_ts or math.inf,
             act.cluster,
+            site_of(act.target, self._sites),
         )
         return ActuatorCall(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 
     def _actuator_of(self, act: ActionRecord) -> str:
-        return act.actuator if act.actuator and act.state != "pending" else self._setting_for(act.kind)
+        return act.actuator if act.actuator and act.state != "pending" else self._setting_for(*act.need)
 
     def _claimant(self, job: ExecutorJob) -> str:
         return f"{self._machine.name}/{self._incarnation}/{job.ticket}"

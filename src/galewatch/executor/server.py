@@ -8,6 +8,8 @@ import time
 from functools import partial
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from galewatch.actuators import api as executor_api
 from galewatch.actuators import wall_time
 from galewatch.actuators.base import ActuatorReply, Lease, Outcome
@@ -27,7 +29,7 @@ from galewatch.executor.tending import ActionReconciler
 from galewatch.executor.view import ExecutorView
 from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
-from galewatch.gate.records import Claim, Result, Steps
+from galewatch.gate.records import Claim, Result, Steps, role_of
 from galewatch.log.client import LogClient
 from galewatch.notifier import Notifier
 from galewatch.trouble import Trouble
@@ -66,6 +68,8 @@ class ExecutorServer:
         self._notifier, self._news = Notifier(), False
         self._posted = Notifier()
         self._outbox: dict[str, Claim | Result] = {}
+        self._zones: list[int] = []
+        self._watched: dict[str, str] | None = None
 
     async def run(self) -> None:
         wall_time.clock.set(self._log.median_clock.time)
@@ -84,9 +88,7 @@ class ExecutorServer:
                 self._report_losses(),
                 self._paging.follow_gate(self._core.turn),
                 self._paging.follow_machine(self._troubles),
-                self._stranded.watch(
-                    lambda: self._settings.actuators.values() if self._local_machine.machine.holds_log else ()
-                ),
+                self._stranded.watch(self._drained_through),
                 self._paging.keep_sending(self._tasks),
             ):
                 pulse.vital(self._tasks.create_task(vital_job))
@@ -103,11 +105,32 @@ class ExecutorServer:
                 self._tasks.create_task(FormerMembers(self._local_machine, self._log, self._gates).watch())
 
     def _see(self, told: work.ExecutorWork) -> None:
+        if told.sites is not None or told.zones != self._zones:
+            self._zones, self._watched = told.zones, None
+        told = replace(told, sites=self._settings.sites) if told.sites is None else told
         self._core.see(told, time.monotonic())
         self._settings.see(told)
-        self._targets.keep(self._core.actuators, self._settings.actuators)
+        wanted = {actuator: set[str]() for actuator in self._watched_sites()} | self._core.actuators
+        self._targets.keep(wanted, self._settings.actuators)
         self._paging.paged_index = told.paged_index
         self._tell()
+
+    def _watched_sites(self) -> dict[str, str]:
+        """Returns the sites that this zone probes while idle, by actuator. Others open on demand."""
+        if self._watched is None:
+            self._watched = {
+                site.actuator: site.name
+                for site in self._settings.sites.values()
+                if site.actuator and not self._core.turn(site.setting)
+            }
+        return self._watched
+
+    def _drained_through(self) -> dict[str, str]:
+        """Returns the actuators in which this machine looks for stranded pods, each with its site."""
+        if not self._local_machine.machine.holds_log:
+            return {}
+        settings = self._settings.actuators.items()
+        return {value: "" for name, value in settings if role_of(name) == "actuator"} | self._watched_sites()
 
     def _tell(self) -> None:
         self._news = True

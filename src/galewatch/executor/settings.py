@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
+from operator import attrgetter
 from typing import Any, NoReturn
 
 import msgspec
@@ -13,6 +14,7 @@ from galewatch.cluster.config import LocalMachine, Port
 from galewatch.cluster.folder import gateway_url, write_file
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.records import SettingName, role_of
+from galewatch.gate.state import sites
 from galewatch.gate.work import ExecutorWork
 from galewatch.log.client import LogClient
 from galewatch.replica.models.setting import secret_names
@@ -24,7 +26,13 @@ TEND_EVERY_S = 1.0
 
 def credential_files(settings: Mapping[Any, str | None]) -> dict[str, str]:
     """The name of each file in `secrets/` that these settings need, and the setting that needs it."""
-    urls = {
+    of_sites = {
+        credentials.name_in(url or ""): name
+        for name, value in settings.items()
+        if value and role_of(name) == sites.ROLE
+        for url in attrgetter("inventory", "prometheus", "actuator")(sites.fields_in(value))
+    }
+    urls = of_sites | {
         credentials.name_in(receiver.parse(value).url if role_of(one) == "receiver" else value): one
         for one, value in settings.items()
         if value and role_of(one) in ("actuator", "pager", "receiver", "inventory", "prometheus")
@@ -39,7 +47,12 @@ class ExecutorSettings:
         self._values: dict[SettingName, str] = {}
         self._position: int | None = None
         self.actuators: dict[SettingName, str] = {}
-        self.actuator_for: Callable[[str], str] = lambda kind: ""
+        """The sites' own are among them, under the names of their sites' settings."""
+        self.actuator_for: Callable[[str, str], str] = lambda kind, target: ""
+        self.sites: dict[str, sites.Site] = {}
+        self._site_actuators: dict[SettingName, str] = {}
+        self._site_files: list[str] = []
+        """Those of the sites' credentials that this machine is not known to have."""
         self._pager_file = local_machine.data / "pager"
         """A machine that starts without a quorum cannot read the log, and has the most need to page."""
         try:
@@ -66,12 +79,18 @@ class ExecutorSettings:
     @property
     def discovers(self) -> bool:
         """Whether this machine takes turns to follow a source of the inventory."""
+        if any(site.inventory for site in self.sites.values()):
+            return True
         return "inventory" in self._values and self._local_machine.machine.holds_log
 
     def see(self, work: ExecutorWork) -> None:
         if work.machines:  # Until the cluster is founded, the log has no settings.
             self._values, self._position = work.settings, work.position
-            self.actuators, self.actuator_for = work.actuators, work.actuator_for
+            if work.sites is not None and work.sites is not self.sites:
+                self.sites, named = work.sites, work.sites.values()
+                self._site_actuators = {site.setting: site.actuator for site in named if site.actuator}
+                self._site_files = list(credential_files({site.setting: site.value for site in named}))
+            self.actuators, self.actuator_for = self._site_actuators | work.actuators, work.actuator_for
             self.pager = work.settings.get("pager", "")
             self._for_receivers = {
                 name: value
@@ -85,6 +104,9 @@ class ExecutorSettings:
         while True:
             for name in credential_files({**self._values, **self.receivers, "pager": self.pager}):
                 await self._fetch(name, executors)
+            for name in list(missing := self._site_files):
+                if await self._fetch(name, executors):
+                    missing.remove(name)
             with contextlib.suppress(OSError):  # The disk may be full. It is tried again.
                 if (pager := self.pager) != self._saved_pager:
                     await asyncio.to_thread(write_file, self._pager_file, pager.encode())
@@ -115,12 +137,13 @@ class ExecutorSettings:
                 f"{self._local_machine.machine.name} cannot keep the credentials: {error}"
             ) from None
 
-    async def _fetch(self, name: str, executors: Fanout) -> None:
-        """For a machine that was down when they were handed out, or that joined later."""
+    async def _fetch(self, name: str, executors: Fanout) -> bool:
+        """Gets credentials that this machine missed when they were handed out. True if it had them."""
         with contextlib.suppress(InvalidInput):
             credentials.read(self._local_machine.folder, name)
-            return
+            return True
         with contextlib.suppress(Unavailable, InvalidInput):
             found = await executors.ask(await self._log.members(), api.CREDENTIALS, name)
             if found:
                 await self.keep_credentials(found[min(found)])
+        return False

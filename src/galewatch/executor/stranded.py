@@ -5,11 +5,12 @@ Nothing is remembered, so any member can tell, whichever of them made the drain.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NoReturn
 
 from galewatch.actuators.open import kubeconfig_in, open_kubernetes
+from galewatch.policy.sites.names import at_site, key_at
 from galewatch.trouble import Trouble
 
 LOOK_EVERY_S = 15.0
@@ -19,13 +20,16 @@ PODS_NAMED_MAX = 10
 class Stranded:
     def __init__(self) -> None:
         self._pods: dict[Path, list[str]] = {}
-        """By the kubeconfig of the actuator that found them."""
+        self._sites: dict[Path, str] = {}
+        """Both are by the kubeconfig of an actuator."""
 
-    async def watch(self, actuators: Callable[[], Iterable[str]]) -> NoReturn:
+    async def watch(self, actuators: Callable[[], Mapping[str, str]]) -> NoReturn:
+        """`actuators` gives each one's site."""
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            paths = set(filter(None, map(kubeconfig_in, actuators())))
-            self._pods = {path: await self._look(path) for path in paths}
+            sites = {path: site for setting, site in actuators().items() if (path := kubeconfig_in(setting))}
+            found = await asyncio.gather(*map(self._look, sites))
+            self._sites, self._pods = sites, dict(zip(sites, found, strict=True))
 
     async def _look(self, path: Path) -> list[str]:
         """A server that does not answer changes nothing. The actuator's own trouble pages for that."""
@@ -38,11 +42,16 @@ class Stranded:
 
     @property
     def troubles(self) -> list[Trouble]:
-        if not (pods := sorted({pod for found in self._pods.values() for pod in found})):
-            return []
-        summary = (
-            f"StatefulSets cannot replace the pods that stay terminating on drained nodes ({len(pods):,} in"
-            f" all): {', '.join(pods[:PODS_NAMED_MAX])}. Once you know that a node is powered off, run"
-            " `kubectl taint node NODE node.kubernetes.io/out-of-service=nodeshutdown:NoExecute`."
-        )
-        return [Trouble("stranded_pods", summary)]
+        by_site: dict[str, set[str]] = {}
+        for path, pods in self._pods.items():
+            by_site.setdefault(self._sites.get(path, ""), set()).update(pods)
+        return [_trouble(site, sorted(pods)) for site, pods in sorted(by_site.items()) if pods]
+
+
+def _trouble(site: str, pods: list[str]) -> Trouble:
+    summary = (
+        f"StatefulSets{at_site(site)} cannot replace the pods that stay terminating on drained nodes"
+        f" ({len(pods):,} in all): {', '.join(pods[:PODS_NAMED_MAX])}. Once you know that a node is powered"
+        " off, run `kubectl taint node NODE node.kubernetes.io/out-of-service=nodeshutdown:NoExecute`."
+    )
+    return Trouble(key_at("stranded_pods", site), summary)

@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 PROBE_EVERY_S = 1.0
 IDLE_PROBE_EVERY_S = 30.0
 """So that an expired token comes to light before the incident that needs it."""
+TENDED_S = 10.0
+"""An actuator stays open for so long after an action in force was last looked after through it."""
 UNANSWERED_S = 20.0
 """A target that takes connections, but has answered nothing useful for this long, is a trouble too."""
 
@@ -45,6 +47,7 @@ class OpenActuator:
         self.failing: tuple[float, float, str] | None = None
         """The first and the last of an unbroken run of useless answers, and the last one's note."""
         self.calls = 0
+        self.tended_at = -math.inf
         self.login = setting
         """The setting whose credentials it uses: its own, until the target denies those."""
         self.may_be_stranger = False
@@ -100,8 +103,12 @@ class OpenActuators:
         """
         self._wanted, self._current = settings, current
         for setting in sorted(settings - self._targets.keys()):
-            self._targets[setting] = target = OpenActuator(setting)
-            self._tasks.create_task(self._tend(target))
+            self._open(setting)
+
+    def _open(self, setting: str) -> OpenActuator:
+        self._targets[setting] = target = OpenActuator(setting)
+        self._tasks.create_task(self._tend(target))
+        return target
 
     async def call(self, call: ActuatorCall, permit: Permit) -> ActuatorReply:
         target = self._targets.get(call.actuator)
@@ -137,8 +144,9 @@ class OpenActuators:
     async def tend(
         self, setting: str, in_force: list[ActionInForce], permit: Callable[[ActionInForce], Awaitable[None]]
     ) -> dict[str, str]:
-        target = self._targets.get(setting)
-        if target is None or target.actuator is None:
+        target = self._targets.get(setting) or self._open(setting)
+        target.tended_at = time.monotonic()
+        if target.actuator is None:
             return {}
         try:
             return await target.actuator.tend(in_force, permit)
@@ -161,7 +169,9 @@ class OpenActuators:
 
         actuator: Actuator | None = None
         probed = -math.inf
-        while target.setting in self._wanted or target.calls:
+        while (
+            target.setting in self._wanted or target.calls or time.monotonic() - target.tended_at < TENDED_S
+        ):
             self._renew_login(target)  # The target may have had its new password before the setting did.
             if target.unreachable or time.monotonic() - probed >= IDLE_PROBE_EVERY_S:
                 try:

@@ -21,6 +21,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.records import Reverted
 from galewatch.gate.state.coverage import Coverage
 from galewatch.log.client import LogClient
+from galewatch.policy.sites.names import site_of
 
 TEND_EVERY_S = 3.0
 
@@ -42,36 +43,55 @@ class ActionReconciler:
 
         Each action has two machines, so that one which cannot reach the target leaves none untended.
         """
-        while True:
-            await asyncio.sleep(TEND_EVERY_S)
-            # A webhook has no way to say, so its gate is spared the question.
-            for actuator in sorted(set(self._settings.actuators.values())):
-                if actuator.startswith(kubernetes.PREFIX):
-                    with contextlib.suppress(Unavailable):
-                        await self.tend(actuator, lambda action: turn(action) < 2)
+        tending: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(TEND_EVERY_S)
+                tending = {actuator: task for actuator, task in tending.items() if not task.done()}
+                with contextlib.suppress(Unavailable):
+                    # Each actuator has its own task, so that one which hangs keeps no other waiting.
+                    for actuator, ours in (await self.in_force(lambda action: turn(action) < 2)).items():
+                        if actuator not in tending:
+                            tending[actuator] = tasks.create_task(self._tend_if_possible(actuator, ours))
+        raise AssertionError("the tending has stopped")
 
-    async def tend(self, actuator: str, is_ours: Callable[[str], bool]) -> None:
+    async def in_force(self, is_ours: Callable[[str], bool]) -> dict[str, list[ActionInForce]]:
+        """Lists this machine's actions by their Kubernetes actuators. A webhook has no way to tend any."""
+        if not any(actuator.startswith(kubernetes.PREFIX) for actuator in self._settings.actuators.values()):
+            return {}
         overview = await self._gates.ask(api.OVERVIEW, (await self._log.barrier()).index)
         # A pending action has not touched its target, and may wait long for approval.
         busy = {act.target for act in overview.unfinished if act.state != "pending"}
-        rolling_back = frozenset(
-            act.target for act in overview.unfinished if act.state == "claimed" and act.reverts is not None
-        )
-        ours = [
-            ActionInForce(
-                force.action,
-                force.kind,
-                force.target,
-                force.actuator == address_of(actuator),
-                rolling_back,
-                force.verb,
-                force.cluster,
-            )
-            for force in overview.in_force
-            if not (force.shadow or force.is_bypassed) and force.target not in busy and is_ours(force.action)
-            if self._settings.actuator_for(force.kind) == actuator
-        ]
-        undone = await self._targets.tend(actuator, ours, partial(self._permit, actuator)) if ours else {}
+        rolling_back: dict[str, set[str]] = {}
+        for act in overview.unfinished:
+            if act.state == "claimed" and act.reverts is not None:
+                rolling_back.setdefault(site_of(act.target, self._settings.sites), set()).add(act.target)
+        found: dict[str, list[ActionInForce]] = {}
+        for force in overview.in_force:
+            if force.shadow or force.is_bypassed or force.target in busy or not is_ours(force.action):
+                continue
+            site = site_of(force.target, self._settings.sites)
+            actuator = self._settings.actuator_for(force.kind, force.target)
+            if actuator.startswith(kubernetes.PREFIX):
+                standing = ActionInForce(
+                    force.action,
+                    force.kind,
+                    force.target,
+                    force.actuator == address_of(actuator),
+                    frozenset(rolling_back.get(site, ())),
+                    force.verb,
+                    force.cluster,
+                    site,
+                )
+                found.setdefault(actuator, []).append(standing)
+        return found
+
+    async def _tend_if_possible(self, actuator: str, ours: list[ActionInForce]) -> None:
+        with contextlib.suppress(Unavailable):
+            await self.tend(actuator, ours)
+
+    async def tend(self, actuator: str, ours: list[ActionInForce]) -> None:
+        undone = await self._targets.tend(actuator, ours, partial(self._permit, actuator))
         for standing in ours:
             if standing.id in undone:
                 await self._gates.append(
@@ -83,8 +103,10 @@ class ActionReconciler:
 
     async def _objection(self, actuator: str, standing: ActionInForce) -> str | None:
         settings = await self._gates.ask(api.SETTINGS, api.Known(self._view.index, version=-1))
-        if settings is None or settings.controls.actuator_for(standing.kind) != actuator:
+        if settings is None or settings.controls.actuator_for(standing.kind, standing.target) != actuator:
             return "the actuator has changed"
+        if unserved := settings.controls.why_unserved(standing.kind, standing.target):
+            return unserved
         controls, declared = settings.controls, settings.policy.actions.get(standing.kind)
         if declared is None:
             return "the policy no longer has its kind"

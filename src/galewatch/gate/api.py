@@ -455,6 +455,25 @@ class Overview(msgspec.Struct, frozen=True):
     pages: list[Page]
 
 
+class SiteLookup(msgspec.Struct, frozen=True):
+    index: int
+    site: str
+
+
+class SiteInventory(msgspec.Struct, frozen=True):
+    policy: Policy
+    version: int
+    pieces: list[bytes]
+    """Packed patches with whole ids, which together list the site's subjects."""
+
+
+SITE_INVENTORY: Method[SiteLookup, SiteInventory] = Method("site_inventory", SiteLookup, SiteInventory)
+"""A patch that arrives while it is being listed may show in only some of the pieces."""
+SiteSizes = dict[str, tuple[int, int, int]]
+"""The hosts, tenants and services of each site that has any."""
+SITE_SIZES: Method[int, SiteSizes] = Method("site_sizes", int, SiteSizes)
+FOLLOWER: Method[SiteLookup, str | None] = Method("follower", SiteLookup, str | None)
+"""The session that follows the site's source."""
 SETTINGS: Method[Known, ClusterSettings | None] = Method("settings", Known, ClusterSettings | None)
 DECISIONS: Method[ReadDecisions, Decisions] = Method("decisions", ReadDecisions, Decisions)
 TALLIES: Method[int, dict[str, Tally]] = Method("tallies", int, dict[str, Tally])

@@ -499,8 +499,9 @@ class ControlFlags(msgspec.Struct, frozen=True):
     """All that the dealer reads of the controls. Only a command that it asks, and does not tell, changes
     them."""
 
-    following: str | None
-    actuators: list[str]
+    following: dict[str, str]
+    site_names: frozenset[str]
+    kubernetes_actuators: dict[str, str]
     generation: int
     unseen_stop: int
     is_halted: bool

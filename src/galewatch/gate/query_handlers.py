@@ -22,6 +22,7 @@ from galewatch.gate.dealer import opening
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.members import matches_in_steps, members, racks
 from galewatch.gate.dealer.names import RecentNames
+from galewatch.gate.dealer.sites import inventory_in_steps, sizes
 from galewatch.gate.retractions import series_about
 from galewatch.gate.shard.shard import Shard
 from galewatch.gate.view.listings import COUNT_MATCHES, LIST, RACKS, Listing, ListingRequest, Row, Selector
@@ -54,6 +55,7 @@ class NamesWanted(msgspec.Struct, frozen=True):
 
 NAMES: Method[NamesWanted, Drafted] = Method("names", NamesWanted, Drafted)
 WORLD: Method[None, Drafted] = Method("world", None, Drafted)
+SITE_INVENTORY: Method[str, Drafted] = Method("site_inventory", str, Drafted)
 SERIES: Method[api.About, Drafted | None] = Method("series", api.About, Drafted | None)
 """None if the policy has no such signal."""
 FLEET_SERIES: Method[None, int] = Method("fleet_series", None, int)
@@ -76,6 +78,8 @@ class DealerQueryHandlers:
         self.handlers: Handlers = {
             NAMES: self._later_names,
             WORLD: self._world,
+            SITE_INVENTORY: self._site_inventory,
+            api.SITE_SIZES: self._site_sizes,
             SERIES: self._series,
             FLEET_SERIES: self._fleet_series,
             LIVE_SERIES: self._live_series,
@@ -100,6 +104,18 @@ class DealerQueryHandlers:
     async def _world(self, _: None) -> Drafted:
         place = self._place
         return Drafted(encode(await asyncio.to_thread(self._dealer.world.pack_later())), *place)
+
+    async def _site_inventory(self, site: str) -> Drafted:
+        """It lets the fold go on between its steps, since a large site takes a second to list."""
+        world, pieces = self._dealer.world, []
+        policy, version = world.policy, world.version
+        for piece in inventory_in_steps(world.topology, site):
+            pieces.append(piece)
+            await asyncio.sleep(0)
+        return Drafted(encode(api.SiteInventory(policy, version, pieces)), *self._place)
+
+    async def _site_sizes(self, _: int) -> api.SiteSizes:
+        return sizes(self._dealer.world.topology)
 
     async def _series(self, about: api.About) -> Drafted | None:
         """A patch that is set aside would take its numbers back."""

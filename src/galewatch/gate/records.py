@@ -45,12 +45,12 @@ SETTINGS = (
     "match",
     "retention_s",
 )
-SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver)\.{ACTUATOR_NAME})(?!\n)$"
+SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver|site)\.{ACTUATOR_NAME})(?!\n)$"
 SettingName = Annotated[str, msgspec.Meta(pattern=SETTING_NAME)]
 
 
 def role_of(setting: SettingName) -> str:
-    """One of `SETTINGS`, or `receiver`. A named actuator's is `actuator`."""
+    """One of `SETTINGS`, `receiver` or `site`. A named actuator's is `actuator`."""
     return setting.partition(".")[0]
 
 
@@ -413,7 +413,7 @@ class Setting(Order, frozen=True):
 
 
 class Follow(Order, frozen=True):
-    """A machine takes over following the inventory's source, which fences whichever did before."""
+    """A machine takes over following the source of a site's inventory, which fences whichever did before."""
 
     machine: str
     session: str
@@ -421,6 +421,7 @@ class Follow(Order, frozen=True):
     """The setting that it will follow."""
     replaces: str | None
     """The session that it found silent. If another took over first, this one is refused."""
+    site: str = ""
 
 
 class SourceRead(Order, frozen=True, tag="source_read"):
@@ -431,6 +432,12 @@ class SourceRead(Order, frozen=True, tag="source_read"):
     """What the next follower must know. The gate keeps them, and does not read them."""
     scrape_intervals_s: dict[str, float] = {}
     """By job, if the source is a Prometheus."""
+
+
+class SourcesRead(Order, frozen=True, tag="sources_read"):
+    """Several of one machine's `SourceRead`s, which end only one round. A fenced one is passed over."""
+
+    reads: list[SourceRead]
 
 
 Purpose = Literal["drill", "take_over"]
@@ -473,7 +480,7 @@ class Refused(Order, frozen=True):
     message: str
 
 
-Control = _Plain | Follow | SourceRead | NewGeneration | Refused
+Control = _Plain | Follow | SourceRead | SourcesRead | NewGeneration | Refused
 AnyOrder = GateOrder | Control
 Record = Join | Report | Claim | Result | Steps | Reverted | Paged | Warn | Grant | Revoke | AnyOrder
 

@@ -7,6 +7,8 @@ from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.leftovers import Leftover
 from galewatch.gate.state.page import Page
 from galewatch.gate.state.pages import ActionNotice
+from galewatch.gate.state.sites import Site
+from galewatch.policy.sites.names import site_of
 from galewatch.wire.rpc import Method
 
 
@@ -35,13 +37,19 @@ class ExecutorWork(msgspec.Struct, frozen=True):
     """By kind."""
     time: float = 0.0
     """The log's, at `index`."""
+    sites: dict[str, Site] | None = None
+    """The named ones. None if they have not changed since the executor last asked."""
 
     @property
     def actuators(self) -> dict[SettingName, str]:
         return {name: value for name, value in self.settings.items() if role_of(name) == "actuator"}
 
-    def actuator_for(self, kind: str) -> str:
-        """Empty if it is unset."""
+    def actuator_for(self, kind: str, target: str = "") -> str:
+        """As `Controls.actuator_for`, but empty if there is none."""
+        sites = self.sites if kind not in self.named_actuators else None
+        named = sites.get(site_of(target, sites)) if sites else None
+        if named and (named.actuator or not named.is_set):
+            return named.actuator or ""
         return self.settings.get(self.named_actuators.get(kind, "actuator"), "")
 
 

@@ -6,6 +6,10 @@ from galewatch.matchers import Matchers
 
 CLUSTER = "galewatch.io/cluster"
 """The Kubernetes cluster in which the subject was found, named by the UID of its `kube-system` namespace."""
+SITE = "galewatch.io/site"
+"""The named site that the subject belongs to. No source can give it, and it lasts as long as the subject."""
+SHOWN_SITE = "site"
+"""The same for people and their selectors. At the site with no name it is an ordinary label."""
 TAKEN_OUT = "galewatch.io/taken-out"
 """How someone other than Galewatch has taken a host out of service."""
 READY_IN_DOUBT = "galewatch.io/ready-in-doubt"

@@ -21,6 +21,7 @@ from galewatch.policy.former import FormerNames, Freed
 from galewatch.policy.inventory import Host, Instance, Inventory, Rollout, Service, Tenant, hosts_of
 from galewatch.policy.leavers import Leaver, Leavers, Whose
 from galewatch.policy.schema import Subject, Target
+from galewatch.policy.sites.index import SiteIndex
 from galewatch.policy.slots import Numbering, SlotAllocator
 
 TARGETS: tuple[Target, ...] = get_args(Target)
@@ -202,6 +203,7 @@ class Topology(Mapping[str, Service]):
             of: dict(zip(self._names(of), self.live(of).data, strict=True)) for of in TARGETS
         }
         """Each target in the inventory, with its slot. The order means nothing."""
+        self.sites = SiteIndex(self.catalog, self.targets, self.labels)
         self.ready_in_rack = Counter(
             self.racks[slot] for host, slot in self.targets["host"].items() if host not in self.unready_hosts
         )
@@ -546,30 +548,29 @@ class Topology(Mapping[str, Service]):
     def _names(self, of: Target) -> Iterator[str]:
         return map(self.catalog.names(of).__getitem__, self.live(of).data)
 
+    def host(self, name: str) -> Host:
+        return Host(
+            name,
+            self.rack_of(name),
+            self.host_aliases(name) or (),
+            ready=name not in self.unready_hosts,
+            protected=name in self.protected["host"],
+            unlisted=name in self.unlisted["host"],
+            labels=self.labels["host"].get(name, {}),
+        )
+
+    def tenant(self, name: str) -> Tenant:
+        return Tenant(
+            name,
+            by_label=name in self.tenants_by_label,
+            protected=name in self.protected["tenant"],
+            unlisted=name in self.unlisted["tenant"],
+            labels=self.labels["tenant"].get(name, {}),
+        )
+
     def inventory(self) -> Inventory:
-        hosts = [
-            Host(
-                name,
-                self.rack_of(name),
-                self.host_aliases(name) or (),
-                ready=name not in self.unready_hosts,
-                protected=name in self.protected["host"],
-                unlisted=name in self.unlisted["host"],
-                labels=self.labels["host"].get(name, {}),
-            )
-            for name in self._names("host")
-        ]
-        tenants = [
-            Tenant(
-                name,
-                by_label=name in self.tenants_by_label,
-                protected=name in self.protected["tenant"],
-                unlisted=name in self.unlisted["tenant"],
-                labels=self.labels["tenant"].get(name, {}),
-            )
-            for name in self._names("tenant")
-        ]
-        return Inventory(hosts, tenants, list(self.values()))
+        hosts, tenants = map(self.host, self._names("host")), map(self.tenant, self._names("tenant"))
+        return Inventory(list(hosts), list(tenants), list(self.values()))
 
 
 def shared(labels: Mapping[str, str]) -> dict[str, str]:

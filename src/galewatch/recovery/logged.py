@@ -11,6 +11,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
 from galewatch.gate import records
 from galewatch.gate.history import snapshot
+from galewatch.gate.state.sites import Site
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.orders import type_of
 from galewatch.recovery.remains import entries_in
@@ -28,6 +29,7 @@ class _Roster(msgspec.Struct):
 
 class _Controls(msgspec.Struct):
     settings: dict[str, records.Setting] = {}
+    sites: dict[str, Site] = {}
 
 
 class _DealerState(msgspec.Struct):
@@ -76,6 +78,7 @@ def logged_in(found: Salvage) -> LoggedCluster:
             logged = LoggedCluster(
                 machines, {name: one.value for name, one in memory.controls.settings.items()}
             )
+            logged.settings |= {site.setting: site.value for site in memory.controls.sites.values()}
             start = seal.index
             break
     for entry in _entries_after(found, start):

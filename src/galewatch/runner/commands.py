@@ -16,8 +16,8 @@ from galewatch.policy.parse import load_yaml
 ARGUMENT_BYTES_MAX = 100_000
 """Linux starts no program that has an argument of 128 KiB."""
 
-_FIELD = re.compile(r"target|kind|id|attempt|fence|params\.[^\s{}]+")
-_FIELDS = "target, params.NAME, kind, id, attempt or fence"
+_FIELD = re.compile(r"target|site|kind|id|attempt|fence|params\.[^\s{}]+")
+_FIELDS = "target, site, params.NAME, kind, id, attempt or fence"
 _PLACEHOLDER = re.compile(rf"\{{({_FIELD.pattern})\}}")
 _LOOSE_PLACEHOLDER = re.compile(rf"\{{\s*({_FIELD.pattern})\s*\}}")
 _MISSPELT_PLACEHOLDER = re.compile(r"(\S*=)?\{[A-Za-z][\w.]*\}")
@@ -37,6 +37,7 @@ class ExecuteRequest(msgspec.Struct, frozen=True):
     kind: Name
     target: Name
     params: dict[str, object] = {}
+    site: str = ""
 
     def fields(self) -> dict[str, str]:
         """What placeholders and `allow` can name, as text."""

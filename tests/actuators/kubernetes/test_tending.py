@@ -8,12 +8,12 @@ import msgspec
 import pytest
 
 from galewatch.actuators.base import Outcome
-from galewatch.executor.tending import ActionReconciler
 from galewatch.gate import records
 from galewatch.gate.view.overview import overview
 from galewatch.log.entries import Head
 from galewatch.policy.source_labels import CLUSTER
 from tests.actuators.kubernetes.scene import abort, action, ask, execute, settle, tend
+from tests.executor.test_permits import tend_once
 from tests.gate.rig import ACTUATOR, Rig
 
 
@@ -40,13 +40,15 @@ def news_of_a_reopened_node(plane, actuator, is_marked, cluster=None):
         assert (execute(plane, drain), settle(plane, drain)) == (Outcome.RUNNING, Outcome.DONE)
         plane.reopen("h5")
     machine = SimpleNamespace(
-        actuator_for=lambda _: actuator,
+        actuator_for=lambda *_: actuator,
+        actuators={"actuator": actuator},
+        sites={},
         barrier=lambda: answer(Head(0, 0)),
         ask=lambda *_: answer(overview(rig.gate.view)),
         append=lambda record: answer(logged.append(record.note)),
         tend=lambda _, *arguments: ask(plane, "tend", *arguments),
     )
-    asyncio.run(ActionReconciler(machine, machine, machine, machine, machine).tend(actuator, lambda _: True))
+    asyncio.run(tend_once(machine))
     return logged
 
 

@@ -131,11 +131,8 @@ def test_the_rows_of_any_change_give_the_same_table_in_the_same_order(change):
 def test_the_marks_carry_the_tables_that_an_order_gives_whole(rig):
     def as_reopened():
         ours, theirs = rig.gate.memory.controls, reopened(rig.entries)[0].memory.controls
-        assert (theirs.named_actuators, theirs.scrape_intervals_s) == (
-            ours.named_actuators,
-            ours.scrape_intervals_s,
-        )
-        return list(theirs.named_actuators), theirs.scrape_intervals_s
+        assert (theirs.named_actuators, theirs.sources) == (ours.named_actuators, ours.sources)
+        return list(theirs.named_actuators), theirs.sources[""].scrape_intervals_s if theirs.sources else {}
 
     rig.configure(naming("rollback_deploy"))
     rig.record(records.Setting("inventory", "http://prometheus"))

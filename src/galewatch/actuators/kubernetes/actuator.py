@@ -47,6 +47,7 @@ from galewatch.actuators.kubernetes.mark import (
     annotated_action,
     cluster_of,
 )
+from galewatch.actuators.kubernetes.own_names import in_force_in_own_names, in_own_names
 from galewatch.actuators.kubernetes.restart import Restart
 from galewatch.actuators.kubernetes.rollback import WorkloadRollback
 from galewatch.actuators.kubernetes.scale import Scale
@@ -79,13 +80,13 @@ class Kubernetes:
         self._connector = Connector(kubeconfig_path)
 
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
-        return await self._call(partial(_execute, attempt, self._recognise), permit)
+        return await self._call(partial(_execute, in_own_names(attempt), self._recognise), permit)
 
     async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> ActuatorReply:
-        return await self._call(partial(_settle, attempt, None), permit)
+        return await self._call(partial(_settle, in_own_names(attempt), None), permit)
 
     async def abort(self, attempt: Attempt, reason: str) -> ActuatorReply:
-        return await self._call(partial(_settle, attempt, reason), unconditionally)
+        return await self._call(partial(_settle, in_own_names(attempt), reason), unconditionally)
 
     async def tend(
         self, in_force: Sequence[ActionInForce], permit: Callable[[ActionInForce], Awaitable[None]]
@@ -99,7 +100,7 @@ class Kubernetes:
                     with contextlib.suppress(
                         ApiError, ChangeDeclined, Withheld
                     ):  # It is looked at again soon.
-                        if note := await _tend(standing, api):
+                        if note := await _tend(in_force_in_own_names(standing), api):
                             undone[standing.id] = note
         return undone
 

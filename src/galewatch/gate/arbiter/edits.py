@@ -69,8 +69,9 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
 
 def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> Iterator[str]:
     """An undo goes to its kind's present actuator, which must be the one that has something to undo."""
+    after = replace(controls, named_actuators=new.named_actuators())
     moved = {
-        kind: place_of(controls.setting(new.named_actuators().get(kind, "actuator")) or "")
+        kind
         for kind, action in old.actions.items()
         if new.undo_of(kind) and new.actions[kind].actuator != action.actuator
     }
@@ -78,7 +79,8 @@ def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: C
         sent = [(kind, active_effect.actuator) for kind, active_effect in state.active_effects()]
         sent += [(act.kind, act.actuator)] if (act := state.unfinished) else []
         for kind, actuator in sent:
-            if actuator and kind in moved and place_of(actuator) != moved[kind]:
+            place = place_of(after.actuator_for(kind, split_key(key)[1]) or "")
+            if actuator and kind in moved and place_of(actuator) != place:
                 yield (
                     f"{kind} is in force or under way on the {' '.join(split_key(key))}, and another actuator"
                     " could not undo it. Undo it first"

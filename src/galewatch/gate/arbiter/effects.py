@@ -104,7 +104,8 @@ class Effects:
     def _other_actuator(self, need: Need, item: Item) -> Block | None:
         """Kubernetes cannot undo a webhook's work, nor a webhook its. Either would call that done."""
         active_effect = undone_by(self._kinds, self._targets[self._kinds.key_of(need)], need.kind, item)
-        if not (active_effect and active_effect.actuator and (now := self._controls.actuator_for(need.kind))):
+        now = self._controls.actuator_for(*need)
+        if not (active_effect and active_effect.actuator and now):
             return None
         if active_effect.actuator.startswith(kubernetes.PREFIX) == now.startswith(kubernetes.PREFIX):
             return None
@@ -156,9 +157,9 @@ class Effects:
                 return _paging(need, f"{stands}, and the premises of its {undo} do not hold")
             elif status.look_alike:
                 return Block(OTHER_CAUSE, f"{stands}, and its {undo} waits: {status.look_alike}")
-            elif (self._controls.mode(need.kind), self._controls.mode(undo)) == ("live", "approve"):
+            elif (self._controls.mode(*need), self._controls.mode(undo, target)) == ("live", "approve"):
                 return Block(OTHER_CAUSE, f"{stands}, and its {undo} needs approval")
-            elif self._controls.mode(undo) == "shadow" != self._controls.mode(need.kind):
+            elif self._controls.mode(undo, target) == "shadow" != self._controls.mode(*need):
                 return _paging(need, f"{stands}, and its {undo} is in shadow mode")
         return None
 
@@ -212,7 +213,7 @@ class Effects:
 
     def _other_symptom(self, need: Need, in_force: set[str], is_shadow: bool) -> Block | None:
         for kind, persistence in self._cases[need].status.other_causes:
-            if is_shadow or kind in in_force or self._controls.mode(kind) != "shadow":
+            if is_shadow or kind in in_force or self._controls.mode(kind, need.target) != "shadow":
                 reason = f"the symptom of {kind} on {need.target} {_PERSISTS[persistence]}"
                 is_idle = self._cases[Need(kind, need.target)].state == Idle()
                 is_unneeded = persistence is Persistence.FIRES and is_idle

@@ -91,7 +91,7 @@ class Excuses:
                 self._targets.put(key, replace(state, excuse=None))
             return kept_until
         status = self._cases[Need(excuse.kind, split_key(key)[1])].status
-        rollbacks = self._targets.standing(key, self._targets.is_pretended(excuse)).rollbacks
+        rollbacks = self._targets.standing(key, self._targets.is_pretended(excuse, key)).rollbacks
         is_outdated = (
             status.notices and current_release(status.notices, rollbacks, within_s).position != excuse.deploy
         )
@@ -134,4 +134,4 @@ class Excuses:
     def _put(self, key: str, excuse: Excuse) -> None:
         self.withdraw(key)
         state = replace(self._targets[key], excuse=excuse)
-        self._targets.put(key, state.settled(self._clock.position, self._targets.is_pretended(excuse)))
+        self._targets.put(key, state.settled(self._clock.position, self._targets.is_pretended(excuse, key)))

@@ -352,7 +352,7 @@ class Lifecycle:
 
     def _with_approval(self, act: ActionRecord) -> ActionRecord:
         """A pending action follows its kind's present mode."""
-        if self._controls.mode(act.kind) != "approve" or act.by != AGENT or act.approved:
+        if self._controls.mode(*act.need) != "approve" or act.by != AGENT or act.approved:
             return (
                 act
                 if act.approve_by is None
@@ -364,7 +364,7 @@ class Lifecycle:
 
     def _why_not(self, act: ActionRecord) -> str | None:
         """Why a pending action must not run."""
-        if reason := act.abort or self._objection(act):
+        if reason := act.abort or self._objection(act) or self._controls.why_unserved(*act.need):
             return reason
         if act.attempt > ATTEMPTS_MAX:
             return f"none of its {ATTEMPTS_MAX} attempts ran"
@@ -373,7 +373,7 @@ class Lifecycle:
             self._inventory_summary.policy.actions[act.kind],
         )
         within_s = declared.reverts_deploy_within_s
-        if self._controls.mode(act.kind) == "shadow":
+        if self._controls.mode(*act.need) == "shadow":
             return f"{act.kind} is now in shadow mode"
         if (act.reverts is None) != (within_s is None):
             return "the policy now declares it otherwise"
@@ -434,7 +434,7 @@ class Lifecycle:
 
     def doubt(self, act: ActionRecord, reason: str) -> None:
         """Its claim may be among entries that were lost, so it is only settled, and never sent again."""
-        actuator = act.actuator or self._controls.actuator_for(act.kind) or ""
+        actuator = act.actuator or self._controls.actuator_for(*act.need) or ""
         # Nobody may ask about it yet, so a person should know of one that had gone to its target.
         state: State = "claimed" if act.state == "pending" else "unknown"
         doubted = replace(act, state=state, actuator=actuator, settling=True, abort=reason, approve_by=None)
@@ -449,8 +449,8 @@ class Lifecycle:
         """
         if self._controls.stop:
             return act
-        if place_of(act.actuator) == place_of(setting := self._controls.actuator_for(act.kind) or ""):
-            if self._controls.mode(act.kind) == "shadow":
+        if place_of(act.actuator) == place_of(setting := self._controls.actuator_for(*act.need) or ""):
+            if self._controls.mode(*act.need) == "shadow":
                 note = "it is from before the restore, and its kind is now in shadow mode"
                 return replace(act, state="unknown", note=note)
             # The former credentials may be lost or revoked, and their query may name the original's fleet.
@@ -470,7 +470,7 @@ class Lifecycle:
                 self._targets.put_act(replace(act, settling=True))
             return False
         is_ready = act.state == "pending" and act.approve_by is None
-        if not (is_ready and claim.actuator == self._controls.actuator_for(act.kind)):
+        if not (is_ready and claim.actuator == self._controls.actuator_for(*act.need)):
             return False
         # This is the last check before the target is called.
         reason = self._why_not(act)

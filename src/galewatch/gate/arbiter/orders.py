@@ -14,13 +14,16 @@ from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.rules import STOP_QUEUE
+from galewatch.gate.arbiter.sites import SITE_QUEUE, SiteOrders
 from galewatch.gate.arbiter.targets import Targets, TargetState
+from galewatch.gate.state import sites
 from galewatch.gate.state.actions import ActionRecord, number_of
 from galewatch.gate.state.clock import Moment
-from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Memory, OrderAnswer
 from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.state_diff import refill
+from galewatch.policy.sites.names import UNNAMED, key_at
+from galewatch.policy.world import split_key
 
 STOP_SOURCE = "stop"
 
@@ -48,6 +51,7 @@ class Orders:
             memory.controls,
         )
         self._targets, self._cases, self._lifecycle, self._pages = targets, cases, lifecycle, pages
+        self._sites = SiteOrders(memory.controls, memory.clock, inventory_summary.fleet)
 
     def obey(self, order: records.Control) -> OrderAnswer | None:
         controls = self._controls
@@ -65,12 +69,16 @@ class Orders:
                 controls.check_prefix(order, self._clock)
                 controls.set_mode(order, self._clock.position)
                 self._follow_modes({order.kind})
+            case records.Setting() if records.role_of(order.name) == sites.ROLE:
+                if site := self._sites.set_named(order):
+                    self._follow_site(site)
             case records.Setting():
                 self._check_setting(order)
                 receivers = self._pages.receivers()
                 controls.settings[order.name] = order
                 if order.value is None and order.name not in records.SETTINGS:
                     del controls.settings[order.name]
+                self._sites.follow_setting(order.name)
                 if order.name == "pager":
                     self._pages.follow_receiver(order.name, receivers)
                 elif records.role_of(order.name) == "receiver":
@@ -79,18 +87,15 @@ class Orders:
                 elif records.role_of(order.name) == "actuator":
                     kinds = self._inventory_summary.policy.actions
                     self._follow_modes({one for one in kinds if controls.actuator_setting(one) == order.name})
-                elif order.name == "inventory":
-                    controls.follower, controls.source_notes = None, b""
-                    controls.scrape_intervals_s.clear()
-                    self._note_source_read()
+                if order.name == "inventory" or records.role_of(order.name) == "actuator":
+                    self._wake_for_settings(UNNAMED)
             case records.Follow():
-                controls.follow(order)
+                self._sites.follow(order)
             case records.SourceRead():
-                if order.session != controls.following:
+                if not self._note_reads([order]):
                     raise Refusal("stale", "its sender no longer follows the inventory's source")
-                controls.source_notes = order.notes
-                refill(controls.scrape_intervals_s, order.scrape_intervals_s)
-                self._note_source_read()
+            case records.SourcesRead():
+                self._note_reads(order.reads)
             case records.Approve():
                 self._approve(order)
             case records.Resolve():
@@ -99,21 +104,27 @@ class Orders:
                 self._begin_generation(order)
         return None
 
-    def _note_source_read(self) -> None:
-        self._controls.source_read = self._clock.now
-        self._cases.wake([SOURCE_QUEUE])
+    def _note_reads(self, reads: list[records.SourceRead]) -> bool:
+        """Returns whether any was by a present follower."""
+        read = self._sites.note_reads(reads)
+        self._cases.wake([key_at(SOURCE_QUEUE, site) for site in read])
+        return bool(read)
+
+    def _follow_site(self, site: str) -> None:
+        self._follow_modes(set(self._inventory_summary.policy.actions), site)
+        self._wake_for_settings(site)
+
+    def _wake_for_settings(self, site: str) -> None:
+        """One site's setting may also change which site a Kubernetes actuator serves."""
+        self._cases.wake([key_at(SOURCE_QUEUE, site), SITE_QUEUE])
 
     def _check_setting(self, order: records.Setting) -> None:
         """Here, and not in a gateway, so that two orders that race cannot both pass."""
         setting, actuators = self._controls.setting, self._controls.actuators
+        self._sites.check_setting(order)
         if records.role_of(order.name) == "actuator":
             if order.value and not setting(order.name) and len(actuators) >= ACTUATORS_MAX:
                 raise InvalidInput(f"{ACTUATORS_MAX} actuators are set, which is the limit: unset one first")
-            check_tenants(
-                [order.value], setting("inventory"), bool(self._inventory_summary.fleet.tenants_by_label)
-            )
-        elif order.name == "inventory":
-            check_tenants(actuators, order.value)
         elif records.role_of(order.name) == "receiver" and order.value and not setting(order.name):
             roles = list(map(records.role_of, self._controls.settings))
             if roles.count("receiver") >= RECEIVERS_MAX:
@@ -149,9 +160,12 @@ class Orders:
         }:
             self._follow_modes(moved)
 
-    def _follow_modes(self, kinds: set[str]) -> None:
-        """When a kind leaves shadow mode, what it only pretended to do must not keep it from doing it."""
-        targets, real = self._targets, {kind for kind in kinds if self._controls.mode(kind) != "shadow"}
+    def _follow_modes(self, kinds: set[str], site: str | None = None) -> None:
+        """When a kind leaves shadow mode, what it only pretended to do must not keep it from doing it.
+
+        With a `site`, only the modes of its targets can have changed.
+        """
+        targets, controls = self._targets, self._controls
         targets.changed.update(act.key for act in targets.live.values() if act.kind in kinds)
         self._cases.due.update(
             need
@@ -159,7 +173,12 @@ class Orders:
             if need.kind in kinds or (isinstance(case.state, Blocked) and case.state.rule == OTHER_CAUSE)
         )
         targets.changed.update(key for key, state in targets.states.items() if state.may_have_shadows)
-        for key, state in targets.states.items() if real else ():
+        for key, state in targets.states.items():
+            target = split_key(key)[1]
+            if site not in (None, controls.site_of(target)):
+                continue
+            if not (real := {kind for kind in kinds if controls.mode(kind, target) != "shadow"}):
+                continue
             in_force = {
                 kind + active_effect.item: replace(active_effect, undo_pretended=False)
                 if self._inventory_summary.undos.get(kind) in real
@@ -266,6 +285,12 @@ class Orders:
         self._controls.former_members = ()
         for name in sorted(filter(records.is_outlet, self._controls.settings)):
             self.obey(records.Setting(name, None, author=AGENT, reason="this is a drill"))
+        for site in [site for site in self._controls.sites.values() if site.actuator]:
+            value = replace(site, actuator=None).value
+            self._sites.put_named(
+                records.Setting(site.setting, value, author=AGENT, reason="this is a drill")
+            )
+            self._follow_site(site.name)
         self._pages.disown()
 
 

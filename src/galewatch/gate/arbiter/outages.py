@@ -182,7 +182,7 @@ class Outages:
         outage, excused = self._rows[name := _name(culprit)], self._state.excused
         if not (services := self._services.get(culprit)):
             return False
-        if all(self._controls.mode(excused[service].kind) == "shadow" for service in services):
+        if all(self._controls.mode(excused[service].kind, service) == "shadow" for service in services):
             self._rows[name] = replace(outage, page_key="", is_shadow=True)
             self._pages.give(_source(culprit), [])
             return False

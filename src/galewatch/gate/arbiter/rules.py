@@ -12,6 +12,7 @@ from galewatch.gate.arbiter.commons.brakes import Brakes
 from galewatch.gate.arbiter.doubts import doubt_about
 from galewatch.gate.arbiter.effects import Effects, hold_on_other_undo
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.arbiter.sites import site_block
 from galewatch.gate.arbiter.targets import PastAction, Targets
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.clock import Clock
@@ -69,6 +70,8 @@ class Rules:
             self._targets[self._inventory_summary.key_of(need)],
             self._targets.is_shadow(need, item),
         )
+        if not is_shadow and (block := site_block(self._controls, need)):
+            return block
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)

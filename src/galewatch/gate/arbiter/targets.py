@@ -349,10 +349,10 @@ class Standings:
         if undoes := self._kinds.policy.actions[need.kind].undoes:
             state = self[self._kinds.key_of(need)]
             undone = state.in_force.get(undoes + (item or state.turns.get(need.kind, WHOLE)))
-        return (undone is not None and undone.shadow) or self._controls.mode(need.kind) == "shadow"
+        return (undone is not None and undone.shadow) or self._controls.mode(*need) == "shadow"
 
-    def is_pretended(self, excuse: Excuse) -> bool:
-        return self._controls.mode(excuse.kind) == "shadow"
+    def is_pretended(self, excuse: Excuse, key: str) -> bool:
+        return self._controls.mode(excuse.kind, split_key(key)[1]) == "shadow"
 
     def standing_for(self, need: Need, item: Item = WHOLE) -> Standing:
         key = self._kinds.key_of(need)
@@ -468,7 +468,7 @@ class Standings:
             max(finished.values()) + self._kinds.hold_down_s if finished else 0,
             finished,
             tuple(rollback for rollback, pretended in state.rollbacks if with_shadows or not pretended),
-            excuse if excuse and (with_shadows or not self.is_pretended(excuse)) else None,
+            excuse if excuse and (with_shadows or not self.is_pretended(excuse, key)) else None,
             # A shadow cannot make it whole, and so would be decided again and again. A person's stays theirs.
             half_undone=tuple(
                 k for k, f in active_effects.items() if f.half_undone and f.by == AGENT and not with_shadows

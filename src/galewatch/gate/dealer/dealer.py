@@ -26,7 +26,9 @@ from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.dealer.editor import Dealt, Editor
 from galewatch.gate.dealer.set_aside import verdict_on
 from galewatch.gate.dealer.shard_set import ShardSet
+from galewatch.gate.dealer.sites import name_under_prefix
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, PartLink
+from galewatch.gate.state import sites
 from galewatch.gate.state.answers import PatchAnswers, refusal
 from galewatch.gate.state.clock import DOWN_S
 from galewatch.gate.state.controls import check_tenants
@@ -36,6 +38,8 @@ from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Mark
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy
+from galewatch.policy.sites.names import site_of
+from galewatch.policy.sites.patches import check_patch
 from galewatch.policy.world import Edit, Need, World
 
 PLACE_EVERY_S = 5.0
@@ -231,6 +235,8 @@ class Dealer:
             case records.Request():
                 self._shards.tell(commands.Requested(Need(record.kind, record.target)))
                 self._waiting.append(self._vouched(record))
+            case records.Setting(value=str()) if records.role_of(record.name) == sites.ROLE:
+                self._waiting.append(self._with_free_prefix(record))
             case records.Configure():
                 self._configure(record)
             case records.Enlist():
@@ -254,6 +260,16 @@ class Dealer:
             return request
         cause = f"params: {request.target} has no instance {name!r} on {host!r}"
         return records.Refused(request, "invalid", cause, key=request.key, author=request.author)
+
+    def _with_free_prefix(self, order: records.Setting) -> records.Record:
+        """Refuses a new site whose prefix begins a name of the site with no name."""
+        site = sites.name_in(order.name)
+        if site in self._control_flags.site_names or not (
+            name := name_under_prefix(self.world.topology, site)
+        ):
+            return order
+        cause = f"the prefix {site}/ begins {name!r}, which is of the site with no name: choose another name"
+        return records.Refused(order, "invalid", cause, key=order.key, author=order.author)
 
     def _hear_report(self, report: records.Report) -> None:
         worker = self.roster.hear(report, self.clock)
@@ -389,19 +405,24 @@ class Dealer:
     # Edits
 
     def _change(self, change: records.Change) -> None:
-        if change.session and change.session != self._control_flags.following:
+        if change.session and change.session not in self._control_flags.following:
             raise Refusal("stale", "its sender no longer follows the inventory's source")
         patch = records.unpack_patch(change.patch)
         if self.clock.index > self.decides_after:  # An earlier release may have acknowledged it.
             self.world.vet(patch)
-        self._check_tenants(patch)
+        self._check_sites(patch, self._control_flags.following.get(change.session))
         self._edit(None, patch)
         if self._control_flags.is_halted:
             self._ask(commands.Inquire())  # A veto counts from when its target left.
 
-    def _check_tenants(self, patch: Patch) -> None:
-        if patch.tenants:
-            check_tenants(self._control_flags.actuators, None, any(one.by_label for one in patch.tenants))
+    def _check_sites(self, patch: Patch, owner: str | None = None) -> None:
+        """`owner` is the site whose source the patch is from. A named site's gives every name its prefix."""
+        flags = self._control_flags
+        if flags.site_names and not owner:
+            check_patch(patch, flags.site_names, owner)
+        for tenant in patch.tenants:
+            actuator = flags.kubernetes_actuators.get(site_of(tenant.id, flags.site_names))
+            check_tenants([actuator], None, tenant.by_label)
 
     def _configure(self, order: records.Configure) -> None:
         try:
@@ -431,7 +452,7 @@ class Dealer:
             )
         patch = records.unpack_patch(order.patch) if order.patch else None
         world.check(order.policy or world.policy, patch or Patch())
-        self._check_tenants(patch or Patch())
+        self._check_sites(patch or Patch())
         return None, patch
 
     def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:

@@ -20,7 +20,6 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.records import (
-    Follow,
     Hold,
     Mode,
     SetMode,
@@ -31,9 +30,11 @@ from galewatch.gate.records import (
     hold_name,
     role_of,
 )
-from galewatch.gate.state.clock import LAG_S_MAX, Clock, Moment
+from galewatch.gate.state.clock import LAG_S_MAX, Clock
+from galewatch.gate.state.sites import SOURCE_UNREAD_S_MAX, Site, SourceState, kubeconfig_of
 from galewatch.log.ledger.tokens import speaks_for
 from galewatch.policy.schema import Target
+from galewatch.policy.sites.names import UNNAMED, in_words, site_of
 
 UNAPPROVED = "nobody approved it in time"
 _FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
@@ -92,13 +93,14 @@ class Controls(msgspec.Struct):
     settings: dict[SettingName, Setting] = {}
     named_actuators: dict[str, SettingName] = {}
     """`Policy.named_actuators` of the policy in force."""
-    follower: Follow | None = None
-    source_read: Moment = Moment(0.0, 0.0)
-    """When the inventory's source was last read, or was set."""
-    source_notes: bytes = b""
-    """The follower's own, from its last `SourceRead`."""
-    scrape_intervals_s: dict[str, float] = {}
-    """From the same. Gateways store a sample with its job's."""
+    sites: dict[str, Site] = {}
+    """Every named site that has ever been set. Their settings are kept here, and not in `settings`."""
+    sites_changed_at: int = 0
+    """The position of the last order that set or unset one."""
+    kubeconfig_sites: dict[str, str] = {}
+    """As `sites_by_kubeconfig` gives them."""
+    sources: dict[str, SourceState] = {}
+    """For each site that has an `inventory`."""
     stops: tuple[Stop, ...] = ()
     """One for each author, the oldest first. Each has its own position as its `prefix`."""
     resumed_by: tuple[str, ...] = ()
@@ -142,32 +144,89 @@ class Controls(msgspec.Struct):
     def setting(self, name: SettingName) -> str | None:
         return self.settings[name].value if name in self.settings else None
 
+    def site(self, name: str) -> Site:
+        if name:
+            return self.sites[name]
+        match = msgspec.json.decode(self.setting("match") or "[]", type=tuple[str, ...])
+        return Site(self.setting("inventory"), self.setting("prometheus"), self.setting("actuator"), match)
+
+    @property
+    def all_sites(self) -> list[Site]:
+        return [self.site(UNNAMED), *self.sites.values()]
+
+    def site_of(self, target: str) -> str:
+        """It also knows a target that has left the inventory."""
+        return site_of(target, self.sites) if self.sites else UNNAMED
+
     @property
     def actuators(self) -> list[str]:
-        """All that are set, named or not."""
+        """All that are set, named or not, but for the sites' own."""
         return [one.value for name, one in self.settings.items() if one.value and role_of(name) == "actuator"]
 
     def actuator_setting(self, kind: str) -> SettingName:
         return self.named_actuators.get(kind, "actuator")
 
-    def actuator_for(self, kind: str) -> str | None:
-        setting = self.settings.get(self.actuator_setting(kind) if self.named_actuators else "actuator")
-        return setting.value if setting else None
+    def actuator_for(self, kind: str, target: str = "") -> str | None:
+        """The kind's named actuator if it has one, or else that of the target's site, or else the default."""
+        if self.sites and kind not in self.named_actuators:
+            site = self.sites.get(site_of(target, self.sites))
+            if site and (site.actuator or not site.is_set):
+                return site.actuator
+        return self.setting(self.actuator_setting(kind))
+
+    def why_unserved(self, kind: str, target: str) -> str | None:
+        """Says why the target's site has no actuator that may take the action, though it is not in shadow."""
+        if not self.sites:
+            return None
+        if (site := self.site_of(target)) and not self.sites[site].is_set:
+            return f"its site is unset. Run `galewatch settings set site.{site}` to act there again"
+        kubeconfig = kubeconfig_of(self.actuator_for(kind, target))
+        if kubeconfig and (served := self.kubeconfig_sites.get(kubeconfig, UNNAMED)) != site:
+            return (
+                f"it is of {in_words(site)}, and its Kubernetes actuator {kubeconfig} serves"
+                f" {in_words(served)}. Give its site an actuator of its own"
+            )
+        return None
 
     @property
-    def following(self) -> str | None:
-        """The one session whose findings may change the inventory."""
-        return self.follower.session if self.follower else None
+    def kubernetes_actuators(self) -> dict[str, str]:
+        """For each site that a Kubernetes actuator serves: one such."""
+        settings = *self.actuators, *(site.actuator for site in self.sites.values())
+        return {
+            self.kubeconfig_sites.get(kubeconfig, UNNAMED): setting
+            for setting in filter(None, settings)
+            if (kubeconfig := kubeconfig_of(setting))
+        }
 
-    def follow(self, order: Follow) -> None:
-        if order.source != self.setting("inventory") or self.following not in (order.replaces, order.session):
-            raise Refusal("stale", "the inventory has another source or another follower by now")
-        self.follower = order
+    @property
+    def site_names(self) -> frozenset[str]:
+        return frozenset(self.sites)
 
-    def mode(self, kind: str) -> Mode:
-        if self.actuator_for(kind) is None:
-            return "shadow"
+    @property
+    def following(self) -> dict[str, str]:
+        """The sessions whose findings may change the inventory, each with its site."""
+        return {source.follower.session: site for site, source in self.sources.items() if source.follower}
+
+    def is_source_unread(self, site: str, clock: Clock) -> bool:
+        """The follower says when it has read the source, so this is also true if it hangs or dies."""
+        if (source := self.sources.get(site)) is None:
+            return False
+        return max(clock.time - source.read.time, clock.steady - source.read.steady) > SOURCE_UNREAD_S_MAX
+
+    def mode(self, kind: str, target: str | None = None) -> Mode:
+        """An action that has no actuator is a shadow, but at a site that is unset it waits instead."""
+        if not self.has_actuator(kind, target):
+            site = self.sites.get(self.site_of(target)) if target else None
+            if site is None or site.is_set or kind in self.named_actuators:
+                return "shadow"
         return self.modes[kind].mode if kind in self.modes else "live"
+
+    def has_actuator(self, kind: str, target: str | None = None) -> bool:
+        """With no target, any site's counts."""
+        if self.actuator_for(kind, target or ""):
+            return True
+        is_open = target is None and kind not in self.named_actuators
+        return is_open and any(site.actuator for site in self.sites.values())
 
     def placed_on(self, of: Target, target: str, kind: str | None = None) -> tuple[Placed, ...]:
         """Those that name the target, for one kind of action or for all. `Coverage` adds selectors."""

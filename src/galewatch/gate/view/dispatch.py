@@ -39,6 +39,8 @@ class Dispatcher:
         """Each after its entry's index and steady time, and its group."""
         self._placement, self._workers = view.roster.placements, view.roster.workers
         self._changes_from = self._paged_index = self.newest_index = view.clock.index
+        self._sites_changed_at, self._sites_index = view.memory.controls.sites_changed_at, view.clock.index
+        """The position of the sites' last change, and an index that is no earlier."""
         self._due_at: dict[str, float] = {}
         """For each action that could be claimed or has been: from when the reserves are to know of it."""
         self._due: list[tuple[float, str]] = []
@@ -62,6 +64,8 @@ class Dispatcher:
         before, self._workers = self._workers, self._view.roster.workers
         if output.paged or (before is not self._workers and before.keys() != self._workers.keys()):
             self._paged_index = self.newest_index = index
+        if (changed_at := self._view.memory.controls.sites_changed_at) != self._sites_changed_at:
+            self._sites_changed_at, self._sites_index = changed_at, index
         if output.acts or lasted or output.ordered or self._changes_from == index:
             self.newest_index = index
 
@@ -108,6 +112,7 @@ class Dispatcher:
             machines=len(view.roster.machines),
             named_actuators=dict(view.memory.controls.named_actuators),
             time=view.clock.time,
+            sites=dict(view.memory.controls.sites) if whole or after < self._sites_index else None,
         )
 
     def pages(self, wanted: PagesWanted) -> ExecutorPages:

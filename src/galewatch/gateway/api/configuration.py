@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from galewatch.cluster import roster
 from galewatch.cluster.config import Port
 from galewatch.discovery import api as discovery
+from galewatch.discovery.logged import LoggedSite
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.state.memory import OrderAnswer
@@ -31,9 +32,10 @@ from galewatch.gateway.api.orders import (
     refused,
 )
 from galewatch.gateway.api.replacement import Replacement
+from galewatch.gateway.api.site_parameter import named_site
 from galewatch.gateway.backend import fleet_jobs
 from galewatch.gateway.backend.backend import SLOW_S, Backend
-from galewatch.gateway.backend.settings import check_kinds
+from galewatch.gateway.backend.settings import check_kinds, check_site_kinds
 from galewatch.gateway.http.http import (
     BACKEND,
     INTAKE,
@@ -51,9 +53,12 @@ from galewatch.gateway.http.transfers import Room
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.policy.inventory import (
     INVENTORY_BYTES_MAX,
+    Patch,
     parse_patch,
 )
 from galewatch.policy.parse import POLICY_BYTES_MAX, check_as_written
+from galewatch.policy.sites import replacing
+from galewatch.policy.sites.names import at_site, site_of
 from galewatch.wire.rpc import Link
 
 WORLD = "application/vnd.galewatch.world.v1"
@@ -125,6 +130,7 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
     try:
         check_as_written(configure.policy, text, settings.policy)
         check_kinds(settings.controls.setting, configure.policy)
+        check_site_kinds(settings.controls.sites.values(), configure.policy)
         await fleet_jobs.run(fleet_jobs.try_edit, await _packed_world(backend), configure)
     except InvalidInput as error:
         return await _refuse(request, backend.configure(replaces, author), key, error)
@@ -134,6 +140,11 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
 @routes.get("/v1/inventory")
 async def get_inventory(request: web.Request) -> web.Response:
     authorize(request, "read")
+    if site := await named_site(request):
+        backend = request.app[BACKEND]
+        lookup = api.SiteLookup(await backend.head_index(), site)
+        pieces = await backend.gates.ask_any(api.SITE_INVENTORY, lookup, SLOW_S)
+        return json_response(await asyncio.to_thread(lambda: LoggedSite(pieces, site).fleet.inventory()))
     async with request.app[ONE_INVENTORY]:
         listed = await fleet_jobs.run(fleet_jobs.list_inventory, await _packed_world(request.app[BACKEND]))
         return web.Response(body=listed, content_type="application/json")
@@ -146,20 +157,25 @@ async def put_inventory(request: web.Request) -> web.Response:
     _turn(request)  # Saves reading it in vain. The turn is not held while its sender may stall.
     text = await read_body(request, INVENTORY_BYTES_MAX)
     async with _turn(request):
-        key = key_with_content(request, text)
+        key = key_with_content(request, request.query.get("site", "").encode(errors="replace") + text)
         return await _replace(request, backend.configure(replaces, author), text, f"{key} {replaces}")
 
 
 async def _replace(request: web.Request, configure: records.Configure, text: bytes, key: str) -> web.Response:
     backend = request.app[BACKEND]
     head = await backend.log.barrier()
-    found = await fleet_jobs.run(fleet_jobs.compare, await _packed_world(backend), configure, text)
+    site, named_sites = await named_site(request), (await settings_at_head(backend)).controls.site_names
+    world = await _packed_world(backend)
+    found = await fleet_jobs.run(fleet_jobs.compare, world, configure, text, site, named_sites)
     if found.fault:
         return await _refuse(request, configure, key, found.fault)
     if not found.difference:
         return await _leave_as_it_is(request, configure, key, found.version)
     replacement = Replacement(
-        found.wanted, await asyncio.to_thread(records.unpack_patch, found.difference), head
+        found.wanted,
+        await asyncio.to_thread(records.unpack_patch, found.difference),
+        head,
+        lambda whole_id: site_of(whole_id, named_sites) in found.sites,
     )
     await replacement.catch_up(backend.log)  # The first stretch of the log is the long one.
     for _ in range(REPLACEMENTS_TRIED):
@@ -179,10 +195,14 @@ async def patch_inventory(request: web.Request) -> web.Response:
     request.app[INTAKE].admission.take((author, request.remote), PATCH_WEIGHT + len(text), time.monotonic())
     with request.app[WAITING].hold(len(text) + WAITING_BYTES_EACH):
         if len(text) <= SMALL_PATCH_BYTES:
-            packed, fault, patience_s = records.pack_patch(parse_patch(text)), None, 2.0
+            packed, fault, patience_s = (
+                records.pack_patch(await _for_the_log(request, parse_patch(text))),
+                None,
+                2.0,
+            )
         else:
             async with _turn(request):
-                (packed, fault), patience_s = await _tried(request.app[BACKEND], text), SLOW_S
+                (packed, fault), patience_s = await _tried(request, text), SLOW_S
         change = records.Change(packed, producer, seq, author=author, key=key)
         if fault and not (key or producer):
             raise fault
@@ -218,29 +238,48 @@ async def _order_change(
 async def accept_loss(request: web.Request) -> web.Response:
     author, backend = authorize(request, "operate"), request.app[BACKEND]
     given = await read_json(request, Acceptance) if request.body_exists else Acceptance()
+    site = await named_site(request) or ""
     removed = await carry_out_once(
         request,
         author,
-        f"accept the loss {given.loss or 'that is held back'}",
-        lambda key: _ask_follower_to_accept(backend, discovery.LossAcceptance(author, key, given.loss)),
+        f"accept the loss {given.loss or 'that is held back'}{at_site(site)}",
+        lambda key: _ask_follower_to_accept(backend, discovery.LossAcceptance(author, key, given.loss, site)),
     )
     return json_response(Accepted(removed))
 
 
 async def _ask_follower_to_accept(backend: Backend, wanted: discovery.LossAcceptance) -> str:
     settings = await settings_at_head(backend)
-    follower = settings.controls.follower
+    source = settings.controls.sources.get(wanted.site)
+    follower = source.follower if source else None
     for machine in settings.machines:
         if follower and machine.name == follower.machine:
             place = roster.locate(backend.local_machine, machine)
             with contextlib.closing(Link(backend.local_machine, place, Port.DISCOVERY)) as link:
                 return await link.call(discovery.ACCEPT, wanted, SLOW_S)
-    raise InvalidInput("no machine follows a source of the inventory, so nothing is held back")
+    raise InvalidInput(
+        f"no machine follows a source of the inventory{at_site(wanted.site)}, so nothing is held back"
+    )
 
 
-async def _tried(backend: Backend, text: bytes) -> tuple[bytes, InvalidInput | None]:
+async def _for_the_log(request: web.Request, patch: Patch) -> Patch:
+    """Gives each subject its site's labels, and its prefix too if the request names the site."""
+    prefixed = [item.id for items in patch.items().values() for item in items if "/" in item.id]
+    if (site := await named_site(request)) or not prefixed:
+        return replacing.for_the_log(patch, site, ())
+    backend = request.app[BACKEND]
+    known = backend.settings.controls.sites if backend.configured else {}
+    if not all(site_of(name, known) for name in prefixed):
+        # The start of the id may have become a site a moment ago. The gate has the last word.
+        with contextlib.suppress(Unavailable):
+            known = (await settings_at_head(backend)).controls.sites
+    return replacing.for_the_log(patch, None, known)
+
+
+async def _tried(request: web.Request, text: bytes) -> tuple[bytes, InvalidInput | None]:
     """The packed patch, and why no gate may be given it, if a scratch one could not take it."""
-    packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text)))
+    backend, patch = request.app[BACKEND], await asyncio.to_thread(parse_patch, text)
+    packed = await asyncio.to_thread(records.pack_patch, await _for_the_log(request, patch))
     try:
         edit = records.Configure(0, "", patch=packed)
         await fleet_jobs.run(fleet_jobs.try_edit, await _packed_world(backend), edit)

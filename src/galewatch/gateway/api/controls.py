@@ -177,7 +177,7 @@ class KindMode(msgspec.Struct, omit_defaults=True):
 
 
 def _lacking(controls: Controls, kind: str) -> str | None:
-    return None if controls.actuator_for(kind) else controls.actuator_setting(kind)
+    return None if controls.has_actuator(kind) else controls.actuator_setting(kind)
 
 
 class ControlsView(msgspec.Struct):
@@ -191,7 +191,7 @@ class ControlsView(msgspec.Struct):
     """Each, like each stop, has the `prefix` with which an order lifts it and no newer one."""
     modes: dict[str, KindMode]
     follower: str | None
-    """The machine that follows the inventory's source."""
+    """The machine that follows the source of the site with no name."""
 
     @classmethod
     def of(cls, known: api.ClusterSettings) -> "ControlsView":
@@ -202,8 +202,10 @@ class ControlsView(msgspec.Struct):
             modes[kind] = KindMode(mode, expires_s, order.author if order else None, _lacking(controls, kind))
         stops = controls.shown_stops()
         holds = [HoldView.show(controls.with_prefix(hold)) for hold in controls.all_holds]
-        follower = controls.follower.machine if controls.follower else None
-        return cls(bool(controls.actuators), stops[-1] if stops else None, stops, holds, modes, follower)
+        source = controls.sources.get("")
+        follower = source.follower.machine if source and source.follower else None
+        has_actuator = bool(controls.actuators) or any(site.actuator for site in controls.sites.values())
+        return cls(has_actuator, stops[-1] if stops else None, stops, holds, modes, follower)
 
 
 async def settings_at_head(backend: Backend) -> api.ClusterSettings:
@@ -378,7 +380,8 @@ async def _obey_on_action(request: web.Request, order: records.Approve | records
 @routes.get("/v1/settings")
 async def get_settings(request: web.Request) -> web.Response:
     authorize(request, "read")
-    logged = (await settings_at_head(request.app[BACKEND])).controls.settings
+    controls = (await settings_at_head(request.app[BACKEND])).controls
+    logged = controls.settings | {site.setting: site for site in controls.sites.values() if site.is_set}
     views = {name: SettingView() for name in records.SETTINGS}
     return json_response(
         views | {name: SettingView(s.value, s.author, s.reason) for name, s in logged.items()}
@@ -395,15 +398,16 @@ async def post_setting(request: web.Request) -> web.Response:
         order = replace(order, digest=_derived(request, order.key, given.value).hex()[:12])
         try:
             value, taken = await asyncio.to_thread(
-                settings.check, given.name, given.value, known.policy, order.digest
+                settings.check_any, given.name, given.value, known.policy, order.digest
             )
+            settings.check_source_url(given.name, value, taken, known.controls, backend.local_machine.folder)
         except InvalidInput as error:
             position = (await refuse(request, order, error)).position  # An earlier copy took effect.
             first = records.unpack_record((await entry_at(backend, position)).payload)
             assert isinstance(first, records.Setting)
             return json_response(SettingView(first.value, first.author, first.reason))
-        if taken:
-            await _hand_out(backend, known.machines, taken)
+        for secret in taken:
+            await _hand_out(backend, known.machines, secret)
         order = replace(order, value=value)
     await obey(request, order)
     return json_response(SettingView(order.value, order.author, order.reason))

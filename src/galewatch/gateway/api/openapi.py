@@ -24,6 +24,7 @@ from galewatch.gateway.api import configuration, controls, decisions, events, ma
 from galewatch.gateway.api.browse import identity, lists, samples, search
 from galewatch.gateway.api.doctor.examination import Examination, Signals
 from galewatch.gateway.api.overview import LIST_LIMIT_MAX, OverviewView, PageView
+from galewatch.gateway.api.sites import SiteView
 from galewatch.gateway.api.status import Status
 from galewatch.gateway.api.telemetry import JSON, PROTOBUF
 from galewatch.gateway.http.http import JSON_BYTES_MAX, Handler, authorize, json_response
@@ -82,6 +83,7 @@ _REMOTE_WRITE = (Body(media=PROTOBUF, bytes_max=limits.REMOTE_WRITE_BYTES_MAX),)
 _OTLP = Body(media=PROTOBUF, bytes_max=limits.OTLP_BYTES_MAX), Body(bytes_max=limits.OTLP_BYTES_MAX)
 _FROM = "integer", "The first position. The default is 1."
 _REPLACES = {"replaces": ("integer", "The version that this was made against. It must be given.")}
+_SITE = {"site": ("string", "The site whose own names the request uses. An unknown one gets 400.")}
 _NUMBERED = {
     "producer": ("string", "With seq, makes a resend harmless."),
     "seq": ("integer", "The producer's number for this request, from 1."),
@@ -209,23 +211,32 @@ OPERATIONS = {
         Body(configuration.Applied),
         _REPLACES,
     ),
-    "GET /v1/inventory": _read("The inventory", Inventory),
+    "GET /v1/inventory": _read("The inventory", Inventory, site=_SITE["site"]),
     "PUT /v1/inventory": Operation(
         "operate",
-        "Replace the inventory",
+        "Replace the inventory of the sites that it lists subjects of",
         (Body(Inventory, JSON, INVENTORY_BYTES_MAX),),
         Body(configuration.Applied),
-        _REPLACES,
+        _REPLACES | _SITE,
     ),
     "PATCH /v1/inventory": Operation(
         "operate",
         "Add, replace or remove some hosts, tenants and services",
         (Body(Patch, JSON, configuration.PATCH_BYTES_MAX),),
         Body(configuration.Patched),
-        _NUMBERED,
+        _NUMBERED | _SITE,
     ),
-    "POST /v1/inventory/accept": _order(
-        "Say that a loss which discovery holds back is real", configuration.Acceptance, configuration.Accepted
+    "POST /v1/inventory/accept": Operation(
+        "operate",
+        "Say that a loss which discovery holds back is real",
+        (Body(configuration.Acceptance),),
+        Body(configuration.Accepted),
+        _SITE,
+    ),
+    "GET /v1/sites": _read(
+        "Each site, and how its source and queries are doing",
+        list[SiteView],
+        site=("string", "Only this one."),
     ),
     "GET /v1/replay/world": _read("The configuration in its stored form", Any, configuration.WORLD),
     "GET /v1/replay/entries": _read("Evidence in its stored form", Any, configuration.ENTRIES, from_=_FROM),

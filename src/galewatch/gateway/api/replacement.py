@@ -5,6 +5,7 @@ inventory has it, and the leader takes the result only if no patch has come sinc
 So at the record's position the inventory becomes exactly the given one.
 """
 
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -23,19 +24,22 @@ Item = TypeVar("Item", Host, Tenant, Service)
 
 
 class Replacement:
-    def __init__(self, wanted: Items, difference: Patch, head: Head) -> None:
-        """`difference` is from an inventory that was in force at or after `head`."""
-        self._wanted, self._head = wanted, head
+    def __init__(
+        self, wanted: Items, difference: Patch, head: Head, replaces: Callable[[str], bool] = bool
+    ) -> None:
+        """`difference` is from an inventory that was in force at or after `head`. `replaces` says whether
+        an id is of a site that is being replaced."""
+        self._wanted, self._head, self._replaces = wanted, head, replaces
         self._named: dict[Target, set[str]] = {"host": set(), "tenant": set(), "service": set()}
         self.note(difference)
 
     def note(self, patch: Patch) -> None:
         """It does no harm if the patch was refused."""
         for of, items in patch.items().items():
-            self._named[of].update(item.id for item in items)
+            self._named[of].update(filter(self._replaces, (item.id for item in items)))
         for of, removed in patch.removed().items():
-            self._named[of].update(removed)
-        self._named["service"].update(update.service for update in patch.updates)
+            self._named[of].update(filter(self._replaces, removed))
+        self._named["service"].update(filter(self._replaces, (update.service for update in patch.updates)))
 
     def patch(self) -> Patch:
         hosts, no_hosts = _chosen(Host, self._wanted["host"], self._named["host"])

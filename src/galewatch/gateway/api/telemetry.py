@@ -138,7 +138,12 @@ async def _otlp(
 def reader_of(backend: Backend) -> SeriesReader:
     controls = backend.settings.controls
     match = site_match.parsed(controls.setting(site_match.SETTING))
-    known = backend.settings.policy, backend.names.directory, controls.scrape_intervals_s, match
+    known = (
+        backend.settings.policy,
+        backend.names.directory,
+        (controls.sources[""].scrape_intervals_s if "" in controls.sources else {}),
+        match,
+    )
     if not (earlier := _readers.get(backend)) or not earlier.follow(*known):
         _readers[backend] = SeriesReader(*known)
         if earlier:

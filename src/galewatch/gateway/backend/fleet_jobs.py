@@ -21,6 +21,8 @@ from galewatch.gate import records
 from galewatch.gate.trial import try_out
 from galewatch.policy.inventory import REPLACEMENT_TIMES_MAX, Patch, parse_inventory
 from galewatch.policy.schema import Target
+from galewatch.policy.sites import replacing
+from galewatch.policy.sites.patches import check_patch, without_hidden_label
 from galewatch.policy.world import World
 
 T = TypeVar("T")
@@ -42,6 +44,8 @@ class InventoryComparison(NamedTuple):
     """A packed patch, or empty if there is none."""
     fault: InvalidInput | None = None
     """Why no gate may be given it."""
+    sites: frozenset[str] = frozenset()
+    """Those that it replaces."""
 
 
 def try_edit(packed_world: bytes, configure: records.Configure) -> None:
@@ -49,22 +53,33 @@ def try_edit(packed_world: bytes, configure: records.Configure) -> None:
 
 
 def list_inventory(packed_world: bytes) -> bytes:
-    return msgspec.json.encode(World.unpack(packed_world).topology.inventory())
+    inventory = World.unpack(packed_world).topology.inventory()
+    items = replacing.as_patch(inventory).items()
+    return msgspec.json.encode({f"{of}s": list(map(without_hidden_label, items[of])) for of in items})
 
 
-def compare(packed_world: bytes, configure: records.Configure, text: bytes) -> InventoryComparison:
-    inventory, world = parse_inventory(text), World.unpack(packed_world)
-    difference, version = Patch.between(world.topology.inventory(), inventory), world.version
+def compare(
+    packed_world: bytes,
+    configure: records.Configure,
+    text: bytes,
+    site: str | None = None,
+    named_sites: frozenset[str] = frozenset(),
+) -> InventoryComparison:
+    given, world = parse_inventory(text), World.unpack(packed_world)
+    replaced, inventory = replacing.before_and_after(world.topology.inventory(), given, site, named_sites)
+    difference, version = Patch.between(replaced, inventory), world.version
     if difference == Patch():
         return InventoryComparison(version, {})
     try:
         difference.check_size(REPLACEMENT_TIMES_MAX)
+        check_patch(difference, named_sites)
         try_out(replace(configure, patch=(packed := records.pack_patch(difference))), world)
     except InvalidInput as error:
         return InventoryComparison(version, {}, fault=error)
     items = Patch(inventory.hosts, inventory.tenants, inventory.services).items()
     wanted = {of: {item.id: msgspec.msgpack.encode(item) for item in its} for of, its in items.items()}
-    return InventoryComparison(version, wanted, packed)
+    sites = replacing.sites_replaced_by(given, site, named_sites)
+    return InventoryComparison(version, wanted, packed, sites=frozenset(sites))
 
 
 async def run(job: Callable[Concatenate[bytes, P], T], world: bytes, *args: P.args, **kwargs: P.kwargs) -> T:

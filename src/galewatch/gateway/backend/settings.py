@@ -5,8 +5,11 @@ They live in the log. `cluster.json` holds only those that a new cluster is foun
 
 import re
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
+
+import msgspec
+from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.api import CredentialsRequest
@@ -16,7 +19,9 @@ from galewatch.cluster.config import Cluster, LocalMachine, ReasonerSettings
 from galewatch.discovery.open import check_source
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import SettingName, role_of
+from galewatch.gate.state import sites
 from galewatch.gate.state.controls import Controls, check_tenants
+from galewatch.gate.state.sites import Site, SiteFields
 from galewatch.ingest import site_match
 from galewatch.log.archive.archive import check_address
 from galewatch.log.ledger import retention
@@ -28,6 +33,70 @@ from galewatch.trouble import Trouble
 VALUE_MAX = 4096
 _ONCE_THE_DEFAULT = ReasonerSettings(error=0.05)
 """Up to 0.5.0, `cluster.json` had this where nobody had chosen a reasoner."""
+
+
+class _TypedSite(msgspec.Struct, forbid_unknown_fields=True):
+    """A site as a person writes it."""
+
+    inventory: str | None = None
+    prometheus: str | None = None
+    actuator: str | None = None
+    match: str | list[str] | None = None
+
+
+def check_any(
+    name: SettingName, value: str, policy: Policy, tag: str
+) -> tuple[str, list[CredentialsRequest]]:
+    """As `check`, but it also takes a site, each of whose URLs may have credentials."""
+    if role_of(name) != sites.ROLE:
+        text, secret = check(name, value, policy, tag)
+        return text, [secret] if secret else []
+    try:
+        typed = msgspec.json.decode(value.removeprefix("\ufeff"), type=_TypedSite)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise InvalidInput(
+            f"a site is a JSON object with any of inventory, prometheus, actuator and match: {error}"
+        ) from None
+    fields, taken = dict[str, str](), list[CredentialsRequest]()
+    for field, given in msgspec.structs.asdict(typed).items():
+        if given is not None:
+            text = given if isinstance(given, str) else msgspec.json.encode(given).decode()
+            fields[field], secret = check(field, text, policy, tag)
+            if secret:  # A file's name has room for only one letter of the field's.
+                taken.append(CredentialsRequest(f"{name}-{tag}{field[0]}", secret.url))
+                fields[field] = credentials.naming(credentials.address_of(fields[field]), taken[-1].name)
+    match = site_match.parsed(fields.pop("match", None))
+    return msgspec.json.encode(SiteFields(**fields, match=match)).decode(), taken
+
+
+def check_source_url(
+    name: SettingName, text: str, taken: list[CredentialsRequest], controls: Controls, folder: Path
+) -> None:
+    """Refuses a source that another site has, where only the URLs' credentials could tell them apart."""
+    if role_of(name) == sites.ROLE:
+        site, new = sites.name_in(name), sites.fields_in(text)
+    elif name == "inventory":
+        site, new = "", SiteFields(text, match=controls.site("").match)
+    else:
+        return
+    urls = [secret.url for secret in taken if secret.name == credentials.name_in(new.inventory or "")]
+    for other in controls.all_sites if urls else ():
+        is_alike = credentials.address_of(other.inventory or "") == credentials.address_of(
+            new.inventory or ""
+        )
+        if is_alike and other.name != site and other.match == new.match:
+            theirs = credentials.resolve(folder, other.inventory or "")
+            if theirs.with_password(None) == URL(urls[0]).with_password(None):
+                raise sites.same_source(other.name)
+
+
+def check_site_kinds(named_sites: Iterable[Site], policy: Policy) -> None:
+    """As `check_kinds`, for the kinds that go to the sites' own actuators."""
+    for site in [site for site in named_sites if kubeconfig_in(site.actuator or "")][:1]:
+        try:
+            check_kinds({"actuator": site.actuator}.get, policy)
+        except InvalidInput as error:
+            raise InvalidInput(f"{site.setting}: {error}") from None
 
 
 def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, CredentialsRequest | None]:

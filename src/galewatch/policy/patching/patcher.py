@@ -12,6 +12,8 @@ from msgspec import UNSET
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.inventory import Host, Instance, Patch, Rollout, Service, Tenant, Update
 from galewatch.policy.schema import Target
+from galewatch.policy.sites.names import UNNAMED
+from galewatch.policy.source_labels import SITE
 from galewatch.policy.topology import (
     TARGETS,
     Census,
@@ -109,6 +111,7 @@ class Patcher:
         topology, name = self._topology, self._catalog.names(of)[slot]
         if item.labels != topology.labels[of].get(name, {}):
             _set(topology.labels[of], name, shared(item.labels))
+            topology.sites.place(of, slot, item.labels.get(SITE, UNNAMED))
         if item.protected != (name in topology.protected[of]):
             _set(topology.protected[of], name, item.protected)
             self._touch(of, slot)
@@ -138,7 +141,8 @@ class Patcher:
         del self._targets[of][name]
         topology.protected[of].pop(name, None)
         topology.unlisted[of].pop(name, None)
-        topology.labels[of].pop(name, None)
+        if topology.labels[of].pop(name, None):
+            topology.sites.place(of, slot, UNNAMED)
         for column in topology.deciders(of):
             column[slot] = BLANK
         topology.slots.retire(of, slot)

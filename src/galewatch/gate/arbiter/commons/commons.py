@@ -20,10 +20,10 @@ from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.schema import Budget, Exclusive, Keep, bears_on
+from galewatch.policy.sites.names import at_site, key_at
 from galewatch.policy.world import Need
 
 SOURCE_QUEUE = "source"
-SOURCE_UNREAD_S_MAX = 60.0
 
 
 class Commons:
@@ -61,7 +61,7 @@ class Commons:
     def ask(self, ask: Ask) -> Block | None:
         """None if the action may be taken."""
         need, holdings = ask.need, self.holdings
-        if holdings.takes_out(need.kind) and (block := self._unread_source()):
+        if holdings.takes_out(need.kind) and (block := self._unread_source(need)):
             return block
         for name, rule in self._rules[need.kind]:
             block = None
@@ -150,15 +150,15 @@ class Commons:
         used, limit = self.holdings.budget(rule, need.target, is_shadow)
         return limit - used
 
-    def _unread_source(self) -> Block | None:
-        """The follower says when it has read the source, so this also holds if it hangs or dies."""
-        if not self._controls.setting("inventory"):
+    def _unread_source(self, need: Need) -> Block | None:
+        if not self._controls.is_source_unread(site := self._controls.site_of(need.target), self._clock):
             return None
-        clock, read = self._clock, self._controls.source_read
-        if max(clock.time - read.time, clock.steady - read.steady) <= SOURCE_UNREAD_S_MAX:
-            return None
-        reason = "the inventory's source has not been read for a minute, so nobody knows what runs there"
-        return Block("inventory_source", reason, SOURCE_QUEUE, math.inf, "inventory_source", PAGE_AFTER_S)
+        reason = (
+            f"the inventory's source{at_site(site)} has not been read for a minute, so nobody knows what"
+            " runs there"
+        )
+        queue, page_key = key_at(SOURCE_QUEUE, site), key_at("inventory_source", site)
+        return Block("inventory_source", reason, queue, math.inf, page_key, PAGE_AFTER_S)
 
     def _exclusive(self, name: str, rule: Exclusive, need: Need) -> Block | None:
         rival, of = (

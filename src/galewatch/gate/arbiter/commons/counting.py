@@ -11,7 +11,7 @@ from collections.abc import Mapping, Sequence
 from galewatch.gate.arbiter.commons.brakes import Braking
 from galewatch.gate.arbiter.commons.braking import PoolBrakes
 from galewatch.gate.arbiter.commons.pools import Pools
-from galewatch.gate.arbiter.commons.rule_tables import SITE, Barrier, RuleTables, label_of
+from galewatch.gate.arbiter.commons.rule_tables import Barrier, RuleTables, label_of
 from galewatch.gate.arbiter.commons.wording import scope_of
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.exchange import Proposal, Rulings
@@ -22,6 +22,7 @@ from galewatch.gate.state.controls import Controls
 from galewatch.native.commons import CLOSED, NONE, OPEN, Counts
 from galewatch.native.fleet_columns import SORTS, UNCONFIRMED, UNSURE
 from galewatch.policy.schema import Brake, Target
+from galewatch.policy.source_labels import SITE
 
 SOURCE_UNREAD = "the inventory's source has not been read for a minute, so nobody knows what runs there"
 _SOURCE = Barrier("source", "")
@@ -145,9 +146,7 @@ class Commons:
             self._close_only(_SOURCE, dict.fromkeys(self._unread_sites(), SOURCE_UNREAD))
 
     def _unread_sites(self) -> list[str]:
-        clock, read = self._clock, self._controls.source_read
-        is_late = max(clock.time - read.time, clock.steady - read.steady) > 60
-        return [""] if is_late and self._controls.setting("inventory") else []
+        return [site for site in self._controls.sources if self._controls.is_source_unread(site, self._clock)]
 
     # The exchange
 

@@ -10,9 +10,9 @@ from galewatch.native.commons import BARRIER, BUDGET, EXCLUSIVE, KEEP, NONE, Bud
 from galewatch.native.fleet_columns import SORTS
 from galewatch.policy.caps import HostCap
 from galewatch.policy.schema import Brake, Budget, Exclusive, Keep, Target, bears_on, counted_kinds
+from galewatch.policy.source_labels import SITE
 from galewatch.policy.world import Needs
 
-SITE = "galewatch.io/site"
 SOURCE_RULE, DOUBT_RULE = "inventory_source", "in_doubt"
 _DENOMINATOR_MAX = 10**18
 

@@ -1,0 +1,182 @@
+"""The setting of each site, and what the gate remembers of its inventory's source.
+
+The settings `inventory`, `prometheus`, `actuator` and `match` make the site with no name.
+"""
+
+import contextlib
+from collections.abc import Collection, Iterable, Mapping
+from functools import lru_cache
+from operator import attrgetter
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+from yarl import URL
+
+from galewatch.actuators.credentials import address_of
+from galewatch.actuators.open import kubeconfig_in
+from galewatch.cluster.config import Machine
+from galewatch.errors import InvalidInput
+from galewatch.gate.records import Follow, Setting, is_outlet, role_of
+from galewatch.gate.state.clock import Moment
+from galewatch.policy.sites.names import SITES_MAX, UNNAMED, in_words
+
+ROLE = "site"
+SOURCE_UNREAD_S_MAX = 60.0
+
+
+class SiteFields(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The value of a setting `site.NAME`, as the log has it."""
+
+    inventory: str | None = None
+    prometheus: str | None = None
+    actuator: str | None = None
+    match: tuple[str, ...] = ()
+
+
+class Site(SiteFields, frozen=True, kw_only=True):
+    name: str = UNNAMED
+    is_set: bool = True
+    """A site that was unset keeps its subjects and its match, and nothing else."""
+    since: int = 0
+    """The position at which it got its present inventory and actuator."""
+    author: str = ""
+    reason: str = ""
+
+    @property
+    def setting(self) -> str:
+        return f"{ROLE}.{self.name}"
+
+    @property
+    def value(self) -> str | None:
+        """The text of its setting."""
+        fields = SiteFields(self.inventory, self.prometheus, self.actuator, self.match)
+        return msgspec.json.encode(fields).decode() if self.is_set else None
+
+
+class SourceState(msgspec.Struct, frozen=True, omit_defaults=True):
+    read: Moment
+    """When the source was last read, or was set."""
+    follower: Follow | None = None
+    notes: bytes = b""
+    """The follower's own, from its last `SourceRead`."""
+    scrape_intervals_s: dict[str, float] = {}
+    """From the same. Gateways store a sample with its job's."""
+
+
+def name_in(setting: str) -> str:
+    return setting.removeprefix(f"{ROLE}.")
+
+
+def fields_in(value: str) -> SiteFields:
+    try:
+        return msgspec.json.decode(value, type=SiteFields)
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f"that is not a site: {error}") from None
+
+
+def site_after(order: Setting, old: Site | None, position: int) -> Site | None:
+    """Returns a named site as an order leaves it, or None if the order unsets one that never was."""
+    blank = Site(name=name_in(order.name), since=position, author=order.author, reason=order.reason)
+    if order.value is None:
+        return old and replace(blank, match=old.match, is_set=False)
+    new = fields_in(order.value)
+    stays = old and (old.inventory, old.actuator) == (new.inventory, new.actuator)
+    return replace(blank, **msgspec.structs.asdict(new), since=old.since if old and stays else position)
+
+
+def without_outlets(settings: Mapping[str, str | None]) -> dict[str, str | None]:
+    """Returns the settings that a drill keeps. A site loses its actuator."""
+    kept = {name: value for name, value in settings.items() if not is_outlet(name)}
+    for name, value in kept.items():
+        if value and role_of(name) == ROLE:
+            kept[name] = msgspec.json.encode(replace(fields_in(value), actuator=None)).decode()
+    return kept
+
+
+def check_site(new: Site, sites: Collection[Site]) -> None:
+    """Refuses a site that would read what another does. `sites` are all that there are before the order."""
+    others = [site for site in sites if site.name != new.name and site.is_set]
+    if new.name and new.is_set and sum(bool(site.name) for site in others) >= SITES_MAX:
+        raise InvalidInput(f"{SITES_MAX:,} sites are set, which is the limit: unset one first")
+    for other in others:
+        if new.inventory and new.match == other.match and _source(new.inventory) == _source(other.inventory):
+            raise same_source(other.name)
+        if new.prometheus and _store(new.prometheus) == _store(other.prometheus):
+            _check_sharing(new, other)
+
+
+def same_source(other: str) -> InvalidInput:
+    return InvalidInput(
+        f"{in_words(other)} has the same `inventory` and `match`, so each subject would be listed twice"
+    )
+
+
+def _check_sharing(new: Site, other: Site) -> None:
+    shared = f"{in_words(other.name)} has the same `prometheus`"
+    for wider, narrower in (new, other), (other, new):
+        if not wider.match:
+            raise InvalidInput(
+                f"{shared}, and {in_words(wider.name)} would have no `match`. Sites may share a store only"
+                " if each has one, such as cluster=prod"
+            )
+        if set(wider.match) <= set(narrower.match):
+            raise InvalidInput(
+                f"{shared}, and the `match` of {in_words(wider.name)} would take every series of"
+                f" {in_words(narrower.name)}"
+            )
+
+
+def machines_for(site: str, machines: Iterable[Machine]) -> list[str]:
+    """Names the machines that take turns to read a site, in order: one of each zone, chosen by a hash.
+
+    The log members read the site with no name, since its files need be on no other machine.
+    """
+    if not site:
+        return sorted(machine.name for machine in machines if machine.holds_log)
+    by_zone: dict[int, str] = {}
+    for machine in sorted(
+        machines, key=lambda machine: xxhash.xxh3_64_intdigest(f"{site} {machine.name}".encode())
+    ):
+        by_zone.setdefault(machine.zone, machine.name)
+    return list(by_zone.values())
+
+
+def kubeconfig_of(setting: str | None) -> str | None:
+    """Returns the file that a Kubernetes actuator or source names."""
+    return _kubeconfig_of(setting) if setting else None
+
+
+@lru_cache(4 * SITES_MAX)
+def _kubeconfig_of(setting: str) -> str | None:
+    path = kubeconfig_in(setting.partition("?")[0])
+    return str(path) if path else None
+
+
+def sites_by_kubeconfig(sites: Iterable[Site]) -> dict[str, str]:
+    """Says which site each kubeconfig serves, unless that is the site with no name.
+
+    It is the site that is discovered through it, or else the one that has it as its actuator. Among several,
+    the earliest keeps it, so a mistake in one site's setting takes nothing from another.
+    """
+    served: dict[str, str] = {}
+    by_age = sorted(sites, key=attrgetter("since"))
+    for field in "inventory", "actuator":
+        for site in by_age:
+            if kubeconfig := kubeconfig_of(getattr(site, field)):
+                served.setdefault(kubeconfig, site.name)
+    return {kubeconfig: name for kubeconfig, name in sorted(served.items()) if name}
+
+
+def _source(inventory: str | None) -> str | None:
+    """A URL's query is among its credentials, which only a gateway can compare."""
+    return inventory and (kubeconfig_of(inventory) or inventory.removeprefix("file://"))
+
+
+@lru_cache(4 * SITES_MAX)
+def _store(prometheus: str | None) -> object:
+    """Two logins at one address may see the same series, so credentials tell no stores apart."""
+    with contextlib.suppress(ValueError):
+        url = URL(address_of(prometheus or ""))
+        return url.host, url.port, url.path.rstrip("/")
+    return prometheus
