@@ -113,12 +113,14 @@ class Proposer:
         self, need: Need, ticket: int, rules: dict[str, str], is_open: bool = False, is_called: bool = False
     ) -> None:
         """Puts the need in just these queues, each given with its rule. The one that blocked it is first."""
-        waiter = None
-        for queue, rule in rules.items():
-            if queue != STOP_QUEUE and (kind := self._kinds.get(need.kind)):
-                flags = wording.flags_of(queue) | rows.IS_OPEN * is_open | rows.IS_CALLED * is_called
-                waiter = _Waiter(ticket, kind.rule_numbers.get(rule, NONE), flags)
-                break
+        waiter, queues = None, [queue for queue in rules if queue != STOP_QUEUE]
+        if queues and (kind := self._kinds.get(need.kind)):
+            # The mode may have changed since it was blocked, and the last queue has the present one.
+            flags = (
+                wording.flags_of(queues[0]) & ~rows.IS_SHADOW | wording.flags_of(queues[-1]) & rows.IS_SHADOW
+            )
+            flags |= rows.IS_OPEN * is_open | rows.IS_CALLED * is_called
+            waiter = _Waiter(ticket, kind.rule_numbers.get(rules[queues[0]], NONE), flags)
         if waiter != self._waiters.get(need):
             self._stale_waiters.add(need)
             if waiter:

@@ -4,6 +4,7 @@ A queue's name is stored in the need's case. It has all that the commons must kn
 """
 
 import math
+from functools import lru_cache
 
 from galewatch.gate.arbiter.commons.rule_tables import Barrier, KindRule, label_of, rival_of
 from galewatch.gate.exchange import PAGE_AFTER_S, Ask, Block
@@ -22,11 +23,13 @@ _WHY_KEPT = {
 }
 
 
+@lru_cache(4096)
 def queue_name(rule: str, flags: int) -> str:
     """The rule's name goes first, and may have any characters. Only the end of a queue's name is read."""
     return f"{rule}:" + "".join([word for word, flag in _QUEUE_FLAGS.items() if flags & flag])
 
 
+@lru_cache(4096)
 def flags_of(queue: str) -> int:
     words = queue.rpartition(":")[2]
     return sum([flag for word, flag in _QUEUE_FLAGS.items() if word in words]) if words else 0
