@@ -6,6 +6,8 @@ keeps what it has been told, as `Scrapes`. So nothing here is stored.
 Invariant: it knows every series that has such a variant. That it may know others changes no result.
 """
 
+from typing import Any
+
 import numpy as np
 
 from galewatch.evidence.conditions.tables import Tables
@@ -17,11 +19,18 @@ from galewatch.native.table import ConditionTable
 
 _COLUMNS = [f"scrapes_{name}" for name in Scrapes._fields]
 _KEY = ["scrapes_target", "scrapes_namesakes"]
-_WATCH = [*_KEY, "scrapes_failed_from", "scrapes_failed_to"]
+_WATCH = ["scrapes_target", "scrapes_failed_from", "scrapes_failed_to", "scrapes_namesakes"]
+_WANTS_AND_WATCH = ("variant", "flags", *_WATCH)
+_ALERT = int(Origin.ALERT)
+
+
+def _wants_an_up(variant: Any, flags: Any) -> Any:
+    """Tells of one row's fields, or of columns, whether the row owes a healthy run or is an alert's."""
+    return (flags & OWES != 0) | (origin_of(variant) == _ALERT)
 
 
 def _are_wanting(rows: Records) -> Records:
-    wanting: Records = (rows["flags"] & OWES != 0) | (origin_of(rows["variant"]) == Origin.ALERT)
+    wanting: Records = _wants_an_up(rows["variant"], rows["flags"])
     return wanting
 
 
@@ -34,7 +43,7 @@ class Exporters:
         self.watched = np.zeros(WATCHED_PLACES, np.int32)
         """How many of those keys have each remainder. The fold passes over the `up` of all others."""
 
-    def watch(self, series: int, target: int, namesakes: int, failed_from: float, failed_to: float) -> None:
+    def watch(self, series: int, target: int, failed_from: float, failed_to: float, namesakes: int) -> None:
         for key in filter(None, keys_of(target, namesakes)):
             self.watched[key % WATCHED_PLACES] += key not in self._series and key not in self._outages
             if not key & FAILED:
@@ -62,12 +71,11 @@ class Exporters:
 
     def watch_rows(self, tables: Tables, series: int) -> None:
         """Call it whenever a series may read otherwise."""
-        slot = tables.slots.item(series)
-        for table in tables.of_series(series).values():
-            if table.has_scrapes and not table.is_calm(slot):
-                rows = table.copy_rows(np.array([slot]))
-                for scrapes in rows[_are_wanting(rows)][_WATCH].tolist():
-                    self.watch(series, *scrapes)
+        for table in tables.with_scrapes.get(tables.world.signal_of(series), ()):
+            if not table.is_calm(slot := tables.slots.item(series)):
+                for variant, flags, *scrapes in table.fields_of(slot, _WANTS_AND_WATCH):
+                    if _wants_an_up(variant, flags):
+                        self.watch(series, *scrapes)
 
     def watch_all_rows(self, tables: Tables) -> None:
         for signal, _, table in tables:

@@ -2,7 +2,6 @@
 
 import enum
 import math
-from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
@@ -18,8 +17,6 @@ from galewatch.policy.items import (
     UNNAMED,
     Item,
 )
-from galewatch.policy.topology import Touched
-from galewatch.policy.world import Need, World
 
 AWAY_S_MAX = 30 * 86_400.0
 """A veto is forgotten once its target has been out of the inventory for so long."""
@@ -168,15 +165,3 @@ class NeedStatus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 QUIET = NeedStatus()
-
-
-def needs_touched(world: World, touched: Touched, among: Collection[Need]) -> list[Need]:
-    """Those whose target a patch touched. It costs no more than the smaller of the patch and the needs."""
-    if len(touched.targets) < len(among):
-        return [need for need in world.needs_on_all(touched.targets) if need in among]
-    actions = world.policy.actions
-    return [
-        need
-        for need in among
-        if need.kind in actions and (actions[need.kind].target, need.target) in touched.targets
-    ]

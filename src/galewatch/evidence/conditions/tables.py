@@ -158,6 +158,12 @@ class Tables:
         }
         for signal, _, table in self:
             table.native.names_all = signal in world.always_labelled
+        self.with_scrapes: dict[str | None, list[ConditionTable]] = {
+            signal: [table for table in tables.values() if table.has_scrapes]
+            for signal, tables in self.by_signal.items()
+        }
+        """By signal: the tables whose rows keep what their exporters' `up` has said."""
+        self._absent_routes = {signal: self._absent(signal) for signal in self.by_signal}
         self._own_symptoms = {kind: list(self._own_symptoms_of(kind)) for kind in world.policy.actions}
         self.route()
 
@@ -193,7 +199,7 @@ class Tables:
             meter_first = sorted(self.by_signal[signal].values(), key=lambda table: not table.rule.meter)
             self._numbers[signal] = self.routes.add_signal(meter_first, series)
             self._targets[series] = np.where(
-                world.present[series], self._numbers[signal], self._absent(signal)
+                world.present[series], self._numbers[signal], self._absent_routes[signal]
             )
 
     def _absent(self, signal: str) -> int:
@@ -244,22 +250,21 @@ class Tables:
         """For what all of a signal's tables have in common: when its series were heard."""
         return next(iter(self.by_signal[signal].values()))
 
-    def _redirect(self, signal: str, slots: list[int], target: int) -> None:
-        """A patch brings few slots, for which a loop is quicker than NumPy."""
-        for series in map(self.world.series[signal].item, slots):
-            self._targets[series] = target
-
     def join(self, signal: str, slots: list[int]) -> None:
-        self._redirect(signal, slots, self._numbers[signal])
-        for name, table in self.by_signal[signal].items():
+        """Routes new subjects' samples to their tables. For a patch's few, a loop is quicker than NumPy."""
+        series, route = self.world.series[signal], self._numbers[signal]
+        for slot in slots:
+            self._targets[series.item(slot)] = route
+        for name, table in self.by_signal[signal].items() if self.has_overrides else ():
             if len(table.rules) > 1:
                 table.choices[slots] = choices_of(self.world, name, slots)
 
     def leave(self, signal: str, slots: list[int]) -> None:
-        self._redirect(signal, slots, self._absent(signal))
+        series, route = self.world.series[signal], self._absent_routes[signal]
+        for slot in slots:
+            self._targets[series.item(slot)] = route
         for table in self.by_signal[signal].values():
-            if not table.is_unused:
-                table.forget(slots)
+            table.forget(slots)
 
     def expire(self, time: float) -> Iterator[int]:
         """Moves every table's time on. Yields the series that may now read otherwise, some more than once."""

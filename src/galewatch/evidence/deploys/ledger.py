@@ -90,9 +90,9 @@ class InstancePeriod(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     def packed(self) -> "InstancePeriod":
         """In a third of the memory."""
-        past = msgspec.msgpack.encode((self.traces, self.signs, self.series, self.rows))
+        past = pack_past(self.traces, self.signs, self.series, self.rows)
         return msgspec.structs.replace(
-            self, past=past, traces=EMPTY, signs=_NO_TRACES, series=EMPTY, rows=EMPTY
+            self, past=past, traces=EMPTY, signs=NO_TRACES, series=EMPTY, rows=EMPTY
         )
 
     def unpacked(self) -> "InstancePeriod":
@@ -104,10 +104,18 @@ class InstancePeriod(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 EMPTY: dict[Any, Any] = {}
 """Shared by frozen records, to save memory. Nothing may add to it."""
-_NO_TRACES: list[Trace] = []
+NO_TRACES: list[Trace] = []
 _decode_past = msgspec.msgpack.Decoder(
     tuple[dict[str, list[Trace]], list[Trace], dict[str, int], dict[str, bytes]]
 ).decode
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def pack_past(
+    traces: dict[str, list[Trace]], signs: list[Trace], series: dict[str, int], rows: dict[str, bytes]
+) -> bytes:
+    """Returns the `past` of an instance period that has these fields."""
+    return _encode((traces, signs, series, rows))
 
 
 class Lingering(NamedTuple):

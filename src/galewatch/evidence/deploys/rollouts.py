@@ -22,12 +22,14 @@ from galewatch.evidence.deploys.ledger import (
     EMPTY,
     KEPT_S,
     NO_ROLLOUT,
+    NO_TRACES,
     InstancePeriod,
     Lingering,
     ResidualErrors,
     Shown,
     VersionLedger,
     last_few,
+    pack_past,
 )
 from galewatch.evidence.deploys.releases import (
     DeployNotice,
@@ -175,6 +177,10 @@ class Rollouts:
         touched, slots, names = self._touched, self._world.targets["service"], self._world.catalog.services
         moves = {slots[move.service]: move for move in touched.moves if move.service in slots}
         joined = touched.joined["service"]
+        if not (
+            joined or touched.old_versions or touched.reversioned or touched.old_census or touched.rollouts
+        ):
+            return moves
         listing_anew = filter(self._topology.lists_instances, joined)
         for slot in (
             *map(slots.get, touched.old_versions),
@@ -261,46 +267,47 @@ class Rollouts:
         self, ledger: VersionLedger, service: int, move: Move, reversioned: list[int], history: History | None
     ) -> VersionLedger:
         """Keeps the traces of instances that leave, or leave their version, for the notices to come."""
-        time, in_fleet, heard = (
-            self._time,
-            self._observations.fleet_instances,
-            self._early_traces(service, move),
-        )
+        topology, touched, time = self._topology, self._touched, self._time
         ended, came = move.left + reversioned, move.joined + reversioned
-        numbers = in_fleet(ended + came)
+        numbers = self._observations.fleet_instances(ended + came)
         joined, passed, early = ledger.joined.copy(), ledger.passed.copy(), ledger.early.copy()
         totals = {}
-        for its, count in self._touched.old_census.get(service, self._topology.census(service)).items():
-            totals[its and bounded(its)] = count.total
-        instance_periods, reported = list(ledger.departed), ledger.reported
-        most = 2 * max(
-            sum(totals.values()), len(ended), instance_periods[-1].among if instance_periods else 0
-        )
+        before = touched.old_census.get(service)
+        for listed, count in (topology.census(service) if before is None else before).items():
+            totals[listed and bounded(listed)] = count.total
+        departed, reported = list(ledger.departed), ledger.reported
+        most = 2 * max(sum(totals.values()), len(ended), departed[-1].among if departed else 0)
         pasts = self._deploys.pasts.of("instance", ended) if ended else []
         for slot, number, (traces, signs, series) in zip(ended, numbers, pasts, strict=False):
-            has_left = slot not in self._touched.reversioned
-            listed = self._topology.instance_version(slot) if has_left else self._touched.reversioned[slot]
-            instance_period = InstancePeriod(
-                number,
-                version := listed and bounded(listed),
-                is_named=self._topology.is_listed(slot),
-                is_ready=self._topology.is_ready(slot),
-                since=joined.pop(number, -math.inf),
-                left=time,
-                among=max(totals.get(version, 0), len(move.left) * (version is None)),
-                traces=traces,
-                signs=signs,
-                series=series,
-                rows=self._rows_of(slot) if has_left else EMPTY,
-                passed_at=passed.pop(number, -math.inf),
-                is_lost=has_left and self._is_lost(service, slot, traces),
-                early=early.pop(number, EMPTY),
-                id=self._world.catalog.instance_ids[slot],
+            has_left, rows = slot not in touched.reversioned, {}
+            for name, table, _ in self._deploys.pasts.judged["instance"] if has_left else ():
+                rows[name] = table.parted_rows(slot)
+            listed = topology.instance_version(slot) if has_left else touched.reversioned[slot]
+            departed.append(
+                InstancePeriod(
+                    number,
+                    version := listed and bounded(listed),
+                    is_named=topology.is_listed(slot),
+                    is_ready=topology.is_ready(slot),
+                    since=joined.pop(number, -math.inf),
+                    left=time,
+                    among=max(totals.get(version, 0), len(move.left) * (version is None)),
+                    traces=EMPTY,
+                    signs=NO_TRACES,
+                    series=EMPTY,
+                    rows=EMPTY,
+                    passed_at=passed.pop(number, -math.inf),
+                    is_lost=has_left and self._is_lost(service, slot, traces),
+                    early=early.pop(number, EMPTY),
+                    past=pack_past(traces, signs, series, rows),
+                    id=self._world.catalog.instance_ids[slot],
+                )
             )
-            instance_periods.append(instance_period.packed())
             reported = first_sample((*traces.values(), signs), reported)
-        joined.update(dict.fromkeys(numbers[len(ended) :], time))
-        if reversioned or heard:
+        for number in numbers[len(ended) :]:
+            joined[number] = time
+        if (heard := self._early_traces(service, move) if move.joined else None) or reversioned:
+            in_fleet, heard = self._observations.fleet_instances, heard or {}
             passed.update(dict.fromkeys(in_fleet(reversioned), time))
             early.update(zip(in_fleet(list(heard)), heard.values(), strict=True))
         is_news = heard or (history and self._bears_on_verdict(history, came))
@@ -309,17 +316,19 @@ class Rollouts:
             early=early or EMPTY,
             joined=joined or EMPTY,
             passed=passed or EMPTY,
-            departed=tuple(instance_periods[-max(DEPARTED_MIN, most) :]),
+            departed=tuple(departed[-max(DEPARTED_MIN, most) :]),
             reported=reported,
         ).due_by(time if is_news else time + KEPT_S)
 
     def _is_lost(self, service: int, slot: int, traces: dict[str, list[Trace]]) -> bool:
-        every = (trace for its in traces.values() for trace in its)
-        if any(trace.by_host for trace in every) and not self._on_its_host(service, slot):
-            return True
-        if not _has_labels(traces):
+        """Returns whether the late samples of an instance that has left may go astray."""
+        for of_condition in traces.values():
+            for trace in of_condition:
+                if trace.by_host and not self._on_its_host(service, slot):
+                    return True
+        if not (self._touched.renamed and _has_labels(traces)):
             return False
-        return bool(self._touched.renamed) and self._world.catalog.services[service] in self._realiased
+        return self._world.catalog.services[service] in self._realiased
 
     def _early_traces(self, service: int, move: Move) -> dict[int, dict[str, list[Trace]]]:
         """Of those that join, by slot and condition."""
@@ -345,9 +354,6 @@ class Rollouts:
         if (newest := history[-1]).ts + LATE_S <= self._time or is_settled(history, self._time):
             return False
         return any(bounded(one or "") != newest.version for one in map(self._topology.instance_version, came))
-
-    def _rows_of(self, slot: int) -> dict[str, bytes]:
-        return {name: table.parted_rows(slot) for name, table, _ in self._deploys.pasts.judged["instance"]}
 
     def _with_readiness(self, ledger: VersionLedger, service: int, before: Census) -> VersionLedger:
         """Records until when each version served, so that a late notice finds what a timely one would."""

@@ -95,5 +95,5 @@ class FactBook:
             for one in facts.holders(its, self.holding.get(self._world.signal_of(series), ())):
                 known = one.scrapes
                 self._exporters.watch(
-                    series, known.target, known.namesakes, known.failed_from, known.failed_to
+                    series, known.target, known.failed_from, known.failed_to, known.namesakes
                 )

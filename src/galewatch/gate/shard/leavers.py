@@ -19,16 +19,21 @@ class FailingInstance(NamedTuple):
     """It overlaps the items of this instance, and all items that name no instance."""
 
 
+def instance_symptoms(world: World) -> dict[str, list[str]]:
+    """Lists the conditions on instances of each kind whose veto an instance's departure bears on."""
+    return {kind: found for kind in world.policy.actions if (found := _instance_conditions(kind, world))}
+
+
 def failing_instances(
-    patch: Patch, is_wanted: Callable[[Need], bool], evidence: Observations
+    patch: Patch, conditions: dict[str, list[str]], is_wanted: Callable[[Need], bool], evidence: Observations
 ) -> Iterator[FailingInstance]:
-    """Yields each instance that the patch names, once for each wanted need whose symptom it shows."""
+    """Yields each instance that the patch names, once for each wanted need whose symptom it shows.
+
+    `conditions` are the policy's `instance_symptoms`.
+    """
     world = evidence.world
-    conditions = {
-        kind: found for kind in world.policy.actions if (found := _instance_conditions(kind, world))
-    }
     signals = {world.policy.conditions[name].signal for names in conditions.values() for name in names}
-    for slot in _instances_named(patch, world.topology) if signals else ():
+    for slot in _instances_named(patch, world.topology):
         needs = {need for name in signals for need in world.needs_reading(world.series[name].item(slot))}
         for need in sorted(needs):
             if need.kind in conditions and is_wanted(need) and _fails(slot, conditions[need.kind], evidence):

@@ -41,7 +41,7 @@ REVIEW_FIRST_S, REVIEW_LAST_S = 60.0, 3600.0
 PATIENCE_S = 3.0
 REVIEW_PATIENCE_S = 8.0
 """From when the calls began. Only one call in a hundred takes longer."""
-_BEGAN, _AFTER = attrgetter("began"), attrgetter("after")
+_AFTER = attrgetter("after")
 
 
 class Dismissal(msgspec.Struct, frozen=True, gc=False):
@@ -72,8 +72,11 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     @property
     def changes_at(self) -> float:
         """When time alone could change the count."""
-        began: float = min(map(_BEGAN, self.votes.values()), default=NEVER)
-        return min(began + VOTE_LASTS_S, self.closes_at)
+        soonest = self.closes_at
+        for vote in self.votes.values():
+            if vote.began + VOTE_LASTS_S < soonest:
+                soonest = vote.began + VOTE_LASTS_S
+        return soonest
 
     def drop_lapsed(self, deciders: list[str], time: float) -> None:
         """Drops the votes that are too old, or whose group has lost its seat."""

@@ -26,12 +26,12 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.evidence.stored.numbers import SAME
 from galewatch.evidence.stored.observed import Observed
-from galewatch.gate.need_status import QUIET, NeedStatus, needs_touched
+from galewatch.gate.need_status import QUIET, NeedStatus
 from galewatch.gate.news import HostsHeard, News, SilenceNews
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.shard import symptom_checks
 from galewatch.gate.shard.health import health_by_rule
-from galewatch.gate.shard.leavers import FailingInstance, failing_instances
+from galewatch.gate.shard.leavers import FailingInstance, failing_instances, instance_symptoms
 from galewatch.gate.shard.line import Place, RollbackQueues
 from galewatch.gate.shard.needs import ShardNeeds
 from galewatch.gate.shard.polls import Dismissal, EligibleVoters, Poll
@@ -46,10 +46,10 @@ from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
 from galewatch.policy.items import Item
 from galewatch.policy.partitions import PARTITIONS
-from galewatch.policy.schema import Action
+from galewatch.policy.schema import Action, Target
 from galewatch.policy.slices.audience import reads_across
 from galewatch.policy.slices.slice import Slice
-from galewatch.policy.topology import Touched
+from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import Need, World
 
 HOSTS_EVERY_S = 1.0
@@ -151,6 +151,10 @@ class Shard:
             if not action.reverts_deploy_within_s
             for one in action.when
         )
+        self._instance_symptoms = instance_symptoms(world)
+        self._kinds_on: dict[str, list[str]] = {
+            of: [one.kind for one in readers if one.action.target == of] for of in TARGETS
+        }
         self.usually_holding = {one.kind for one in readers if one.action.undoes and one.awaited == "clear"}
 
     def state(self) -> ShardState:
@@ -421,49 +425,59 @@ class Shard:
 
     def before_patch(self, patch: Patch) -> LastLook:
         """For `follow`. It changes nothing, since the patch may yet be refused."""
-        world, look = self.observations.world, LastLook()
-        if self.vetoed is not None:  # A halted shard keeps no watches that would show which needs fail.
-            look.failing.extend(failing_instances(patch, self.owns, self.observations))
-        elif self.watches:
-            look.failing.extend(failing_instances(patch, self.watches.__contains__, self.observations))
-        if not self.watches:
+        look, watches, is_halted = LastLook(), self._needs.watches, self.vetoed is not None
+        if self._instance_symptoms and (is_halted or watches):
+            # A halted shard keeps no watches that would show which needs fail.
+            is_wanted = self.owns if is_halted else watches.__contains__
+            look.failing += failing_instances(patch, self._instance_symptoms, is_wanted, self.observations)
+        if not watches:
             return look
-        services = *(one.id for one in patch.services), *(one.service for one in patch.updates)
-        needs = set[Need]().union(*map(self._needs_reading_instances, (*services, *patch.remove.services)))
-        look.recovered.extend(filter(self._needs.has_awaited_run, needs))
-        leaving = [
-            need
-            for of, names in patch.removed().items()
-            for name in names
-            for need in world.needs_on(of, name)
-        ]
-        for need in filter(self.watches.__contains__, needs.union(leaving)):
-            if need.kind in world.taking_out:
-                look.last_heard[need] = symptom_checks.last_heard(
-                    Premises(need, self.observations, self.time)
-                )
+        needs: set[Need] = set()
+        for service in patch.services:
+            self._add_watched_readers(service.id, needs)
+        for update in patch.updates:
+            self._add_watched_readers(update.service, needs)
+        for name in patch.remove.services:
+            self._add_watched_readers(name, needs)
+        look.recovered += filter(self._needs.has_awaited_run, needs)
+        for of, names in patch.removed().items():
+            for name in names:
+                needs.update(self._watched_on(of, name))
+        for need in needs:
+            if need.kind in self.observations.world.taking_out:
+                found = Premises(need, self.observations, self.time)
+                look.last_heard[need] = symptom_checks.last_heard(found)
         return look
 
-    def _needs_reading_instances(self, service: str) -> set[Need]:
+    def _watched_on(self, of: str, target: str) -> list[Need]:
+        """Lists a target's needs that have watches. Nearly all targets have none."""
+        watches, watched = self._needs.watches, []
+        for kind in self._kinds_on[of]:
+            if (kind, target) in watches:  # A plain tuple equals the need, and is far quicker to make.
+                watched.append(Need(kind, target))
+        return watched
+
+    def _add_watched_readers(self, service: str, needs: set[Need]) -> None:
+        """Adds the needs that have watches, and read this service's instances."""
+        needs.update(self._watched_on("service", service))
         world = self.observations.world
-        needs = set(world.needs_on("service", service))
         for signal in world.policy.signals if self._reads_across else ():
             for series in world.series_about(signal, "service", service):
-                needs.update(world.needs_reading(series))
-        return needs
+                needs.update(filter(self.watches.__contains__, world.needs_reading(series)))
 
     def follow(self, touched: Touched, look: LastLook) -> None:
         """A need with no watch stays as it was, unless the evidence says that its series moved."""
         world, position = self.observations.world, self._clock.position
         for need in look.recovered:
             self._needs.confirm_recovery(need, position)
-        self._note_leavers(touched, look)
+        if look.failing or look.last_heard:
+            self._note_leavers(touched, look)
         self._is_patching = True
         self.observations.follow(touched, position, self._clock.time)
         for health in self._health.values():
             health.follow(touched)
         self._is_patching = False
-        for need in needs_touched(world, touched, self.watches):
+        for need in self._watched_among(touched.targets):
             of, is_known = world.policy.actions[need.kind].target, world.knows(need)
             # Instances that come and go bear on their host only if its actions read them.
             if of == "service" or (of, need.target) in touched.given or self._reads_across or not is_known:
@@ -480,6 +494,13 @@ class Shard:
         # An undo may wait for its target's instances, of which some have come or gone.
         for kind, target in self._undos_of_instances:
             self.examine(Need(kind, name) for of, name in touched.targets if of == target)
+
+    def _watched_among(self, targets: Collection[tuple[Target, str]]) -> list[Need]:
+        """Lists these targets' needs that have watches, at the cost of whichever of the two are fewer."""
+        watches, actions = self._needs.watches, self.observations.world.policy.actions
+        if len(targets) > len(watches):
+            return [need for need in watches if (actions[need.kind].target, need.target) in targets]
+        return [need for of, target in targets for need in self._watched_on(of, target)]
 
     def _note_leavers(self, touched: Touched, look: LastLook) -> None:
         left = set(touched.left["instance"])

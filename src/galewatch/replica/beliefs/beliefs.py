@@ -68,8 +68,10 @@ class Beliefs:
 
     # Questions
 
-    def about(self, need: Need) -> list[Belief]:
-        censuses = self.observations.censuses.of(need) if self.world.knows(need) else []
+    def about(self, need: Need, censuses: list[Census] | None = None) -> list[Belief]:
+        """Lists its beliefs about a need. A caller that has just taken the need's `censuses` passes them."""
+        if censuses is None:
+            censuses = self.observations.censuses.of(need) if self.world.knows(need) else []
         return self.lasting(need) + [self._premise(need, census) for census in censuses]
 
     def lasting(self, need: Need) -> list[Belief]:

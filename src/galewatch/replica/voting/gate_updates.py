@@ -39,7 +39,8 @@ class GateUpdates:
 
     def standing(self, key: str, kind: str = "") -> Standing:
         """As one kind of action sees it, or else the real one."""
-        standing = self._shadows.get(key, {}).get(kind) or self._standings.get(key, _UNTOUCHED)
+        shadow = self._shadows[key].get(kind) if key in self._shadows else None
+        standing = shadow or self._standings.get(key, _UNTOUCHED)
         return replace(standing, unheeded=its) if (its := self.unheeded.get(kind)) else standing
 
     def take_standing(

@@ -8,7 +8,7 @@ from galewatch.gate.state.roster import replica_name
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.beliefs.outcomes import Outcomes
 from galewatch.replica.causes.suspects import Survey
-from galewatch.replica.lineage import Recent
+from galewatch.replica.lineage import Belief, Recent
 from galewatch.replica.reasoner import Conclusion, Question
 from galewatch.replica.voting import turns
 from galewatch.replica.voting.stance import Stance
@@ -21,6 +21,7 @@ class Questions:
     def pose(
         self,
         beliefs: Beliefs,
+        known: list[Belief],
         stance: Stance,
         survey: Survey,
         prefix: int,
@@ -28,9 +29,10 @@ class Questions:
         standing: Standing | None,
         outlook: turns.Outlook,
     ) -> Question:
-        """Given the target's `standing`, it adds recent values and what earlier actions achieved."""
+        """Asks about what is `known`. Given the target's `standing`, it adds recent values and what earlier
+        actions achieved."""
         (need, second), world = stance.seat, beliefs.world
-        known, readings = beliefs.about(need) + survey.beliefs, tuple[Recent, ...]()
+        readings: tuple[Recent, ...] = ()
         if standing is not None:
             readings, stance.sampled_at = beliefs.recent(need)
             known += self.outcomes.beliefs(need, standing, time)

@@ -304,22 +304,24 @@ class Stances:
             if (kept := prospects.of(need, self._time)) and (
                 kept.holds or need not in self._gate_updates.open
             ):
-                self._take_stances(need, kept, self._standing(need), is_fresh=False)
+                self._take_stances(need, kept, self._standing(need), None)
             elif self._has_in_mind(need) or not self._is_far(need):
                 self._recheck(need)
 
     def _recheck(self, need: Need) -> None:
         self._prospects.forget(need)
+        found = evidence = None
         if (standing := self._standing(need)).unfinished is None:
             if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
                 return
             backlog.hurry_if_failing(need, self.beliefs.observations)
-        found = self._prospect(need, standing) if standing.unfinished is None else None
+            evidence = premises.Premises(need, self.beliefs.observations, self._time)
+            found = self._prospect(evidence, standing)
         for seat in self._held(need):
             if not (found and seat in found.seats):
                 self._withdraw(seat)
         if found:
-            self._take_stances(need, found, standing, is_fresh=True)
+            self._take_stances(need, found, standing, evidence)
 
     def _has_in_mind(self, need: Need) -> bool:
         has_stance = (need, "") in self._stances or need in self._seconds
@@ -336,21 +338,25 @@ class Stances:
     def _can_wait(self, need: Need) -> bool:
         """Whether it is a rollback on which there is nothing to withdraw, and the gate has not asked yet."""
         is_asked = need in self._gate_updates.asked and not self._gate_updates.question(need).parked
-        if is_asked or need in self._seconds or Seat(need) in self._stances:
+        if is_asked or need in self._seconds or (need, "") in self._stances:
             return False
         return backlog.follows_a_deploy(need, self.beliefs.observations)
 
     def _seats(self, need: Need) -> list[Seat]:
-        world, groups = self.beliefs.world, self.beliefs.groups
-        if self.beliefs.unseen.bears_on(need, world):
+        beliefs = self.beliefs
+        if beliefs.unseen.bears_on(need, beliefs.world):
             return []
-        owner, *seconds = world.deciders(need)
-        seats = [Seat(need)] if owner in groups else []
-        return seats + [Seat(need, group) for group in seconds if group in groups]
+        deciders = beliefs.world.deciders(need)
+        seats = [Seat(need)] if deciders[0] in beliefs.groups else []
+        for group in deciders[1:]:
+            if group in beliefs.groups:
+                seats.append(Seat(need, group))
+        return seats
 
     def _held(self, need: Need) -> list[Seat]:
-        """The seats on which it may have a stance, whatever it is entitled to now."""
-        return [Seat(need), Seat(need, self._seconds[need])] if need in self._seconds else [Seat(need)]
+        """Lists the seats on which it has a stance, whatever it is entitled to now."""
+        held = [stance.seat] if (stance := self._stances.get((need, ""))) else []  # type: ignore[call-overload]
+        return [*held, Seat(need, self._seconds[need])] if need in self._seconds else held
 
     def _drop(self, need: Need) -> None:
         """Its target or its kind has gone."""
@@ -362,12 +368,15 @@ class Stances:
     def _standing(self, need: Need) -> Standing:
         return self._gate_updates.standing(self._world.key_of(need), need.kind)
 
-    def _take_stances(self, need: Need, found: NeedProspect, standing: Standing, is_fresh: bool) -> None:
+    def _take_stances(
+        self, need: Need, found: NeedProspect, standing: Standing, evidence: premises.Premises | None
+    ) -> None:
+        """Starts, reviews or withdraws each seat's stance. `evidence` is given if it was read just now."""
         found.awaits_turn, time = False, self._time
         asked = self._gate_updates.question(need)
         held_s, asked_s = standing.free_at - time, self._gate_updates.asked_for_s(need, time)
         outlook = turns.Outlook(found.due_s, held_s, found.holds, asked, asked_s, self._lag_s)
-        wants_prefix = found.holds and not asked.parked and (is_fresh or asked.mood == "settled")
+        wants_prefix = found.holds and not asked.parked and (bool(evidence) or asked.mood == "settled")
         for seat in found.seats:
             if (stance := self._stances.get(seat)) and stance.is_outdated(found, standing):
                 self._withdraw(seat)
@@ -380,19 +389,13 @@ class Stances:
             stance.holds = outlook.holds
             self.urgent |= wants_prefix and stance.is_told
             if stance.asking is None and self._alarms.is_time(need, self._asks_in(stance, outlook)):
-                self._ask(stance, outlook)
+                self._ask(stance, outlook, evidence)
             found.awaits_turn |= seat not in self._stances and asked.mood != "settled"
 
-    def _prospect(self, need: Need, standing: Standing) -> NeedProspect | None:
+    def _prospect(self, found: premises.Premises, standing: Standing) -> NeedProspect | None:
         """Reads the evidence. None if the need is not worth a call."""
-        observations, time, action = (
-            self.beliefs.observations,
-            self._time,
-            self._world.policy.actions[need.kind],
-        )
-        if not (seats := self._seats(need)):
-            return None
-        found, is_open = premises.Premises(need, observations, time), need in self._gate_updates.open
+        need, observations, time, action = found.need, found.observations, found.time, found.action
+        is_open = need in self._gate_updates.open
         if has_items := need.kind in self._world.sources:
             if need.kind not in standing.turns:
                 return None
@@ -400,11 +403,11 @@ class Stances:
         plan = self._plans.of(need, action, standing, found.notices, time)
         if is_open and not self.beliefs.part.is_whole:
             plan = vouched(plan, self._gate_updates.question(need).rollback, found.notices)
-        if (
-            plan is None
-            or plan.look_alike
-            or premises.explaining_fact(need, observations, is_open)[0] is not None
-        ):
+        if plan is None or plan.look_alike:
+            return None
+        if not (seats := self._seats(need)):
+            return None
+        if premises.explaining_fact(need, observations, is_open)[0] is not None:
             return None
         if symptoms := found.symptoms():
             if not plan.is_shown_by(symptoms):
@@ -542,7 +545,7 @@ class Stances:
 
     # Calls
 
-    def _ask(self, stance: Stance, outlook: turns.Outlook) -> None:
+    def _ask(self, stance: Stance, outlook: turns.Outlook, evidence: premises.Premises | None) -> None:
         need, second = seat = stance.seat
         self._stances[seat] = stance
         if second:
@@ -558,8 +561,9 @@ class Stances:
                 self._alarms.is_time(need, LOOK_AGAIN_S)
                 return
         standing = self._standing(need) if self.is_detailed else None
+        known = self.beliefs.about(need, evidence.censuses if evidence else None) + survey.beliefs
         stance.asking = self.calls[seat] = self._questions.pose(
-            self.beliefs, stance, survey, self.prefix, self._time, standing, outlook
+            self.beliefs, known, stance, survey, self.prefix, self._time, standing, outlook
         )
 
     def sampled_at(self, question: Question) -> list[int]:
