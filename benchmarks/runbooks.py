@@ -71,7 +71,7 @@ def adapted(path, default, suffix, is_fed, has_own_signals):
 
 def policy_with(count, idle=0, own_signals=0):
     default, policy = yaml.safe_load(default_policy_text()), yaml.safe_load(default_policy_text())
-    paths = sorted(path for path in EXAMPLES.glob("*.yaml") if ".runner" not in path.name)
+    paths = sorted(path for path in EXAMPLES.glob("*.yaml") if "." not in path.stem)
     for number, path in zip(range(count), cycle(paths), strict=False):
         runbook = adapted(path, default, f"_{number + 1}", number < count - idle, number < own_signals)
         for section in SECTIONS:

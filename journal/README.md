@@ -246,6 +246,7 @@ The families of bugs that 0.10.0 ended, each by one rule:
 | [Living within a model's tokens and width](a-models-limits.md) | The default budget follows the fleet, and a machine orders its calls and narrows its window when the server jams | A model acts all hour, and a narrow one recovers from a storm | A higher default bill, and a storm's last needs wait longer |
 | [Plain names, and three packages](plain-names.md) | One script renames about 300 classes to the field's words, and moves the harness and the code for old releases into sibling packages | No two public classes of the product share a name. Digests, stored data and the API are unchanged | Earlier patches no longer apply, and `git blame` must skip one commit |
 | [Stored logs](stored-logs.md) | Keep logs' entries, with transcripts of their decisions, actions and pages in the API's terms | A baseline for the gate's redesign: 373 logs take 94% of the arbiter's branches, and expose 36 of 37 planted bugs | 3.5 MB, and 125 CPU-seconds of tests |
+| [Unit tests of runbooks](unit-tests-of-runbooks.md) | A story in a file is played through the production gate, and a real Prometheus answers its queries | `galewatch test`, and folders of runbooks | A simulated day takes 7 to 19 s |
 
 Redesigns and checks that came of them:
 

@@ -7,7 +7,7 @@ import yaml
 from galewatch.policy.parse import starter_policy_text
 
 FOLDER = Path(__file__).resolve().parents[2] / "examples/runbooks"
-NAMES = sorted(path.stem for path in FOLDER.glob("*.yaml") if not path.name.endswith(".runner.yaml"))
+NAMES = sorted(path.stem for path in FOLDER.glob("*.yaml") if "." not in path.stem)
 
 
 def policy_text(name):

@@ -10,9 +10,10 @@ from numpy.typing import NDArray
 from yarl import URL
 
 from galewatch.backtest.prometheus import UP, FetchedSamples, Labels, QueryAnswer, read_history
-from galewatch.backtest.rehearsal import Rehearsal
+from galewatch.backtest.rehearsal import UNERRING, Rehearsal
 from galewatch.backtest.reread import directory_of
 from galewatch.backtest.trial import Findings, ReplayWindow, compare
+from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.frames.frame import Rows
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.queries import decode_answer
@@ -31,8 +32,15 @@ from galewatch.policy.world import World
 class Backtest(Rehearsal):
     """A rehearsal with a gateway, which reads history as if remote write and its own queries brought it."""
 
-    def __init__(self, policy: Policy, inventory: Inventory, start: float, match: Match = ()) -> None:
-        super().__init__(policy, inventory, start)
+    def __init__(
+        self,
+        policy: Policy,
+        inventory: Inventory,
+        start: float,
+        match: Match = (),
+        reasoner: ReasonerSettings = UNERRING,
+    ) -> None:
+        super().__init__(policy, inventory, start, reasoner)
         self._directory = directory_of(self._gate.world.topology)
         self._reader, self._rules = SeriesReader(policy, self._directory, match=match), RuleDetector()
         self._askers = defaultdict[Query, list[str]](list)

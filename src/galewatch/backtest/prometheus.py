@@ -47,7 +47,7 @@ SCRAPE_MS_MAX = 300_000
 """A target that is not scraped for so long has gone, or Prometheus has."""
 UP = "up"
 
-_POINT = np.dtype([("key", np.int64), ("ms", np.int64), ("ts", float), ("value", float), ("has_ended", bool)])
+POINT = np.dtype([("key", np.int64), ("ms", np.int64), ("ts", float), ("value", float), ("has_ended", bool)])
 _NO_KEYWORD = re.compile(r"(?ai)(?!(inf|nan|bool|on|ignoring|group_left|group_right|atan2)$)[a-z_][\w:]*")
 """Metrics that PromQL takes as they are. It would take `inf` for a number, and `on` for an operator."""
 _TOO_MUCH = re.compile(rb'too many samples|"errorType": ?"timeout"')
@@ -225,12 +225,12 @@ def _times_of(query: Query, after: int, end: int) -> range:
 
 
 def _joined(parts: list[Points]) -> Points:
-    return np.frombuffer(bytearray().join(part.tobytes() for part in parts), _POINT)
+    return np.frombuffer(bytearray().join(part.tobytes() for part in parts), POINT)
 
 
 def _points_of(series: _Series, labels: dict[int, Labels]) -> Points:
     values = msgspec.json.decode(series.values, type=list[tuple[float, str]])
-    points = np.zeros(len(values), _POINT)
+    points = np.zeros(len(values), POINT)
     points["key"] = key = hash(tuple(sorted(series.metric.items())))
     points["ts"], points["value"] = [ts for ts, _ in values], [float(value) for _, value in values]
     points["ms"], labels[key] = np.rint(points["ts"] * 1000), series.metric
@@ -334,4 +334,4 @@ class _Scrapes:
                 break
         self._newest = _joined(newest)
         self._labels = {key: labels[key] for key in self._newest["key"].tolist()}
-        return np.array(markers, _POINT)
+        return np.array(markers, POINT)

@@ -126,6 +126,13 @@ class Rehearsal:
             self._step()
         self.time = max(self.time, time)
 
+    def pass_idle_round(self) -> None:
+        """Logs a tick, now. The replicas take a step only if the gate then has something due."""
+        step_at, decided = self._step_at, len(self.decisions)
+        self._tick()
+        self._apply()
+        self._step_at = min(step_at, max(self._step_at, self._next_due(len(self.decisions) > decided)))
+
     # The log
 
     def _append(
@@ -161,10 +168,13 @@ class Rehearsal:
             if act.state == "pending" and act.approve_by is None:
                 self._claim(act)
             elif act.state == "claimed" and not (before and before.state == "claimed"):
-                self._after(
-                    ACTION_S, partial(self._record, records.Result(act.id, act.attempt, NAME, "done"))
-                )
+                result = records.Result(act.id, act.attempt, NAME, self.result_of(act))
+                self._after(ACTION_S, partial(self._record, result))
         self._claim_again(output.acts)
+
+    def result_of(self, action: ActionRecord) -> records.Learnt:
+        """Says how an action that starts now will end."""
+        return "done"
 
     def _claim(self, act: ActionRecord) -> None:
         self._claiming.add(act.id)

@@ -21,9 +21,11 @@ from galewatch.cli.durations import duration_option
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
 from galewatch.client.answers import as_answer_to
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.ingest import site_match
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import FieldChange, inventory_changes, policy_changes
+from galewatch.policy.folder import read_policy_text
 from galewatch.policy.inventory import Inventory, parse_inventory
 from galewatch.policy.json_schema import json_schema
 from galewatch.policy.parse import check_as_written, default_policy_text, parse_accepted_policy, parse_policy
@@ -35,6 +37,7 @@ PATIENCE_S = 90.0
 ROWS_SHOWN = 50
 
 File = Annotated[Path, Argument(exists=True, dir_okay=False)]
+PolicyPath = Annotated[Path, Argument(exists=True, metavar="PATH", help="A file, or a folder of them.")]
 Yes = Annotated[bool, Option("--yes", "-y", help="Apply without asking.")]
 
 policy = typer.Typer(help="Check, compare, test and apply a policy.", no_args_is_help=True)
@@ -63,9 +66,9 @@ def print_schema() -> None:
 
 
 @policy.command("check")
-def check_policy(file: File) -> None:
-    """Validate a file. This needs no cluster."""
-    found = parse_policy(file.read_bytes())
+def check_policy(file: PolicyPath) -> None:
+    """Validate a file or a folder. This needs no cluster."""
+    found = parse_policy(read_policy_text(file))
     counts = [
         f"{name}: {len(getattr(found, name))}" for name in ("signals", "conditions", "actions", "rules")
     ]
@@ -76,19 +79,32 @@ def check_policy(file: File) -> None:
 
 @policy.command("diff")
 def diff_policy(
-    file: File, cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False
+    file: PolicyPath,
+    exit_code: Annotated[
+        bool, Option("--exit-code", help="Exit with 1 on a difference, and with 2 on any error.")
+    ] = False,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
 ) -> None:
-    """Show what a file would change."""
-    new = parse_accepted_policy(text := file.read_bytes())
-    (say_json if json else _say_changes)(_edits(_world(cluster, token), new, text))
+    """Show what a file or a folder would change."""
+    try:
+        new = parse_accepted_policy(text := read_policy_text(file))
+        changes = _edits(_world(cluster, token), new, text)
+    except (Unavailable, OSError) as error:
+        if exit_code:
+            raise InvalidInput(str(error)) from None
+        raise
+    (say_json if json else _say_changes)(changes)
+    raise typer.Exit(int(exit_code and bool(changes)))
 
 
 @policy.command("apply")
 def apply_policy(
-    file: File, yes: Yes = False, cluster: ClusterOption = HERE, token: TokenOption = None
+    file: PolicyPath, yes: Yes = False, cluster: ClusterOption = HERE, token: TokenOption = None
 ) -> None:
-    """Show what a file changes, ask, and apply it to the running cluster."""
-    new = parse_accepted_policy(text := file.read_bytes())
+    """Show what a file or a folder changes, ask, and apply it to the running cluster as one edit."""
+    new = parse_accepted_policy(text := read_policy_text(file))
     _apply("policy", text, lambda world: _edits(world, new, text), yes, cluster, token)
     controls = msgspec.json.decode(_get(cluster, token, "/v1/controls"))
     for kind, set_to in controls["modes"].items():
@@ -100,7 +116,7 @@ def apply_policy(
 
 @policy.command("test")
 def test_policy(
-    file: File,
+    file: PolicyPath,
     last: Annotated[float, duration_option("How much history to replay.")] = 900,
     prometheus: Annotated[
         str | None, Option(metavar="URL", help="Replay this server's history in place of the log's.")
@@ -110,7 +126,7 @@ def test_policy(
     json: JsonOption = False,
 ) -> None:
     """Replay stored evidence under a file, and show what it would have done. The cluster is only read."""
-    candidate = parse_accepted_policy(text := file.read_bytes())
+    candidate = parse_accepted_policy(text := read_policy_text(file))
     if last < 1:
         raise typer.BadParameter("--last must be at least 1 s")
 

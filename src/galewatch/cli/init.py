@@ -25,6 +25,7 @@ from galewatch.discovery.open import read_once
 from galewatch.errors import InvalidInput
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gateway.backend import settings
+from galewatch.policy.folder import read_policy_text
 from galewatch.policy.inventory import Inventory, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy, starter_policy_text
 from galewatch.policy.schema import Policy
@@ -52,7 +53,7 @@ def init(
             " policy is one for node_exporter and kube-state-metrics, in shadow mode.",
         ),
     ] = None,
-    policy: Annotated[Path | None, Option(exists=True, dir_okay=False, help="YAML or JSON.")] = None,
+    policy: Annotated[Path | None, Option(exists=True, help="YAML or JSON, or a folder of runbooks.")] = None,
     shadow: Annotated[bool, Option("--shadow", help="Start every kind of action in shadow mode.")] = False,
     actuator: Annotated[str | None, Option(metavar="URL", help="Without one, nothing is executed.")] = None,
     pager: Annotated[
@@ -109,7 +110,7 @@ def init(
     if prometheus and not policy:
         policy_text, shadow = starter_policy_text(), True
     else:
-        policy_text = policy.read_bytes() if policy else default_policy_text()
+        policy_text = read_policy_text(policy) if policy else default_policy_text()
     parsed = parse_policy(policy_text)
     if prometheus and not (inventory or source):
         source = _targets_of(prometheus, parsed)

@@ -15,6 +15,8 @@ from typer.core import TyperGroup, TyperOption
 
 from galewatch.errors import InvalidInput, Unavailable
 
+BENCHMARKS = "Benchmarks"
+"""The help leaves this panel out, since its commands test Galewatch itself. docs/testing.md has them."""
 COMMANDS = {
     "Run": {
         "init": ("init:init", "Write a new cluster's configuration and secrets."),
@@ -50,11 +52,12 @@ COMMANDS = {
     },
     "Configure": {
         "policy": ("configure:policy", "Check, compare, test and apply a policy."),
+        "test": ("runbook_tests:run_tests", "Run runbooks' unit tests, with no cluster."),
         "inventory": ("configure:inventory", "Check, compare and apply an inventory."),
         "settings": ("settings:app", "Show and change the settings of a running cluster."),
         "token": ("orders:tokens", "Create, list and revoke bearer tokens."),
     },
-    "Test": {
+    BENCHMARKS: {
         "bench": ("lab.bench:bench", "Drive a cluster with a simulated fleet, and time it."),
         "bench-inventory": ("lab.bench:bench_inventory", "Print the simulated fleet's inventory."),
         "bench-usage": ("lab.bench:bench_usage", "Measure one of a benchmark's separate machines."),
@@ -100,7 +103,9 @@ def application(chosen: str | None) -> typer.Typer:
             if isinstance(command, typer.Typer):
                 app.add_typer(command, name=name, short_help=summary, rich_help_panel=panel)
             else:
-                app.command(name, short_help=summary, rich_help_panel=panel)(command)
+                app.command(name, short_help=summary, rich_help_panel=panel, hidden=panel == BENCHMARKS)(
+                    command
+                )
     return app
 
 

@@ -99,6 +99,13 @@ for _tag in "int", "float":
     _NumbersAsWritten.add_constructor(f"tag:yaml.org,2002:{_tag}", lambda _, node: node)
 
 
+def load_with_numbers_as_written(text: bytes) -> Any:
+    """The text must be one that `load_yaml` reads."""
+    yaml = YAML(typ="safe", pure=True)
+    yaml.Constructor = _NumbersAsWritten
+    return yaml.load(text)
+
+
 def _respelt_parameters(policy: Policy, text: bytes) -> Problems:
     """Finds the numbers that an actuator would not get as they were written, such as the version 1.10."""
     numbers = [
@@ -107,9 +114,7 @@ def _respelt_parameters(policy: Policy, text: bytes) -> Problems:
         for name, param in action.params.items()
         if isinstance(param.value, float)
     ]
-    yaml = YAML(typ="safe", pure=True)
-    yaml.Constructor = _NumbersAsWritten
-    document = yaml.load(text) if numbers else {}
+    document = load_with_numbers_as_written(text) if numbers else {}
     for kind, name, number in numbers:
         written = document["actions"][kind]["params"][name]["value"].value
         if written not in (repr(number), plain := np.format_float_positional(number, trim="-")):
@@ -129,19 +134,23 @@ def _matcher_lists(policy: Policy) -> Iterator[tuple[str, tuple[str, ...]]]:
             yield f"rules.{name}.select", rule.select
 
 
-def parse_accepted_policy(text: bytes) -> Policy:
-    """For one that a cluster has, or for an edit of it, whose caller then calls `check_as_written`."""
+def load_document(text: bytes) -> object:
+    """Reads a policy's YAML, and says how to mend the usual mistakes in it."""
     if len(text) > POLICY_BYTES_MAX:
         raise InvalidInput(f"policy: larger than the limit of {POLICY_BYTES_MAX} bytes")
     try:
-        document = load_yaml(text)
+        return load_yaml(text)
     except YAMLError as error:
         advice = "\nPut a query that has braces in single quotes." * ("but got '{'" in str(error))
         if (offset := text.find("\N{NO-BREAK SPACE}".encode())) >= 0:
             line = text.count(b"\n", 0, offset) + 1
             advice += f"\nLine {line} has a no-break space, which YAML does not take for a space."
         raise InvalidInput(f"policy: {error}{advice}") from None
-    if document is None:
+
+
+def parse_accepted_policy(text: bytes) -> Policy:
+    """Reads a cluster's policy, or an edit of it, whose caller then calls `check_as_written`."""
+    if (document := load_document(text)) is None:
         raise InvalidInput("policy: the file is empty")
     # Named parts go first and one by one, since a whole-file error would not say which name is wrong.
     for section, shape in (

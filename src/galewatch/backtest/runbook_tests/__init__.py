@@ -1,0 +1,1 @@
+"""`galewatch test`: plays a story under a policy, with the production gate and no cluster."""

@@ -1,0 +1,270 @@
+"""Reads a test's file into a story, and refuses one that could pass on nothing."""
+
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+import promql_parser
+from msgspec.structs import replace
+from ruamel.yaml.error import YAMLError
+
+from galewatch.backtest.runbook_tests.values import Value, expand
+from galewatch.errors import InvalidInput
+from galewatch.evidence.event import Event, parse_time
+from galewatch.ingest.series import NAME
+from galewatch.policy.folder import is_test, read_policy_text
+from galewatch.policy.inventory import Inventory, parse_inventory
+from galewatch.policy.parse import load_yaml, parse_policy
+from galewatch.policy.promql_text import metric_of, parsed, written
+from galewatch.policy.readers import Readers
+from galewatch.policy.schema import Policy, Signal
+from galewatch.times import duration_s
+
+STORY_S_MAX = 366 * 86400.0
+Result = Literal["done", "failed"]
+
+
+class _Fields(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
+    """Every scalar is read as the text that was written, since `0x10` means eleven zeros here."""
+
+
+class _Series(_Fields):
+    values: str
+    series: str | None = None
+    signal: str | None = None
+    host: str | None = None
+    tenant: str | None = None
+    service: str | None = None
+    instance: str | None = None
+    labels: dict[str, str] | None = None
+
+
+class _Expectation(_Fields):
+    at: str
+    actions: list[str] | None = None
+    pages: list[str] | None = None
+
+
+class _File(_Fields):
+    inventory: str | dict[str, Any]
+    series: list[_Series]
+    expect: list[_Expectation]
+    policy: str = "."
+    interval: str = "1m"
+    start: str = "2024-01-01T00:00:00Z"
+    results: dict[str, Result] = {}
+
+
+@dataclass(frozen=True)
+class SignalValues:
+    """A signal's own values. `event` has the signal's name, the subject and the labels."""
+
+    event: Event
+    values: list[Value]
+
+
+@dataclass(frozen=True)
+class MetricValues:
+    """A series as Prometheus would scrape it. The labels include its name."""
+
+    labels: dict[str, str]
+    values: list[Value]
+
+
+@dataclass(frozen=True)
+class Expectation:
+    at: str
+    at_s: float
+    actions: list[str] | None
+    pages: list[str] | None
+
+
+@dataclass(frozen=True)
+class Story:
+    policy: Policy
+    """A signal whose values the story gives is a plain one here, with no query, metric or rate."""
+    inventory: Inventory
+    start: float
+    interval_s: float
+    signals: list[SignalValues]
+    metrics: list[MetricValues]
+    queries: set[str]
+    """The signals whose queries read one of `metrics`."""
+    results: dict[str, Result]
+    expectations: list[Expectation]
+    """In the order of their times."""
+
+    def ms_of(self, step: int) -> int:
+        """Returns the time of each series' value at this place, in Unix milliseconds."""
+        return round(1000 * (self.start + step * self.interval_s))
+
+
+def find_tests(path: Path) -> list[Path]:
+    """Returns the file itself, or the tests in a folder and its subfolders that are not hidden."""
+    if not path.is_dir():
+        return [path]
+    visible = (file for file in path.rglob("*") if "/." not in f"/{file.relative_to(path)}")
+    if not (tests := sorted(filter(is_test, visible))):
+        raise InvalidInput(f"{path} has no test: it needs a file named *.test.yaml")
+    return tests
+
+
+def read_story(file: Path) -> Story:
+    text = file.read_bytes()
+    try:
+        fields = msgspec.convert(load_yaml(text, as_text=True), _File)
+    except (YAMLError, msgspec.ValidationError) as error:
+        raise InvalidInput(str(error)) from None
+    declared = parse_policy(read_policy_text(file.parent / fields.policy))
+    inventory = _inventory(file, text, fields.inventory)
+    with _naming("interval"):
+        if not 0.001 <= (interval_s := _duration(fields.interval)) <= STORY_S_MAX:
+            raise InvalidInput("it must be from a millisecond to a year")
+    with _naming("start"):
+        if not 86400 <= (start := parse_time(fields.start)) < 1e10:
+            raise InvalidInput("it must be a time after 1970, such as 2024-01-01T00:00:00Z")
+    if not fields.series:
+        raise InvalidInput("series: it has none, so nothing could happen")
+    if unknown := fields.results.keys() - declared.actions.keys():
+        raise InvalidInput(f"results: the policy has no kind of action {min(unknown)!r}")
+    given = {series.signal for series in fields.series}
+    plain = {
+        name: Signal(signal.of, signal.role) for name, signal in declared.signals.items() if name in given
+    }
+    scrape_s = declared.scrape_interval_s or interval_s
+    policy = replace(declared, signals=declared.signals | plain, scrape_interval_s=scrape_s)
+    signals, metrics, queries = list[SignalValues](), list[MetricValues](), set[str]()
+    for number, series in enumerate(fields.series):
+        with _naming(f"series[{number}]"):
+            if series.series is None:
+                signals.append(_signal_values(series, policy))
+            else:
+                metrics.append(_metric_values(series, series.series))
+                queries |= _queries_that_read(metrics[-1].labels[NAME], policy, declared)
+    _refuse_repeats([*(repr(each.event) for each in signals), *(repr(each.labels) for each in metrics)])
+    expectations = _expectations(fields.expect, policy, inventory)
+    return Story(
+        policy, inventory, start, interval_s, signals, metrics, queries, fields.results, expectations
+    )
+
+
+@contextlib.contextmanager
+def _naming(place: str) -> Iterator[None]:
+    try:
+        yield
+    except InvalidInput as error:
+        raise InvalidInput(f"{place}: {error}") from None
+
+
+def _duration(text: str) -> float:
+    """Takes the command line's durations, such as `90` and `1.5h`, and Prometheus's, such as `1h30m`."""
+    if (seconds := duration_s(text)) is not None:
+        return seconds
+    try:
+        return promql_parser.parse_duration(text).total_seconds()
+    except (ValueError, OverflowError):
+        raise InvalidInput(f"{text!r} is not a duration, such as 90s, 15m or 1h30m") from None
+
+
+def _inventory(file: Path, text: bytes, given: str | dict[str, Any]) -> Inventory:
+    if isinstance(given, str):
+        return parse_inventory((file.parent / given).read_bytes())
+    typed = load_yaml(text)
+    assert isinstance(typed, dict)
+    return parse_inventory(msgspec.json.encode(typed["inventory"]))
+
+
+def _signal_values(series: _Series, policy: Policy) -> SignalValues:
+    if series.signal is None:
+        raise InvalidInput("give `signal`, with its subject, or `series`")
+    if (signal := policy.signals.get(series.signal)) is None:
+        raise InvalidInput(f"the policy has no signal {series.signal!r}")
+    event = Event(0.0, series.signal, series.service, series.host, series.tenant, instance=series.instance)
+    event.labels = dict(sorted(series.labels.items())) if series.labels else None
+    return SignalValues(event, expand(series.values, are_texts=signal.role == "deploy"))
+
+
+def _metric_values(series: _Series, text: str) -> MetricValues:
+    if series != _Series(values=series.values, series=text):
+        raise InvalidInput("`series` names its subject by its labels, so only `values` goes with it")
+    node = parsed(text)
+    if isinstance(node, promql_parser.VectorSelector) and not (node.offset or node.at):
+        matchers = node.matchers.matchers
+        labels = {NAME: metric_of(node)} | {matcher.name: matcher.value for matcher in matchers}
+        is_exact = all(matcher.op == promql_parser.MatchOp.Equal for matcher in matchers)
+        if labels[NAME] and is_exact and len({matcher.name for matcher in matchers}) == len(matchers):
+            present = sorted((name, value) for name, value in labels.items() if value)
+            return MetricValues(dict(present), expand(series.values))
+    raise InvalidInput(f'{text!r} is not a series, such as node_load1{{instance="h1:9100"}}')
+
+
+def _queries_that_read(metric: str, policy: Policy, declared: Policy) -> set[str]:
+    """Raises `InvalidInput` unless a query or another signal reads the metric."""
+    queries, others = _readers(metric, policy)
+    if queries or others or metric == "up":
+        return queries
+    if replaced := set.union(*_readers(metric, declared)):
+        raise InvalidInput(f"{metric} would feed {min(replaced)}, whose values this test gives by `signal`")
+    raise InvalidInput(f"no signal or query of the policy reads the metric {metric!r}")
+
+
+def _readers(metric: str, policy: Policy) -> tuple[set[str], set[str]]:
+    """Returns the signals that read a metric by a query, and those that read it as it is sent."""
+    queries = {
+        name for name, signal in policy.signals.items() if signal.query and _reads(signal.query, metric)
+    }
+    return queries, set(Readers(policy.signals).by_metric.get(policy.labels.signals.get(metric, metric), ()))
+
+
+def _reads(query: str, metric: str) -> bool:
+    """A selector with no plain name may read any metric, and so may a query that cannot be parsed here."""
+    names = set[str]()
+
+    def note(text: str, _function: str, node: promql_parser.VectorSelector) -> str:
+        names.add(metric_of(node))
+        return text
+
+    if (tree := parsed(query)) is None:
+        return True
+    written(tree, note)
+    return metric in names or "" in names
+
+
+def _refuse_repeats(names: list[str]) -> None:
+    if len(set(names)) < len(names):
+        raise InvalidInput("series: two have the same name, subject and labels")
+
+
+def _expectations(listed: list[_Expectation], policy: Policy, inventory: Inventory) -> list[Expectation]:
+    if not listed:
+        raise InvalidInput("expect: it has nothing to check")
+    hosts, tenants, services = inventory.hosts, inventory.tenants, inventory.services
+    ids = {
+        "host": {host.id for host in hosts},
+        "tenant": {tenant.id for tenant in tenants},
+        "service": {service.id for service in services},
+    }
+    expectations = []
+    for number, expected in enumerate(listed):
+        with _naming(f"expect[{number}]"):
+            if expected.actions is None and expected.pages is None:
+                raise InvalidInput("it has nothing to check: give `actions` or `pages`")
+            if (at_s := _duration(expected.at)) > STORY_S_MAX:
+                raise InvalidInput("at: a story may last a year at most")
+            actions = expected.actions and [_action(text, policy, ids) for text in expected.actions]
+            expectations.append(Expectation(expected.at, at_s, actions, expected.pages))
+    return sorted(expectations, key=lambda expectation: expectation.at_s)
+
+
+def _action(text: str, policy: Policy, ids: dict[str, set[str]]) -> str:
+    if len(words := text.split(maxsplit=1)) != 2:
+        raise InvalidInput(f"actions: {text!r} is not `KIND TARGET`")
+    kind, target = words[0], words[1].strip()
+    if (action := policy.actions.get(kind)) is None:
+        raise InvalidInput(f"actions: the policy has no kind of action {kind!r}")
+    if target not in ids[action.target]:
+        raise InvalidInput(f"actions: the inventory has no {action.target} {target!r}")
+    return f"{kind} {target}"
