@@ -38,7 +38,7 @@ class _Ballots:
         self._last_report: dict[str, tuple[int, Report]] = {}
         self._sessions: dict[str, str] = {}
         self._joined_at: dict[str, int] = {}
-        self._votes: dict[tuple[str, str], dict[tuple[str, str], _Vote]] = defaultdict(dict)
+        self._votes: dict[tuple[str, str], dict[tuple[str, bool], _Vote]] = defaultdict(dict)
         self._enlisted: dict[str, int] = {}
         self._zones = {each.name: each.zone for _, n in notes if isinstance(n, Enlist) for each in n.machines}
         self._crews: dict[str, int] = {}
@@ -56,8 +56,8 @@ class _Ballots:
         return self._zones.get(machine := machine_of(worker), machine)
 
     def seats(self, votes: list[_Vote]) -> int:
-        """How many replicas they are of. Two workers' votes may stand for one, if either may be its."""
-        return len({(self.zone_of(vote.worker), vote.proposal.second) for vote in votes})
+        """Counts the seats that the votes fill. A zone has two: the owning group's, and a second group's."""
+        return len({(self.zone_of(vote.worker), bool(vote.proposal.second)) for vote in votes})
 
     def _crew(self, machine: str) -> list[str]:
         return [machine, *(f"{machine}#{number}" for number in range(1, self._crews.get(machine, 1)))]
@@ -97,13 +97,13 @@ class _Ballots:
         self._last_report[report.worker] = position, report
         surely, zone = self._surely_heard(position, report), self.zone_of(report.worker)
         for answer in (*report.withdrawals, *report.proposals):
-            votes = self._votes[answer.need]
-            for worker, second in [k for k in votes if self.zone_of(k[0]) == zone and k[1] == answer.second]:
+            votes, second = self._votes[answer.need], bool(answer.second)
+            for worker in [voter for voter, seat in votes if self.zone_of(voter) == zone and seat == second]:
                 earlier = votes.pop((worker, second))
                 if worker != report.worker and not (surely and self._may_succeed(report.worker, earlier)):
                     votes[worker, second] = earlier._replace(surely_stands=False)
             if isinstance(answer, Proposal):
-                votes[report.worker, answer.second] = _Vote(report.worker, position, answer, surely)
+                votes[report.worker, second] = _Vote(report.worker, position, answer, surely)
 
     def _may_succeed(self, worker: str, earlier: _Vote) -> bool:
         """Whether the group can have moved to this worker since that vote. A move ends both sessions."""
@@ -151,6 +151,7 @@ def _check_cause(decision: Decision, votes: list[_Vote], ballots: _Ballots, find
         vote
         for vote in votes
         if vote.proposal.act and vote.surely_stands and vote.proposal.reasoned_at >= newest
+        if not vote.proposal.second  # A second group weighs no causes, so its yes does not speak against one.
     ]
     findings.expect(
         Check.CAUSE_SUPPORTED,
@@ -216,7 +217,7 @@ def _check_majority(
     ]
     carried = len(backers) > len(against)
     if episode.dismissed:
-        groups = {vote.proposal.second for vote in backers + against} | {""}
+        groups = {bool(vote.proposal.second) for vote in backers + against} | {False}
         alive = ballots.zones_alive(lambda report: decision.time - log.time_at(report.prefix) <= LAG_S_MAX)
         backing = {ballots.zone_of(vote.worker) for vote in backers}
         newest = max((vote.proposal.reasoned_at for vote in backers), default=decision.position)
