@@ -41,19 +41,26 @@ typedef struct {
 typedef struct { int32_t present, absent_and_taken_out[2]; bool is_stirred; } Pool;
 typedef struct { int64_t sort; Buffer pool_of, pools; } Grouping;
 
-// The needs in one queue all have the same room.
-typedef struct { int32_t ahead, called, delay; } Queue;
-enum { QUEUES = 8 };
+// A waiter that is known to be blocked lies in a *bed* with others of the same blocker, and the walk along the
+// line passes over it while that bed is asleep. This only saves time: a commons with no beds rules the same.
+// Bed 0 is never asleep. A negative bed is a service's, and sleeps unless the service has just changed.
+enum { AWAKE = 0, GONE = 1, SERVICE_BEDS = 1 << 17 };
+typedef struct { int64_t asleep_through, is_called_in; } Bed;  // Both are numbers of exchanges.
+
+// The needs in one queue all have the same room. Those that were blocked out of turn have the second bed.
+typedef struct { int32_t ahead, called, calls, delay; } Queue;
+enum { QUEUES = 8, QUEUE_BEDS = 2 };
 
 // One budget in one pool. The limit is kept for the last size that was asked about.
-typedef struct { int64_t exchange; int32_t used[2], size, limit; Queue queues[QUEUES]; } Allowance;
+typedef struct { int64_t exchange; int32_t used[2], size, limit, first_bed; Queue queues[QUEUES]; } Allowance;
+
+typedef struct { int32_t state, bed; } Barrier;
 
 typedef struct { uint32_t visit; int32_t out[2], unfinished[]; } Service;
 
 typedef struct {
     int64_t ticket, asked_in;
     int32_t kind, slot, rule, flags, decider, next;
-    int32_t witness;  // The entry of its target's reach that last blocked it, or NONE.
 } Waiter;
 
 typedef struct { Buffer rulings, mentions; int64_t grants; } Reply;
@@ -68,8 +75,10 @@ typedef struct {
     Grouping *groupings;
     Buffer *allowances, *barriers;
     uint32_t visit;
-    Buffer waiters, order, joining, merged, asks, replies, pressed, uses;
+    int64_t *service_changed_in;
+    Buffer beds, bed_of, waiters, line, joining, asks, replies, pressed, uses;
     int32_t free_waiter;
+    bool has_gone;
     int64_t exchange, next_number, traits_in_use;
 } Commons;
 

@@ -33,7 +33,9 @@ Commons *commons_open(const Fleet *fleet, const Kind *kinds, const Rule *rules, 
         .allowances = checked(calloc((size_t)sizes[0] + 1, sizeof(Buffer))),
         .groupings = checked(calloc((size_t)sizes[1], sizeof(Grouping))),
         .barriers = checked(calloc((size_t)sizes[2] + 1, sizeof(Buffer))),
+        .service_changed_in = checked(calloc(SERVICE_BEDS, sizeof(int64_t))),
     };
+    ITEM(Bed, commons->beds, GONE)->asleep_through = INT64_MAX;
     for (int64_t at = 0; at < sizes[1]; at++) commons->groupings[at].sort = grouping_sorts[at];
     return commons;
 }
@@ -52,10 +54,11 @@ int64_t commons_close(Commons *commons) {
         free(commons->groupings[at].pool_of.bytes), free(commons->groupings[at].pools.bytes);
     for (int64_t at = 0; at < COUNT(Reply, commons->replies); at++)
         free(ITEM(Reply, commons->replies, at)->rulings.bytes), free(ITEM(Reply, commons->replies, at)->mentions.bytes);
-    Buffer buffers[] = {commons->services, commons->stirred, commons->waiters, commons->order,   commons->joining,
-                        commons->merged,   commons->asks,    commons->replies, commons->pressed, commons->uses};
+    Buffer buffers[] = {commons->services, commons->stirred, commons->beds, commons->bed_of,  commons->waiters, commons->line,
+                        commons->joining,  commons->asks,    commons->uses, commons->replies, commons->pressed};
     for (size_t at = 0; at < sizeof buffers / sizeof *buffers; at++) free(buffers[at].bytes);
-    free(commons->allowances), free(commons->barriers), free(commons->groupings), free(commons);
+    free(commons->allowances), free(commons->barriers), free(commons->groupings);
+    free(commons->service_changed_in), free(commons);
     return 0;
 }
 
@@ -88,6 +91,20 @@ void commons_close_target(Commons *commons, int64_t sort, int32_t slot) {
     *ITEM(Target *, commons->targets[sort], slot) = NULL;
 }
 
+static void rouse_waiters(Commons *commons, const Target *target) {
+    for (int32_t at = target->first_waiter; at != NONE; at = ITEM(Waiter, commons->waiters, at)->next)
+        *ITEM(int32_t, commons->bed_of, at) = AWAKE;
+}
+
+static void rouse_allowance(Commons *commons, const Allowance *allowance) {
+    for (int at = 0; allowance->first_bed && at < QUEUES * QUEUE_BEDS; at++)
+        ITEM(Bed, commons->beds, allowance->first_bed + at)->asleep_through = 0;
+}
+
+static void rouse_service(Commons *commons, int32_t service) {
+    commons->service_changed_in[service % SERVICE_BEDS] = commons->exchange;
+}
+
 // Returns a pool that is about to change, and notes it for `commons_take_uses`.
 static Pool *stir(Commons *commons, int64_t grouping, int32_t number) {
     Pool *pool = ITEM(Pool, commons->groupings[grouping].pools, number);
@@ -100,7 +117,9 @@ static Pool *stir(Commons *commons, int64_t grouping, int32_t number) {
 
 int64_t commons_add_places(Commons *commons, int64_t budget, int64_t pool, int64_t with_shadows, int64_t change) {
     stir(commons, commons->budgets[budget].grouping, (int32_t)pool);
-    return ITEM(Allowance, commons->allowances[budget], pool)->used[with_shadows] += (int32_t)change;
+    Allowance *allowance = ITEM(Allowance, commons->allowances[budget], pool);
+    rouse_allowance(commons, allowance);
+    return allowance->used[with_shadows] += (int32_t)change;
 }
 
 static void count_places(Commons *commons, const Share *share, int sign) {
@@ -117,7 +136,11 @@ static void count_in_pools(Commons *commons, int64_t sort, int32_t slot, int pre
     if (!(present || taken_out[0] || taken_out[1])) return;
     for (int64_t at = 0; at < commons->grouping_count; at++) {
         if (commons->groupings[at].sort != sort) continue;
-        Pool *pool = stir(commons, at, pool_of(commons, at, slot));
+        int32_t number = pool_of(commons, at, slot);
+        for (int64_t budget = 0; budget < commons->budget_count; budget++)
+            if (commons->budgets[budget].grouping == at)
+                rouse_allowance(commons, ITEM(Allowance, commons->allowances[budget], number));
+        Pool *pool = stir(commons, at, number);
         pool->present += present;
         pool->absent_and_taken_out[0] += taken_out[0], pool->absent_and_taken_out[1] += taken_out[1];
     }
@@ -161,6 +184,7 @@ static void count_effects(Commons *commons, Target *target, int64_t sort, int32_
     if (!target->reach) copy_reach(commons, target, sort, slot);
     for (int32_t at = 0; at < target->reach_count; at++) {
         Service *service = service_at(commons, target->reach[at] >> 1);
+        rouse_service(commons, target->reach[at] >> 1);
         if (target->reach[at] & 1) service->out[0] += out[0], service->out[1] += out[1];
         if (was_unfinished != NONE) service->unfinished[was_unfinished]--;
         if (unfinished != NONE) service->unfinished[unfinished]++;
@@ -170,6 +194,7 @@ static void count_effects(Commons *commons, Target *target, int64_t sort, int32_
 void commons_set_share(Commons *commons, const Share *share) {
     int32_t sort = share->sort, slot = share->slot;
     Target *target = commons_open_target(commons, sort, slot);
+    rouse_waiters(commons, target);
     count_places(commons, target->share, -1);
     free(target->share), target->share = NULL;
     if (share->budget_count || share->takes_out[1] || share->unfinished != NONE) {
@@ -191,6 +216,7 @@ int64_t commons_follow(Commons *commons, int64_t sort, const int32_t *slots, int
     for (int64_t row = 0; row < count; row++) {
         int32_t slot = slots[row];
         int traits = commons->fleet->sorts[sort].traits[slot];
+        if (sort == SERVICE) rouse_service(commons, slot);
         bool is_down = sort == HOST && (traits & (UNREADY | UNSURE) || (silent && silent[row]));
         Target *target = is_down ? commons_open_target(commons, sort, slot) : target_at(commons, sort, slot);
         if (target) {
@@ -211,8 +237,7 @@ int64_t commons_follow(Commons *commons, int64_t sort, const int32_t *slots, int
         if (silent) target->is_silent = silent[row];
         count_places(commons, target->share, 1);
         count_effects(commons, target, sort, slot, traits);
-        for (int32_t at = target->first_waiter; at != NONE; at = ITEM(Waiter, commons->waiters, at)->next)
-            ITEM(Waiter, commons->waiters, at)->witness = NONE;
+        rouse_waiters(commons, target);
         commons_close_target(commons, sort, slot);
     }
     return 0;

@@ -1,7 +1,7 @@
 // Rules on one exchange's asks by comparing counts with limits, and finds the waiters that may ask again.
 //
 // All waiters stand in one line, by ticket. Each exchange walks that line and tests the one rule that blocks
-// each. So no wake-up can be lost, and a commons that is rebuilt rules as one that never stopped.
+// each, unless its bed is asleep. So a commons that is rebuilt rules as one that never stopped.
 
 #include <stdlib.h>
 #include <string.h>
@@ -50,10 +50,32 @@ static void sort_ranks(Buffer *ranks) {
 
 static Waiter *waiter_at(const Commons *commons, int32_t index) { return (Waiter *)commons->waiters.bytes + index; }
 
-static bool comes_before(const Commons *commons, const Rank *rank, const Waiter *waiter) {
-    if (rank->ticket != waiter->ticket) return rank->ticket < waiter->ticket;
-    Rank other = rank_of(commons, waiter->ticket, waiter->kind, waiter->slot, 0);
-    return by_rank(rank, &other) <= 0;
+// Returns how many of the first `count` in the line come before this rank.
+static int64_t place_in_line(const Commons *commons, const Rank *rank, int64_t count) {
+    const int32_t *line = (int32_t *)commons->line.bytes;
+    if (!count || rank->ticket == INT64_MIN) return 0;
+    int64_t low = rank->ticket > waiter_at(commons, line[count - 1])->ticket ? count : 0;
+    while (low < count) {
+        int64_t middle = (low + count) / 2;
+        const Waiter *waiter = waiter_at(commons, line[middle]);
+        Rank other = {.ticket = waiter->ticket};
+        if (waiter->ticket == rank->ticket) other = rank_of(commons, waiter->ticket, waiter->kind, waiter->slot, 0);
+        if (by_rank(&other, rank) < 0) low = middle + 1;
+        else count = middle;
+    }
+    return low;
+}
+
+static int32_t *bed_of(const Commons *commons, const Waiter *waiter) {
+    return (int32_t *)commons->bed_of.bytes + (waiter - waiter_at(commons, 0));
+}
+
+static Bed *bed_at(const Commons *commons, int32_t number) { return (Bed *)commons->beds.bytes + number; }
+
+static int32_t add_beds(Commons *commons, int32_t count) {
+    int32_t first = (int32_t)COUNT(Bed, commons->beds);
+    ITEM(Bed, commons->beds, first + count - 1);
+    return first;
 }
 
 // The line of waiters
@@ -65,12 +87,12 @@ static Waiter *find_waiter(const Commons *commons, int64_t kind, int64_t slot) {
     return NULL;
 }
 
-// The waiter stays in the line, marked, until `reorder` frees it.
+// The waiter stays in the line, marked, until `drop_gone` frees it.
 static void leave(Commons *commons, Waiter *waiter) {
     int64_t sort = commons->kinds[waiter->kind].sort;
     int32_t *link = &target_at(commons, sort, waiter->slot)->first_waiter;
     while (waiter_at(commons, *link) != waiter) link = &waiter_at(commons, *link)->next;
-    *link = waiter->next, waiter->flags = LEAVES;
+    *link = waiter->next, *bed_of(commons, waiter) = GONE, commons->has_gone = true;
     commons_close_target(commons, sort, waiter->slot);
 }
 
@@ -85,30 +107,32 @@ static void join(Commons *commons, const WaiterRow *row, int32_t decider) {
         *waiter = (Waiter){.ticket = row->ticket, .kind = (int32_t)row->kind, .slot = (int32_t)row->slot,
                            .decider = decider, .next = target->first_waiter};
         target->first_waiter = index;
+        ITEM(int32_t, commons->bed_of, index);
         *APPEND(Rank, commons->joining) = rank_of(commons, row->ticket, row->kind, row->slot, index);
     }
-    waiter->rule = (int32_t)row->rule, waiter->flags = (int32_t)row->flags, waiter->witness = NONE;
+    waiter->rule = (int32_t)row->rule, waiter->flags = (int32_t)row->flags, *bed_of(commons, waiter) = AWAKE;
 }
 
-// Merges those that have joined into the line, and drops those that have left.
-static void reorder(Commons *commons) {
+static void drop_gone(Commons *commons) {
+    int32_t *line = (int32_t *)commons->line.bytes, *beds = (int32_t *)commons->bed_of.bytes;
+    int64_t count = COUNT(int32_t, commons->line), kept = 0;
+    for (int64_t at = 0; at < count; at++)
+        if (beds[line[at]] != GONE) line[kept++] = line[at];
+        else waiter_at(commons, line[at])->next = commons->free_waiter, commons->free_waiter = line[at];
+    commons->line.size = 4 * kept, commons->has_gone = false;
+}
+
+// Merges those that have joined into the line, from the back. Most are the newest, so little moves.
+static void merge_joining(Commons *commons) {
     sort_ranks(&commons->joining);
-    int64_t count = COUNT(int32_t, commons->order), joining = COUNT(Rank, commons->joining), joined = 0, kept = 0;
-    const Rank *ranks = (Rank *)commons->joining.bytes;
-    ITEM(int32_t, commons->merged, count + joining);
-    int32_t *order = (int32_t *)commons->order.bytes, *merged = (int32_t *)commons->merged.bytes;
-    for (int64_t at = 0; at < count; at++) {
-        Waiter *waiter = waiter_at(commons, order[at]);
-        if (waiter->flags & LEAVES) {
-            waiter->next = commons->free_waiter, commons->free_waiter = order[at];
-            continue;
-        }
-        while (joined < joining && comes_before(commons, &ranks[joined], waiter)) merged[kept++] = ranks[joined++].index;
-        merged[kept++] = order[at];
+    int64_t count = COUNT(int32_t, commons->line), left = COUNT(Rank, commons->joining);
+    if (left) ITEM(int32_t, commons->line, count + left - 1);
+    for (int32_t *line = (int32_t *)commons->line.bytes; left; left--) {
+        const Rank *rank = ITEM(Rank, commons->joining, left - 1);
+        int64_t place = place_in_line(commons, rank, count);
+        memmove(line + place + left, line + place, 4 * (size_t)(count - place));
+        line[place + left - 1] = rank->index, count = place;
     }
-    while (joined < joining) merged[kept++] = ranks[joined++].index;
-    Buffer former = commons->order;
-    commons->order = commons->merged, commons->order.size = 4 * kept, commons->merged = former;
     commons->joining.size = 0;
 }
 
@@ -132,7 +156,7 @@ static Places *places_in(Share *share, int64_t budget) {
     return NULL;
 }
 
-typedef struct { int32_t used, limit; Queue *queue; } Room;
+typedef struct { int32_t used, limit; Allowance *allowance; Queue *queue; } Room;
 
 // The pool's size counts the targets that are listed and ready, the hosts that an action took out, and this one.
 static Room room_in(Commons *commons, const Rule *rule, const Subject *subject, bool needs_another) {
@@ -148,8 +172,14 @@ static Room room_in(Commons *commons, const Rule *rule, const Subject *subject, 
     int32_t size = pool->present + pool->absent_and_taken_out[with_shadows];
     size += is_absent && !(target && target->is_absent_and_taken_out[with_shadows]);
     return (Room){allowance->used[with_shadows] - is_counted + needs_another,
-                  commons_limit(commons, rule->operand, allowance, size),
+                  commons_limit(commons, rule->operand, allowance, size), allowance,
                   &allowance->queues[is_absent + 2 * (is_counted && !needs_another) + 4 * with_shadows]};
+}
+
+// Returns the first of a queue's beds.
+static int32_t beds_of_queue(Commons *commons, Room room) {
+    if (!room.allowance->first_bed) room.allowance->first_bed = add_beds(commons, QUEUES * QUEUE_BEDS);
+    return room.allowance->first_bed + QUEUE_BEDS * (int32_t)(room.queue - room.allowance->queues);
 }
 
 static bool is_excluded(const Commons *commons, const Rule *rule, const Subject *subject, int32_t entry) {
@@ -231,12 +261,14 @@ static int search_reach(const Commons *commons, const Rule *rule, const Subject 
     return cause;
 }
 
-static uint8_t *barrier_for(Commons *commons, const Rule *rule, int32_t slot) {
-    return ITEM(uint8_t, commons->barriers[rule->operand], pool_of(commons, rule->grouping, slot));
+static Barrier *barrier_for(Commons *commons, const Rule *rule, int32_t slot) {
+    return ITEM(Barrier, commons->barriers[rule->operand], pool_of(commons, rule->grouping, slot));
 }
 
-int64_t commons_set_barrier(Commons *commons, int64_t barrier, int64_t pool, int64_t state) {
-    return *ITEM(uint8_t, commons->barriers[barrier], pool) = (uint8_t)state;
+int64_t commons_set_barrier(Commons *commons, int64_t number, int64_t pool, int64_t state) {
+    Barrier *barrier = ITEM(Barrier, commons->barriers[number], pool);
+    if (state == OPEN) bed_at(commons, barrier->bed)->asleep_through = 0;
+    return barrier->state = (int32_t)state;
 }
 
 // Asks
@@ -252,7 +284,7 @@ static bool blocks(Commons *commons, const AskRow *ask, const Subject *subject, 
     const Rule *rule = rule_of(commons, ask->kind, number);
     int32_t first = 0, second = 0, cause = FULL;
     if (rule->type == BARRIER) {
-        uint8_t *state = barrier_for(commons, rule, subject->slot);
+        int32_t *state = &barrier_for(commons, rule, subject->slot)->state;
         if (*state == OPEN || (rule->spares_people && ask->flags & BY_PERSON)) return false;
         first = pool_of(commons, rule->grouping, subject->slot);
         if (*state == CLOSED_UNTIL_PRESSED) *state = CLOSED, *APPEND(Mention, commons->pressed) = (Mention){rule->operand, first};
@@ -331,16 +363,20 @@ static bool answer(Commons *commons, const AskRow *ask, int32_t decider) {
         ruling.verdict = GRANTED, ruling.first = commons->next_number++;
     }
     tell(commons, decider, ruling);
-    if (ruling.verdict == GRANTED || ask->want == CLAIM) return false;
-    // It stands in the queues from now on, though its decider says so only in the next proposal.
+    if (ruling.verdict != CLEAR || ask->want == CLAIM) return false;
+    // One that has waited holds its room from now on, though its decider says so only in the next proposal.
     for (int64_t number = 0; number < count; number++) {
         const Rule *rule = rule_of(commons, ask->kind, number);
-        if (rule->type != BUDGET || (ruling.verdict == BLOCKED && number != ruling.rule)) continue;
-        Queue *queue = room_in(commons, rule, &subject, needs_another(ask, rule->operand)).queue;
-        queue->ahead += ask->flags & HAS_TURN && (ruling.verdict == BLOCKED || ask->ticket < INT64_MAX);
-        if (ruling.verdict == CLEAR) queue->delay |= (int32_t)ask->delay;
+        if (rule->type != BUDGET) continue;
+        Room room = room_in(commons, rule, &subject, needs_another(ask, rule->operand));
+        room.queue->ahead += ask->flags & HAS_TURN && ask->ticket < INT64_MAX;
+        if (ask->delay) {
+            room.queue->delay |= (int32_t)ask->delay;
+            for (int32_t first = beds_of_queue(commons, room), at = 0; at < QUEUE_BEDS; at++)
+                bed_at(commons, first + at)->is_called_in = commons->exchange;
+        }
     }
-    return ruling.verdict == CLEAR && ask->delay;
+    return ask->delay;
 }
 
 // Waiters
@@ -348,7 +384,7 @@ static bool answer(Commons *commons, const AskRow *ask, int32_t decider) {
 // Returns its room in a budget in whose queue it stands. An open slot stands in all of its kind's.
 static Room room_waited_for(Commons *commons, const Waiter *waiter, const Subject *subject, int64_t number) {
     const Rule *rule = rule_of(commons, waiter->kind, number);
-    if (rule->type != BUDGET || !(number == waiter->rule || waiter->flags & IS_OPEN)) return (Room){0, 0, NULL};
+    if (rule->type != BUDGET || !(number == waiter->rule || waiter->flags & IS_OPEN)) return (Room){0, 0, NULL, NULL};
     return room_in(commons, rule, subject, number == waiter->rule && waiter->flags & NEEDS_ANOTHER);
 }
 
@@ -364,36 +400,66 @@ static bool line_up(Commons *commons, Waiter *waiter) {
     }
     if (waiter->rule == NONE) return true;  // An edit has dropped the rule.
     const Rule *rule = rule_of(commons, waiter->kind, waiter->rule);
-    if (rule->type == BARRIER) return *barrier_for(commons, rule, waiter->slot) == OPEN;
+    int32_t *bed = bed_of(commons, waiter), witness = 0;
+    if (rule->type == BARRIER) {
+        Barrier *barrier = barrier_for(commons, rule, waiter->slot);
+        if (barrier->state == OPEN) return true;
+        if (!barrier->bed) barrier->bed = add_beds(commons, 1);
+        bed_at(commons, *bed = barrier->bed)->asleep_through = INT64_MAX;
+        return false;
+    }
     if (rule->type == BUDGET) {
         Room room = room_waited_for(commons, waiter, &subject, waiter->rule);
-        int32_t ahead = room.queue->ahead++;
-        // The first also pages for a budget that older needs have filled since it was blocked.
-        return room.used + ahead < room.limit || (!ahead && waiter->flags & IS_OUT_OF_TURN);
+        bool is_full = room.used >= room.limit, is_out_of_turn = waiter->flags & IS_OUT_OF_TURN;
+        *bed = beds_of_queue(commons, room) + is_out_of_turn;
+        if (room.used + room.queue->ahead < room.limit) return room.queue->ahead++, true;
+        if (is_full && is_out_of_turn) return true;  // It pages for a budget that older needs have filled.
+        bed_at(commons, *bed)->asleep_through = is_full ? INT64_MAX : commons->exchange;
+        return false;
     }
-    if (waiter->witness != NONE && why_blocked_by(commons, rule, &subject, waiter->witness, false) != NONE) return false;
-    return search_reach(commons, rule, &subject, false, &waiter->witness) == NONE;
+    bool is_clear = search_reach(commons, rule, &subject, false, &witness) == NONE;
+    bool has_stand_ins = !is_clear && rule->type == KEEP && commons->fleet->next_stand_in[witness >> 1] != NONE;
+    *bed = is_clear || has_stand_ins ? AWAKE : -1 - (witness >> 1) % SERVICE_BEDS;
+    return is_clear;
 }
 
 static void tell_waiter(Commons *commons, const Waiter *waiter, int verdict) {
     tell(commons, waiter->decider, (Ruling){waiter->kind, waiter->slot, verdict, NONE, 0, 0, 0});
 }
 
+// Walks a stretch of the line, and wakes those that should ask again.
+static void walk_line(Commons *commons, int64_t at, int64_t end) {
+    const int32_t *line = (int32_t *)commons->line.bytes, *beds = (int32_t *)commons->bed_of.bytes;
+    for (int64_t exchange = commons->exchange; at < end; at++) {
+        int32_t bed = beds[line[at]];
+        // A service that changed in the last exchange may have done so after the walk had passed its waiters.
+        if (bed < 0 ? commons->service_changed_in[-1 - bed] < exchange - 1 : bed_at(commons, bed)->asleep_through >= exchange)
+            continue;
+        Waiter *waiter = waiter_at(commons, line[at]);
+        if (waiter->asked_in != exchange && line_up(commons, waiter) && waiter->asked_in != -exchange)
+            tell_waiter(commons, waiter, WOKEN);
+    }
+}
+
 // Calls the first waiters with no slot in each queue whose room is held by a need with late votes.
 static void call_ahead(Commons *commons) {
-    for (int64_t at = 0; at < COUNT(int32_t, commons->order); at++) {
-        const Waiter *waiter = waiter_at(commons, *ITEM(int32_t, commons->order, at));
+    const int32_t *line = (int32_t *)commons->line.bytes, *beds = (int32_t *)commons->bed_of.bytes;
+    for (int64_t at = 0; at < COUNT(int32_t, commons->line); at++) {
+        int32_t bed = beds[line[at]];
+        if (bed < 0 || (bed != AWAKE && bed_at(commons, bed)->is_called_in != commons->exchange)) continue;
+        const Waiter *waiter = waiter_at(commons, line[at]);
         Subject subject = subject_of(commons, waiter->kind, waiter->slot, waiter->flags);
         for (int64_t number = 0; number < commons->kinds[waiter->kind].rule_count; number++) {
             Queue *queue = room_waited_for(commons, waiter, &subject, number).queue;
             if (!queue || !queue->delay) continue;
-            if (queue->delay & WASTED && queue->ahead) queue->ahead = queue->called = 0;  // The count starts anew.
-            if (!(waiter->flags & IS_OPEN)) {
-                if (queue->called++ < CALLED_MAX) tell_waiter(commons, waiter, queue->delay & WASTED ? AHEAD : CALLED);
-            } else if (queue->delay & WASTED && waiter->flags & IS_CALLED) {
+            bool is_wasted = queue->delay & WASTED;
+            if (waiter->flags & IS_OPEN) {
+                if (!(is_wasted && waiter->flags & IS_CALLED)) continue;
                 tell_waiter(commons, waiter, OVERDUE);
                 break;
             }
+            if (queue->calls++ + (is_wasted ? 0 : queue->called) < CALLED_MAX) tell_waiter(commons, waiter, is_wasted ? AHEAD : CALLED);
+            else bed_at(commons, bed)->is_called_in = 0;
         }
     }
 }
@@ -420,7 +486,8 @@ static void hear_waiters(Commons *commons, const char *rows, const int64_t *ends
                 if (leaves) leave(commons, find_waiter(commons, row->kind, row->slot));
                 else join(commons, row, (int32_t)decider);
             }
-    if (ends[deciders - 1]) reorder(commons);
+    if (commons->has_gone) drop_gone(commons);
+    merge_joining(commons);
 }
 
 static void hear_asks(Commons *commons, const char *rows, const int64_t *ends, int32_t deciders) {
@@ -434,6 +501,7 @@ static void hear_asks(Commons *commons, const char *rows, const int64_t *ends, i
             Waiter *waiter = ask->want == NOTE ? NULL : find_waiter(commons, ask->kind, ask->slot);
             // An ask with the waiter's ticket takes its place in the line. Any other only keeps it from waking.
             if (waiter) waiter->asked_in = waiter->ticket == rank->ticket ? commons->exchange : -commons->exchange;
+            if (waiter) *bed_of(commons, waiter) = AWAKE;
             at += (int64_t)sizeof(AskRow) + 8 * ask->another_count;
         }
     sort_ranks(&commons->asks);
@@ -454,17 +522,14 @@ const Reply *commons_rule(Commons *commons, const char *shares, int64_t shares_s
     hear_waiters(commons, waiters, ends, (int32_t)deciders);
     hear_asks(commons, asks, ends + deciders, (int32_t)deciders);
     const Rank *ranks = (Rank *)commons->asks.bytes;
-    const int32_t *order = (int32_t *)commons->order.bytes;
-    int64_t asked = COUNT(Rank, commons->asks), waiting = COUNT(int32_t, commons->order), next = 0;
+    int64_t waiting = COUNT(int32_t, commons->line), walked = 0;
     bool has_calls = false;
-    for (int64_t at = 0; at < waiting; at++) {
-        Waiter *waiter = waiter_at(commons, order[at]);
-        for (; next < asked && comes_before(commons, &ranks[next], waiter); next++)
-            has_calls |= answer(commons, ranks[next].ask, ranks[next].index);
-        if (waiter->asked_in != commons->exchange && line_up(commons, waiter) && waiter->asked_in != -commons->exchange)
-            tell_waiter(commons, waiter, WOKEN);
+    for (int64_t at = 0; at < COUNT(Rank, commons->asks); at++) {
+        int64_t place = place_in_line(commons, &ranks[at], waiting);
+        walk_line(commons, walked, place);
+        walked = place, has_calls |= answer(commons, ranks[at].ask, ranks[at].index);
     }
-    for (; next < asked; next++) has_calls |= answer(commons, ranks[next].ask, ranks[next].index);
+    walk_line(commons, walked, waiting);
     if (has_calls) call_ahead(commons);
     return (Reply *)commons->replies.bytes;
 }
