@@ -88,7 +88,7 @@ _set_barrier = kernel("commons_set_barrier", c_void_p, *[c_int64] * 3, brief=Tru
 _take_uses = kernel("commons_take_uses", c_void_p, brief=True)
 _pressed = kernel("commons_pressed", c_void_p, brief=True)
 _rule = kernel(
-    "commons_rule", c_void_p, c_char_p, c_int64, c_char_p, c_char_p, c_void_p, *[c_int64] * 3, brief=True
+    "commons_rule", c_void_p, c_char_p, c_int64, c_char_p, c_char_p, c_void_p, *[c_int64] * 4, brief=True
 )
 _BufferFields, _ReplyFields = c_int64 * 3, c_int64 * 7
 
@@ -139,7 +139,13 @@ class Counts:
         _set_barrier(self._handle, barrier, pool, state)
 
     def rule(
-        self, shares: bytes, waiters: list[bytes], asks: list[bytes], first_number: int, traits_in_use: int
+        self,
+        shares: bytes,
+        waiters: list[bytes],
+        asks: list[bytes],
+        first_number: int,
+        traits_in_use: int,
+        called_max: int,
     ) -> list[Reply]:
         """`waiters` and `asks` have each decider's rows. `traits_in_use` are those that any service has."""
         ends = array("q")
@@ -156,6 +162,7 @@ class Counts:
             len(asks),
             first_number,
             traits_in_use,
+            called_max,
         )
         replies = []
         for fields in (_ReplyFields * len(asks)).from_address(address):

@@ -15,7 +15,6 @@ enum { FULL, OUT_OF_TURN, SHORT, NOT_CONFIRMED, NOT_SURE };
 enum { IS_SHADOW = 1, BY_PERSON = 2, HAS_TURN = 4, NEEDS_ANOTHER = 8, IS_OUT_OF_TURN = 16, IS_OPEN = 32,
        IS_CALLED = 64, LEAVES = 128 };
 enum { OPEN, CLOSED, CLOSED_UNTIL_PRESSED };
-enum { CALLED_MAX = 64 };  // Of one queue at a time, or one slow answer in a storm would cost thousands of calls.
 
 typedef struct { int64_t ticket, kind, slot, rule, flags; } WaiterRow;
 typedef struct { int64_t ticket, kind, slot, want, flags, delay, earlier_rule, another_count, another[]; } AskRow;
@@ -442,7 +441,7 @@ static void walk_line(Commons *commons, int64_t at, int64_t end) {
 }
 
 // Calls the first waiters with no slot in each queue whose room is held by a need with late votes.
-static void call_ahead(Commons *commons) {
+static void call_ahead(Commons *commons, int64_t called_max) {
     const int32_t *line = (int32_t *)commons->line.bytes, *beds = (int32_t *)commons->bed_of.bytes;
     for (int64_t at = 0; at < COUNT(int32_t, commons->line); at++) {
         int32_t bed = beds[line[at]];
@@ -458,7 +457,7 @@ static void call_ahead(Commons *commons) {
                 tell_waiter(commons, waiter, OVERDUE);
                 break;
             }
-            if (queue->calls++ + (is_wasted ? 0 : queue->called) < CALLED_MAX) tell_waiter(commons, waiter, is_wasted ? AHEAD : CALLED);
+            if (queue->calls++ + (is_wasted ? 0 : queue->called) < called_max) tell_waiter(commons, waiter, is_wasted ? AHEAD : CALLED);
             else bed_at(commons, bed)->is_called_in = 0;
         }
     }
@@ -510,7 +509,7 @@ static void hear_asks(Commons *commons, const char *rows, const int64_t *ends, i
 // `ends` has where each decider's waiters end, and then where each one's asks do. Returns a reply for each.
 const Reply *commons_rule(Commons *commons, const char *shares, int64_t shares_size, const char *waiters,
                           const char *asks, const int64_t *ends, int64_t deciders, int64_t first_number,
-                          int64_t traits_in_use) {
+                          int64_t traits_in_use, int64_t called_max) {
     commons->exchange++, commons->next_number = first_number, commons->traits_in_use = traits_in_use;
     commons->pressed.size = 0;
     for (int64_t decider = 0; decider < deciders; decider++) {
@@ -530,7 +529,7 @@ const Reply *commons_rule(Commons *commons, const char *shares, int64_t shares_s
         walked = place, has_calls |= answer(commons, ranks[at].ask, ranks[at].index);
     }
     walk_line(commons, walked, waiting);
-    if (has_calls) call_ahead(commons);
+    if (has_calls) call_ahead(commons, called_max);
     return (Reply *)commons->replies.bytes;
 }
 

@@ -15,7 +15,7 @@ from galewatch.gate.arbiter.commons.rule_tables import Barrier, RuleTables, labe
 from galewatch.gate.arbiter.commons.wording import scope_of
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.exchange import Proposal, Rulings
-from galewatch.gate.messages import InventorySummaryChange
+from galewatch.gate.messages import InventorySummaryChange, open_piece
 from galewatch.gate.output import BudgetUse
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
@@ -24,6 +24,8 @@ from galewatch.native.fleet_columns import SORTS, UNCONFIRMED, UNSURE
 from galewatch.policy.schema import Brake, Target
 from galewatch.policy.source_labels import SITE
 
+CALLED_MAX = 64
+"""Of one queue at a time. Not all, or one slow answer in a storm would cost thousands of calls."""
 SOURCE_UNREAD = "the inventory's source has not been read for a minute, so nobody knows what runs there"
 _SOURCE = Barrier("source", "")
 
@@ -76,6 +78,9 @@ class Commons:
             self._place(of, slots)
         for of, slots in followed.other_slots.items():
             self._counts.follow(SORTS.index(of), slots)
+        for piece in change, *map(open_piece, change.packed):
+            services = [t.slot for t in piece.targets if t.of == "service" and t.slot is not None]
+            self._counts.follow(SORTS.index("service"), array("i", services))
         if followed.left_hosts:
             silent = bytes(len(followed.left_hosts))
             self._counts.follow(SORTS.index("host"), array("i", followed.left_hosts.values()), silent=silent)
@@ -166,6 +171,7 @@ class Commons:
             [proposal.asks for proposal in proposals],
             first_number,
             UNCONFIRMED * bool(fleet.unconfirmed) | UNSURE * bool(fleet.unsure["service"]),
+            CALLED_MAX,
         )
         self._has_news = any(reply.rulings for reply in replies)
         for number, pool_number in self._counts.pressed() if self._brakes else ():
