@@ -42,10 +42,21 @@ def pieces(hosts, services, random):
         ]
         yield InventorySummaryChange(summaries, [("service", slot, details) for slot in slots])
     for start in range(0, hosts, PIECE):
-        yield InventorySummaryChange([
-            TargetSummary("host", f"h-{slot:07}", slot, "g", (), 0, reaches[slot].tobytes(), f"r-{slot // RACK_HOSTS}")
-            for slot in range(start, start + PIECE)
-        ])  # fmt: skip
+        yield InventorySummaryChange(
+            [
+                TargetSummary(
+                    "host",
+                    f"h-{slot:07}",
+                    slot,
+                    "g",
+                    (),
+                    0,
+                    reaches[slot].tobytes(),
+                    f"r-{slot // RACK_HOSTS}",
+                )
+                for slot in range(start, start + PIECE)
+            ]
+        )
 
 
 def resident_mb():
@@ -111,9 +122,18 @@ class Storm:
         elif ruling.verdict == Verdict.GRANTED:
             self.spent["decisions"] += 1
             action = ActionRecord(
-                id="a", number=1, kind=need.kind, of=self.summary.policy.actions[need.kind].target,
-                target=need.target, params={}, by="agent", fence=1, position=1, decided_at=0.0, waiting_since=0.0,
-            )  # fmt: skip
+                id="a",
+                number=1,
+                kind=need.kind,
+                of=self.summary.policy.actions[need.kind].target,
+                target=need.target,
+                params={},
+                by="agent",
+                fence=1,
+                position=1,
+                decided_at=0.0,
+                waiting_since=0.0,
+            )
             self.put(need, unfinished=action)
             self.pending.append(need)
             proposer.place(need, 0, {})

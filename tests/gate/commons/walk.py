@@ -170,9 +170,18 @@ class Walk:
         if not ask.is_shadow:
             of = split_key(key)[0]
             action = ActionRecord(
-                id="a", number=1, kind=kind, of=of, target=name, params={}, by="agent", fence=1, position=1,
-                decided_at=0.0, waiting_since=0.0,
-            )  # fmt: skip
+                id="a",
+                number=1,
+                kind=kind,
+                of=of,
+                target=name,
+                params={},
+                by="agent",
+                fence=1,
+                position=1,
+                decided_at=0.0,
+                waiting_since=0.0,
+            )
             self.put(key, replace(state, unfinished=action))
         elif kind not in state.in_force:
             self.put(key, replace(state, in_force={kind: ActiveEffect("agent", "a", 0.0, shadow=True)}))
