@@ -3,8 +3,9 @@ import os
 
 import pytest
 
-from galewatch.gate.children.board import ProgressBoard
+from galewatch import memfd
 from galewatch.runner.process import Process
+from galewatch.watchdog import pulse
 
 
 @pytest.fixture(autouse=True)
@@ -12,10 +13,10 @@ def python_without_memfd_create(monkeypatch):
     monkeypatch.delattr(os, "memfd_create", raising=False)
 
 
-def test_a_gates_processes_share_a_board():
-    descriptor = ProgressBoard.create(2)
-    ProgressBoard(descriptor).reach(1, 7, 2.5)
-    assert ProgressBoard(descriptor).place(1) == (7, 2.5)
+def test_a_parent_sees_its_childs_pulse():
+    os.ftruncate(descriptor := memfd.create("pulse"), pulse.BYTES)
+    pulse.Pulse(descriptor).beat()
+    assert pulse.Pulse(descriptor).beats == 1
     assert not os.get_inheritable(descriptor)
     os.close(descriptor)
 

@@ -42,7 +42,7 @@ from galewatch_lab.cli import bench
 AHEAD_S, QUEUE_S = 12, 0.1
 PERIOD_S, RUNNING_S = 0.25, {"starved": 0.025, "crawling": 0.005}
 ADDRESSES = {f"n{number}": f"127.0.0.1{number}" for number in range(1, 6)}
-PROCESSES = {role: (role, 0) for role in ("log", "gateway", "gate", "dealer", "arbiter", "executor")}
+PROCESSES = {role: (role, 0) for role in ("log", "gateway", "gate", "dealer", "commons", "executor")}
 PROCESSES |= {"shard": ("shard", 1), "feeder": ("replicas", 0), "worker": ("replicas", 1)}
 """Each one's role and number. Where nothing is divided, `feeder` is the machine's only worker."""
 SHOWN = "promises", "required", "missed", "late", "ttd_p50_s", "ttd_p99_s", "ack_p99_ms", "change_ack_p99_ms"

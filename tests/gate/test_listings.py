@@ -5,7 +5,10 @@ import asyncio
 import pytest
 
 from galewatch.gate.gate import Gate
-from galewatch.gate.server.query_router import SingleProcessQueryRouter
+from galewatch.gate.history.files import Files
+from galewatch.gate.pipeline.api import Epoch
+from galewatch.gate.pipeline.local import LocalPipeline
+from galewatch.gate.server.query_router import QueryRouter
 from galewatch.gate.view.listings import ListingRequest, Row, listed
 from tests.gate.rig import Rig
 
@@ -19,7 +22,7 @@ def rig_with_a_rack_for_each_host():
 
 
 @pytest.mark.parametrize("shards", [0, 3])
-def test_pages_of_silent_series_run_through_every_shard(shards):
+def test_pages_of_silent_series_run_through_every_shard(shards, tmp_path):
     rig = rig_with_a_rack_for_each_host()
     for host in HOSTS:
         rig.heal(host)
@@ -27,10 +30,17 @@ def test_pages_of_silent_series_run_through_every_shard(shards):
     rig.wait(100)
     rig.heal("h0")
     rig.wait(30)
-    desk = SingleProcessQueryRouter(Gate(rig.gate.checkpoint(), shards=shards), 0)
-    pages = [
-        asyncio.run(desk.silent(ListingRequest(0, "silent", "", offset, 7))) for offset in range(0, 42, 7)
-    ]
+
+    async def read_pages():
+        gate = Gate(rig.gate.checkpoint(), shards=shards)
+        pipeline = LocalPipeline(gate, Epoch(0, 0, []), Files(tmp_path))
+        answering = asyncio.ensure_future(anext(pipeline.progress(None)))
+        wanted = [ListingRequest(0, "silent", "", offset, 7) for offset in range(0, 42, 7)]
+        pages = await asyncio.gather(*map(QueryRouter(pipeline).silent, wanted))
+        answering.cancel()
+        return pages
+
+    pages = asyncio.run(read_pages())
     assert {page.total for page in pages} == {rig.gate.view.counts.silent_series} == {30}
     assert [len(page.rows) for page in pages] == [7, 7, 7, 7, 2, 0]
     assert {row for page in pages for row in page.rows} == {

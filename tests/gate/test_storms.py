@@ -9,7 +9,7 @@ from galewatch.evidence.deploys.unanimous import Review
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.samples import Samples
-from galewatch.gate.server.fold import Pass, heavy_entries
+from galewatch.gate.pipeline.local import apart_from, heavy_entries
 from galewatch.log.entries import Kind
 from galewatch.policy.world import Need
 from galewatch.replica.voting import head_starts
@@ -151,7 +151,7 @@ def test_a_worker_takes_few_head_starts_and_reasons_about_each_rollback_once_it_
 
 
 def test_an_entry_with_many_notices_reaches_the_workers_before_the_gate_folds_it(monkeypatch):
-    monkeypatch.setattr("galewatch.gate.server.fold.HEAVY_STATEMENTS", SERVICES)
+    monkeypatch.setattr("galewatch.gate.pipeline.local.HEAVY_STATEMENTS", SERVICES)
     fleet = Fleet()
     (feed, early), frame = fleet.worker(), fleet.notices()
     early.absorb(feed.take())
@@ -176,8 +176,6 @@ def test_an_entry_with_many_notices_reaches_the_workers_before_the_gate_folds_it
     )
 
 
-def test_a_pass_that_is_split_keeps_its_seal_for_its_last_entry():
-    entries = Fleet().entries[:6]
-    parts = Pass(entries, 7).apart_from({2, 3, 5})
-    assert [list(one.indexes) for one in parts] == [[1], [2], [3], [4], [5], [6]]
-    assert [one.period for one in parts] == [None] * 5 + [7]
+def test_heavy_entries_are_each_folded_by_themselves():
+    runs = apart_from(Fleet().entries[:8], {2, 3, 6})
+    assert [[entry.index for entry in run] for run in runs] == [[1], [2], [3], [4, 5], [6], [7, 8]]

@@ -22,7 +22,7 @@ INSTANCE = "GALEWATCH_INSTANCE"
 """A variable that gives a machine's processes its `LocalMachine.instance`."""
 PROCESSES = "GALEWATCH_PROCESSES"
 """A variable that gives a machine's processes its `--processes`."""
-PROCESSES_MAX = {"shards": 64, "workers": 8, "gateways": 6}
+PROCESSES_MAX = {"shards": 64, "deciders": 64, "workers": 8, "gateways": 6}
 
 
 class Port(enum.IntEnum):
@@ -36,6 +36,7 @@ class Port(enum.IntEnum):
     SUPERVISOR = 5
     DISCOVERY = 6
     FIRST_GATEWAY = 7
+    PARTS = 8
     WORKER_1, WORKER_2, WORKER_3, WORKER_4, WORKER_5, WORKER_6, WORKER_7, WORKER_8 = range(12, 20)
 
 

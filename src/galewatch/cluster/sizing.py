@@ -14,7 +14,11 @@ from galewatch.cluster.config import PROCESSES_MAX, LocalMachine
 UNDIVIDED_SERIES_MAX = 420_000
 """Up to about here, one process of each kind keeps up with a storm, and costs the least."""
 SERIES_PER_SHARD, SERIES_PER_WORKER, SERIES_PER_GATEWAY = 420_000, 300_000, 1_800_000
-"""With so many, each takes about two thirds of a core in a hard storm."""
+SERIES_PER_DECIDER = 1_100_000
+STORM_CORES = 2 / 3
+"""With so many series, each process takes about this much in a hard storm."""
+SERIES_PER_MEMBERS_CORE = 750_000
+"""For its log, dealer, history and feeder together."""
 SLACK = 1.25
 """Workers and shards start over when their number changes, so the fleet must outgrow them by this much."""
 _CGROUPS = Path("/sys/fs/cgroup")
@@ -22,16 +26,19 @@ _CGROUPS = Path("/sys/fs/cgroup")
 
 class Processes(NamedTuple):
     shards: int = 0
-    """With 0, the gate is one process."""
+    """With 0, the gate is one process. These are a member's, though they may run anywhere in its zone."""
     workers: int = 1
     gateways: int = 1
+    deciders: int = 1
 
 
-def processes(local_machine: LocalMachine, series: int, share: float) -> Processes:
-    """`series` counts the live ones. `share` is the part of its zone's groups that this machine holds."""
-    return choose(series, share, usable_cores(local_machine), local_machine.machine.holds_log)._replace(
-        **local_machine.fixed
-    )
+def processes(local_machine: LocalMachine, series: int, share: float, spare_cores: float = 0) -> Processes:
+    """`series` counts the live ones. `share` is the part of its zone's groups that this machine holds, and
+    `spare_cores` is what the zone's other machines can give to a member's gate."""
+    chosen = choose(series, share, usable_cores(local_machine), local_machine.machine.holds_log, spare_cores)
+    if local_machine.fixed.get("deciders", 1) > 1:  # Several would gain nothing in one process.
+        chosen = chosen._replace(shards=max(1, chosen.shards))
+    return chosen._replace(**local_machine.fixed)
 
 
 def with_slack(series: int) -> int:
@@ -39,21 +46,41 @@ def with_slack(series: int) -> int:
     return max(int(series / SLACK), min(series, UNDIVIDED_SERIES_MAX + 1))
 
 
-def choose(series: int, share: float, cores: float, holds_log: bool) -> Processes:
+def choose(series: int, share: float, cores: float, holds_log: bool, spare_cores: float = 0) -> Processes:
     """A member that also reasons gives half of its cores to its workers, and a third to its shards."""
     if series <= UNDIVIDED_SERIES_MAX:
         return Processes()
 
     def count(kind: str, wanted: float, room: float) -> int:
-        return max(1, min(math.ceil(wanted), int(room), PROCESSES_MAX[kind]))
+        return max(1, int(min(math.ceil(wanted), room, PROCESSES_MAX[kind])))
 
-    # In a storm a dealer, a feeder, an arbiter, a history and a log take three cores between them.
-    shards = count("shards", series / SERIES_PER_SHARD, cores / 3 if share else max(2, cores - 3))
+    # In a storm a dealer, a feeder, the commons, a history and a log take three cores between them.
+    room_for_shards = (cores / 3 if share else max(2, cores - 3)) + spare_cores / STORM_CORES
+    is_divided = holds_log and cores + spare_cores >= 4
     return Processes(
-        shards if holds_log and cores >= 4 else 0,
+        count("shards", series / SERIES_PER_SHARD, room_for_shards) if is_divided else 0,
         count("workers", share * series / SERIES_PER_WORKER, cores / 2 if holds_log else cores - 1),
         count("gateways", share * series / SERIES_PER_GATEWAY, cores / 3),
+        count("deciders", series / SERIES_PER_DECIDER, cores / 3 if share else cores / 2)
+        if is_divided
+        else 1,
     )
+
+
+def storm_cores(series: int, share: float, holds_log: bool) -> float:
+    """Returns the cores that a machine needs in a hard storm, apart from any shards and deciders."""
+    processes_per_series = share * (1 / SERIES_PER_WORKER + 1 / SERIES_PER_GATEWAY)
+    return series * (STORM_CORES * processes_per_series + holds_log / SERIES_PER_MEMBERS_CORE)
+
+
+def sharded_cores(series: int) -> float:
+    """Returns the cores that all of a gate's shards need in a hard storm."""
+    return STORM_CORES * series / SERIES_PER_SHARD
+
+
+def deciding_cores(series: int) -> float:
+    """Returns the same for its deciders and its commons, which costs about half as much as they do."""
+    return 1.5 * STORM_CORES * series / SERIES_PER_DECIDER
 
 
 def usable_cores(local_machine: LocalMachine) -> float:

@@ -384,10 +384,12 @@ class PartStatus(msgspec.Struct):
     is_running: bool
     behind_s: float = 0
     """For how long the gate has been behind, if this part is what holds it back."""
+    machine: str = ""
+    """The one of the member's zone that runs it."""
 
 
 class LayoutStatus(msgspec.Struct, frozen=True):
-    """What a gate tells the others, so that they take turns to change their numbers of shards."""
+    """What a gate tells the others, so that they take turns to change their layouts."""
 
     zone: int
     is_current: bool

@@ -27,8 +27,13 @@ class Address(NamedTuple):
     number: int = 0
     """Shards and deciders are numbered from 0."""
 
+    @property
+    def shown_number(self) -> int:
+        """People count shards and deciders from 1. It is 0 for a role that has only one part."""
+        return self.number + 1 if self.role in ("shard", "decider") else 0
+
     def __str__(self) -> str:
-        return f"{self.role} #{self.number + 1}" if self.role in ("shard", "decider") else self.role
+        return f"{self.role} #{self.shown_number}" if self.shown_number else self.role
 
 
 DEALER, COMMONS, HISTORY = Address("dealer"), Address("commons"), Address("history")

@@ -14,7 +14,7 @@ from pathlib import Path
 import uvloop
 
 from galewatch.cluster.config import LocalMachine
-from galewatch.node.children import MODULES, label
+from galewatch.node.children import GATE_PARTS, MODULES, label
 from galewatch.node.logs import start_logging
 from galewatch.node.memory import keep_collecting, keep_giving_back
 from galewatch.node.scheduling import hint
@@ -22,7 +22,7 @@ from galewatch.watchdog import pulse
 
 ON_SMALL_PAGES = "machine", "log", "discovery"
 """The log must never wait for the kernel to assemble a huge page, and the other two do little."""
-WITH_HEAVY_STEPS = "gate", "dealer", "shard", "arbiter", "replicas", "discovery"
+WITH_HEAVY_STEPS = "gate", *GATE_PARTS, "replicas", "discovery"
 _PR_SET_PDEATHSIG = 1
 
 

@@ -9,7 +9,7 @@ import os
 import sys
 import time
 from asyncio.subprocess import Process
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import NoReturn
 
 from galewatch.cluster.config import INSTANCE, LocalMachine
@@ -18,13 +18,13 @@ from galewatch.watchdog.watch import TROUBLE_FOR_S, ChildWatch, Hang
 
 log = logging.getLogger(__name__)
 
+GATE_PARTS = "dealer", "shard", "decider", "commons"
+"""The roles that run only while a member's gate asks for them."""
 MODULES = {
     "machine": "galewatch.node.supervisor",
     "log": "galewatch.log.server.process",
     "gate": "galewatch.gate.server.process",
-    **dict.fromkeys(
-        ["dealer", "shard", "arbiter"], "galewatch.gate.children.child"
-    ),  # The gate starts these.
+    **dict.fromkeys(GATE_PARTS, "galewatch.gate.pipeline.part_process"),
     "replicas": "galewatch.replica.server.worker",
     "executor": "galewatch.executor.server",
     "paging": "galewatch.executor.halted",
@@ -48,8 +48,12 @@ _ENVIRONMENT = {
 }
 _HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 """The fleet's tables and large dictionaries are read at random, which is quicker on those."""
+_GATES_ENVIRONMENT = _HUGE_PAGES | {
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+}
 _ROLE_ENVIRONMENTS = {
-    "gate": _HUGE_PAGES | {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(128 << 20)},
+    **dict.fromkeys(["gate", *GATE_PARTS], _GATES_ENVIRONMENT),
     "replicas": _HUGE_PAGES,
     "gateway": _HUGE_PAGES,
     # The log frees a whole segment's entries at once, and then needs as much again.
@@ -179,18 +183,8 @@ async def run(
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
 
-    arguments = (
-        role,
-        local_machine.folder,
-        local_machine.machine.name,
-        local_machine.data,
-        str(local_machine.number),
-    )
-    environment = (
-        _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {}) | {INSTANCE: local_machine.instance}
-    )
     try:
-        process = await watch.spawn([sys.executable, "-P", "-m", "galewatch.node", *arguments], environment)
+        process = await spawn(role, local_machine, watch)
     except OSError as error:
         end = f"before it could start ({error})"
     else:
@@ -202,12 +196,28 @@ async def run(
             raise
         finally:
             watching.cancel()
-        end = f"by signal {-status}" if status < 0 else f"with status {status}"
+        end = how_it_ended(status)
     level = logging.INFO if end == SUCCESS else logging.WARNING
     log.log(
         level, "%s's %s process ended %s", local_machine.machine.name, label(role, local_machine.number), end
     )
     return end
+
+
+async def spawn(
+    role: str, local_machine: LocalMachine, watch: ChildWatch, inherited: Mapping[str, int] | None = None
+) -> Process:
+    """The process inherits these descriptors, and finds the number of each in the variable of that name."""
+    machine, inherited = local_machine.machine, inherited or {}
+    arguments = role, local_machine.folder, machine.name, local_machine.data, str(local_machine.number)
+    own = {INSTANCE: local_machine.instance} | {name: str(number) for name, number in inherited.items()}
+    environment = _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {}) | own
+    command = sys.executable, "-P", "-m", "galewatch.node", *arguments
+    return await watch.spawn(command, environment, list(inherited.values()))
+
+
+def how_it_ended(status: int) -> str:
+    return f"by signal {-status}" if status < 0 else f"with status {status}"
 
 
 async def _stop(process: Process) -> None:

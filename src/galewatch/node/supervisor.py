@@ -23,6 +23,7 @@ from galewatch.cluster.config import STARTED_WITH, LocalMachine, Port
 from galewatch.log.archive import sightings
 from galewatch.node import children
 from galewatch.node.children import Child, ChildGroup
+from galewatch.node.gate_parts import PartHost
 from galewatch.node.lookout import WorkerRewindDetector
 from galewatch.node.peers import ASK_EVERY_S, PeerMachines
 from galewatch.node.stop_switch import StopSwitch
@@ -82,6 +83,7 @@ class Supervisor:
             PeerMachines(local_machine),
             StopSwitch(local_machine),
         )
+        self._part_host = PartHost(local_machine, self._server)
         self._lookout = WorkerRewindDetector(local_machine)
         self._expiry_warning = _expiry_warning(local_machine)
         self._superseded = local_machine.witness.with_name(f"{local_machine.machine.name}.superseded")
@@ -124,7 +126,9 @@ class Supervisor:
                 from galewatch.node import pod
 
                 running.append(pod.stay_listed(self._local_machine))
-            await _first(self._until_superseded_is(True), self._switch.serve(), *running)
+            await _first(
+                self._until_superseded_is(True), self._switch.serve(), self._part_host.serve(), *running
+            )
 
     async def _until_superseded_is(self, wanted: bool) -> None:
         while not await self._peers.notifier.wait(lambda: self._is_superseded == wanted, ASK_EVERY_S):

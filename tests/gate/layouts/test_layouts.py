@@ -63,27 +63,32 @@ def first_difference(ours, theirs, path=""):
     )
 
 
+def fold_and_compare(gate, rig, stop, rng):
+    """Takes the gate up to the stop, in passes of any length."""
+    while (done := gate.clock.index) < stop.index:
+        if done + 1 in rig.skipped:
+            gate.set_aside(rig.entries[done])
+        else:
+            ends = [
+                stop.index,
+                done + rng.randint(1, 60),
+                *(index - 1 for index in rig.skipped if index > done),
+            ]
+            gate.apply(rig.entries[done : min(ends)])
+    if (sections := sections_of(gate)) != stop.sections:
+        both = (
+            {name: msgspec.msgpack.decode(sealed[name]) for name in sorted(sealed)}
+            for sealed in (stop.sections, sections)
+        )
+        raise AssertionError(f"layouts differ at entry {stop.index}, in {first_difference(*both)}")
+    assert gate.digest == stop.digest, f"layouts differ at entry {stop.index}, in their marks"
+
+
 def check_layouts(rig, stops, rng, restores):
     """`restores` is the chance that the gate starts again from its seal, in another layout, at each stop."""
     gate = Gate(shards=rng.choice(SHARDS[2:]), shuffle=rng)
     for stop in stops:
-        while (done := gate.clock.index) < stop.index:
-            if done + 1 in rig.skipped:
-                gate.set_aside(rig.entries[done])
-            else:
-                ends = [
-                    stop.index,
-                    done + rng.randint(1, 60),
-                    *(one - 1 for one in rig.skipped if one > done),
-                ]
-                gate.apply(rig.entries[done : min(ends)])
-        if (sections := sections_of(gate)) != stop.sections:
-            both = (
-                {name: msgspec.msgpack.decode(one[name]) for name in sorted(one)}
-                for one in (stop.sections, sections)
-            )
-            raise AssertionError(f"layouts differ at entry {stop.index}, in {first_difference(*both)}")
-        assert gate.digest == stop.digest, f"layouts differ at entry {stop.index}, in their marks"
+        fold_and_compare(gate, rig, stop, rng)
         if rng.random() < restores:
             gate = Gate(gate.checkpoint(), shards=rng.choice(SHARDS), shuffle=rng)
 

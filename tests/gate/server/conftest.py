@@ -58,7 +58,7 @@ def gate_of(cluster, name):
 def await_seal(cluster):
     """One that covers all that has happened so far, and that every running gate has passed."""
     head = cluster.json("GET", "/v1/head")["position"]
-    for name in cluster.running:
+    for name in set(ALL).intersection(cluster.running):
         eventually(lambda on=name: gate_of(cluster, on).get("saved_position", 0) > head, "a seal")
         eventually(lambda on=name: gate_of(cluster, on).get("history_complete"), "a whole history")
 

@@ -22,9 +22,9 @@ def plant_in_gate(name):
     from galewatch.errors import Unavailable
     from galewatch.gate import api, checkpoint
     from galewatch.gate.arbiter.slots import Slots
-    from galewatch.gate.children import child
     from galewatch.gate.dealer.dealer import Dealer
     from galewatch.gate.history import cadence, rows, snapshot
+    from galewatch.gate.pipeline import part_process
     from galewatch.gate.server import handover, layout
     from galewatch.gate.shard.shard import Shard
     from galewatch.log.client import LogClient
@@ -33,8 +33,8 @@ def plant_in_gate(name):
 
     cadence.SEAL_EVERY_S, rows.CHUNK_ROWS, pulse.HEAVY = 1.0, 4, pulse.HEAVY._replace(cpu_s=1.0)
     cadence.PERIODS_APART, snapshot.INLINE_BYTES_MAX, snapshot.FILE_BYTES_MAX = 1, 4000, 100_000
-    api.FILE_PIECE_BYTES = 2000
-    child.LIMITS = pulse.Limits(blocked_s=5.0, cpu_s=1.0)
+    api.FILE_PIECE_BYTES, layout.SHUNNED_S = 2000, 2.0
+    part_process.LIMITS = pulse.Limits(blocked_s=5.0, cpu_s=1.0)
     upgraded = (HERE / f"upgraded-{name}").exists()
     if upgraded:
         from galewatch_lab.simulation import later_release
@@ -89,8 +89,8 @@ def plant_in_gate(name):
             memory.totals.fence += index >= int(unsound.read_text())
         return memory, state
 
-    def planted_sizing(local_machine, series, share, processes=sizing.processes):
-        chosen = processes(local_machine, series, share)
+    def planted_sizing(local_machine, series, share, spare_cores=0, processes=sizing.processes):
+        chosen = processes(local_machine, series, share, spare_cores)
         return (
             chosen._replace(shards=chosen.shards + 2) if series > 1 and (HERE / "grown").exists() else chosen
         )
@@ -115,5 +115,5 @@ def plant_in_gate(name):
 
 if "galewatch.node" in sys.orig_argv:
     role, _, machine = sys.orig_argv[sys.orig_argv.index("galewatch.node") + 1 :][:3]
-    if role in ("gate", "dealer", "shard", "arbiter"):
+    if role in ("gate", "dealer", "shard", "decider", "commons"):
         plant_in_gate(machine)

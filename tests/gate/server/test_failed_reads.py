@@ -1,16 +1,13 @@
 """A read that fails in one of a gate's processes is answered with its error, and the process goes on."""
 
 import asyncio
-from types import SimpleNamespace
 from unittest import mock
 
-import msgspec
 import pytest
 
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.gate.children.api import READY, ChildReply, ChildRequest
-from galewatch.gate.children.child import _Child
-from galewatch.gate.children.processes import ChildReplies
+from galewatch.gate.pipeline import requests
+from galewatch.gate.pipeline.api import READY, Replies
 
 
 @pytest.mark.parametrize(
@@ -24,12 +21,9 @@ from galewatch.gate.children.processes import ChildReplies
 )
 def test_a_read_that_fails_is_answered_with_its_error(error, told):
     async def read():
-        part, reply = mock.Mock(_channels=SimpleNamespace(line=0)), asyncio.Future()
-        part._parent.send = lambda sent: reply.set_result(msgspec.msgpack.decode(sent, type=ChildReply))
-        handlers = {READY: mock.AsyncMock(side_effect=error("planted"))}
-        async with asyncio.TaskGroup() as part._tasks:
-            _Child._begin(part, ChildRequest(1, [0], READY.name, msgspec.msgpack.encode(None)), handlers)
+        replies, handlers = Replies(1), {READY: mock.AsyncMock(side_effect=error("planted"))}
+        replies.futures[0].set_result(await requests.answer(handlers, READY, None))
         with pytest.raises(told, match="planted"):
-            await ChildReplies([reply], READY.reply.decode).all()
+            await replies.all()
 
     asyncio.run(read())

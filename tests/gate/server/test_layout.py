@@ -4,9 +4,10 @@ import json
 
 import pytest
 
-from galewatch.cluster.config import Machine
 from galewatch.gate.api import LayoutStatus
-from galewatch.gate.server.layout import is_its_turn, reasons_itself
+from galewatch.gate.parts import assembly
+from galewatch.gate.server.layout import is_its_turn
+from galewatch.gate.transport import Layout
 from tests.cluster import running_cluster, samples
 from tests.gate.server.conftest import ALL, await_seal, planting
 from tests.programs import eventually
@@ -20,7 +21,10 @@ def shards():
 def outage_of(cluster, name):
     """When its gate left to change, and when it was current again."""
     lines = (cluster.plants / f"{name}.log").read_text().split("\n")[:-1]
-    words = "the fleet calls for 2 shards", "current, with 4 other processes"
+    words = (
+        "the fleet calls for 2 shards",
+        f"current, with {1 + len(assembly.addresses(Layout(2)))} other processes",
+    )
     times = [json.loads(line)["time"] for line in lines if any(one in line for one in words)]
     return len(times) > 1 and times[:2]
 
@@ -44,11 +48,6 @@ def test_a_large_first_inventory_is_folded_only_by_shards(tmp_path, monkeypatch)
         for name in ALL:
             said = (tmp_path / f"{name}.log").read_text()
             assert "the first inventory calls for 2 shards" in said and "the fleet calls for" not in said
-
-
-def test_a_member_leaves_cores_to_workers_unless_its_zone_has_another_machine():
-    machines = [Machine(f"n{n}", "localhost", 1, n % 5, n < 5) for n in range(6)]
-    assert [reasons_itself(one, machines) for one in machines[:2]] == [False, True]
 
 
 def stance(zone, is_current=True, wishes=False, is_changing=False):

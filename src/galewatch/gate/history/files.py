@@ -35,6 +35,10 @@ _PIECE_BYTES = 1 << 20
 """Files pass through memory in such pieces. Each is synced, so that the log's syncs never wait for many."""
 
 
+def is_name(text: str) -> bool:
+    return bool(_NAME.fullmatch(text))
+
+
 def number_in(name: str) -> int:
     return int(name.split("-")[1])
 

@@ -1,32 +1,23 @@
 """One gate's way through the log from a seal: passes, entries set aside, and when to seal. It does no IO."""
 
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable, Iterator
-from itertools import groupby
+from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple
 
-import numpy as np
-
-from galewatch.capture import Section
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.cadence import Cadence, NewPeriod, Periods
 from galewatch.gate.history.rows import History
-from galewatch.gate.history.snapshot import Written
 from galewatch.gate.output import Output
+from galewatch.gate.pipeline import local
+from galewatch.gate.pipeline.api import SealShare
 from galewatch.gate.server.confirmer import Confirmer, StartOver
 from galewatch.gate.view.view import GateView
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, Seal
 from galewatch.log.ledger.orders import type_of
-from galewatch.policy.world import World
-
-PASS_POSITIONS_MAX, PASS_RECORDS_MAX = 50_000, 16
-"""Nothing else happens in the process during a pass, and some output waits out two or three for its marks."""
-HEAVY_STATEMENTS = 5000
-"""So many facts or deploy notices take a good part of a second."""
 
 
 class Failed(StartOver):
@@ -50,22 +41,6 @@ class Pass(NamedTuple):
     def indexes(self) -> range:
         return range(self.entries[0].index, self.entries[-1].index + 1)
 
-    def apart_from(self, indexes: set[int]) -> list["Pass"]:
-        """The same entries, with each of these in a pass of its own."""
-        runs = [list(its) for _, its in groupby(self.entries, lambda e: e.index in indexes and e.index)]
-        return [Pass(its, self.period if its is runs[-1] else None) for its in runs]
-
-
-def heavy_entries(samples: Samples, world: World) -> set[int]:
-    """The indexes of those that have many facts and deploy notices."""
-    heavy, roles = set[int](), ["sample", *(signal.role for signal in world.policy.signals.values())]
-    for entry in (frame.entry for frame in samples.frames if frame.entry.count >= HEAVY_STATEMENTS):
-        first, stop = samples.positions.searchsorted([entry.first, entry.last + 1])
-        counts = np.bincount(world.series_signal.take(samples.series[first:stop], mode="clip")).tolist()
-        if sum(n for n, role in zip(counts, roles, strict=False) if role != "sample") >= HEAVY_STATEMENTS:
-            heavy.add(entry.index)
-    return heavy
-
 
 class Candidate(NamedTuple):
     """The state for a seal. Its `snapshot` is unnamed until the rest has been written."""
@@ -73,9 +48,8 @@ class Candidate(NamedTuple):
     seal: Seal
     fleet_series: int
     history: History
-    sections: Iterable[Section]
-    others: Callable[[], Awaitable[list[Written]]] | None = None
-    """Waits for the sections that other processes are writing."""
+    shares: Callable[[], Awaitable[list[SealShare]]] | None = None
+    """Waits for the sections that the dealer and the parts are writing."""
 
 
 class ApplyProgress:
@@ -86,7 +60,7 @@ class ApplyProgress:
     ) -> None:
         """`period` is the number of the seal at which the gate stands. `suspects` are folded one by one."""
         self.view, self.history, self._suspects = view, history, list(suspects)
-        self.positions_max, self.records_max = PASS_POSITIONS_MAX, PASS_RECORDS_MAX
+        self.positions_max, self.records_max = local.LIMITS.positions, local.LIMITS.records
         self.confirmer = Confirmer(member, attested, view.clock.index, view.digest)
         self.read_index, self._periods, self._cadence = view.clock.index, Periods(period), Cadence(period)
         self._stepwise = (0, attested.taken_over_at), *attested.stepwise
@@ -165,11 +139,11 @@ class ApplyProgress:
         """With the history's own share."""
         clock = self.view.clock
         seal = Seal(period, clock.index, clock.position, self.view.digest, "", records.RULES)
-        return Candidate(seal, fleet_series, self.history.copy(), ())
+        return Candidate(seal, fleet_series, self.history.copy())
 
 
 class GateFold(ApplyProgress):
-    """With the whole gate in this process."""
+    """Folds each pass at once, for a caller with no event loop, such as the simulator."""
 
     def __init__(
         self, member: str, attested: Attested, gate: Gate, history: History, period: int, *suspects: range

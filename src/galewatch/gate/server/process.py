@@ -15,25 +15,27 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, NoReturn
 
-from galewatch.cluster.config import LocalMachine, Port
-from galewatch.errors import Unavailable
+from galewatch.cluster.config import LocalMachine, Machine, Port
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate import api, checkpoint, records
-from galewatch.gate.children.api import ChildStart
-from galewatch.gate.children.processes import ChildFailure, ChildProcesses
 from galewatch.gate.client import GateClient
 from galewatch.gate.gate import Gate
-from galewatch.gate.history import cadence, index
+from galewatch.gate.history import cadence, files, index
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.reader import HistoryReader
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.history.snapshot import Sealed
+from galewatch.gate.pipeline.api import Epoch, PartFailure, Pipeline
+from galewatch.gate.pipeline.control import STORE_FILE
+from galewatch.gate.pipeline.local import LocalPipeline
+from galewatch.gate.pipeline.placement import Zone
+from galewatch.gate.pipeline.processes import ProcessPipeline
 from galewatch.gate.server.confirmer import Diverged, StartOver
-from galewatch.gate.server.fold import ApplyProgress, Failed, GateFold
-from galewatch.gate.server.follower import GateFollower, SingleProcessFollower, attest
+from galewatch.gate.server.fold import ApplyProgress, Failed
+from galewatch.gate.server.follower import GateFollower, PartDown, attest
 from galewatch.gate.server.handover import REASON_CHARACTERS_MAX, HandOver, load
-from galewatch.gate.server.layout import Layout, reasons_itself
-from galewatch.gate.server.multi_process_follower import MultiProcessFollower, PartDown
+from galewatch.gate.server.layout import LayoutChooser
 from galewatch.gate.server.queries import HELD, UNHELD, Queries
 from galewatch.gate.server.suspects import Suspects
 from galewatch.gate.view.view import GateView
@@ -53,6 +55,8 @@ RETRY_S = 0.05
 WATCH_EVERY_S = 1.0
 BEHIND_A_SEAL_S = 3.0
 """A gate that is behind a seal is timed for at least this long, to see whether loading that is quicker."""
+MENDING_LOOKS_MAX = 10
+"""A gate whose new shard is catching up gets so many looks, before it gives up its other parts for a seal."""
 SECOND_TRY_AFTER_S = 0.25
 """Time for the gates that can fold an entry to mark it, before those that cannot say so."""
 FAILED_WAIT_S = 15.0
@@ -62,7 +66,7 @@ TROUBLE_AFTER_S = 45.0
 UNSEALED_S_MAX = 600.0
 DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
-CHILD_FAILURES_TO_PAGE, CHILD_FAILURES_WITHIN_S = 3, 120.0
+PART_FAILURES_TO_PAGE, PART_FAILURES_WITHIN_S = 3, 120.0
 LET_GO_AFTER_S = 2.0
 """By then no request still refers to a gate that was dropped, which holds the whole fleet in cycles."""
 
@@ -93,10 +97,13 @@ class GateProcess:
         """How long it last took to start from a seal whose files were at hand."""
         self._distrusted: set[str | None] = set()
         """The snapshots from which this gate came to disagree with the marks. None is the log's start."""
-        self._layout = Layout(local_machine)
-        self._child_processes: ChildProcesses | None = None
+        self._layout = LayoutChooser(local_machine)
+        self._pipeline: Pipeline | None = None
+        self._unkept: dict[str, bytes] = {}
+        """While the gate starts: the files of its seal for which the disk had no room."""
         self._follower: GateFollower | None = None
-        self._child_failures: deque[tuple[float, ChildFailure]] = deque(maxlen=CHILD_FAILURES_TO_PAGE)
+        self._part_failures = deque[tuple[float, str, bool]](maxlen=PART_FAILURES_TO_PAGE)
+        """When each was, its cause, and whether the part hung."""
         self._queries: Queries | None = None
         self._setback: tuple[float, str] | None = None
         """Since when something has kept this gate from answering, and what did so last."""
@@ -109,6 +116,7 @@ class GateProcess:
         server.on(api.STATUS, self._status)
         server.on(api.STANCE, self._stance)
         server.on(api.FILE, self._file)
+        server.on(STORE_FILE, self._store_file)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(server.serve(Port.GATE))
             for job in repair.keep_repairing, repair.keep_scrubbing, repair.keep_archiving:
@@ -124,7 +132,7 @@ class GateProcess:
             await asyncio.create_task(self._follow(started))
         except* StartOver as raised:
             restart = _first_leaf(raised)
-        await self._end_child_processes()
+        await self._stop_pipeline()
         if isinstance(restart, Failed):
             await self._after_failure(restart, started.fold.confirmer.epoch)
         elif isinstance(restart, Diverged):
@@ -137,10 +145,14 @@ class GateProcess:
         else:
             log.info("starting over: %s", restart)
 
-    async def _end_child_processes(self) -> None:
-        child_processes, self._child_processes = self._child_processes, None
-        if child_processes and (child_failure := await child_processes.stop()):
-            self._child_failures.append((asyncio.get_running_loop().time(), child_failure))
+    async def _stop_pipeline(self) -> None:
+        pipeline, self._pipeline = self._pipeline, None
+        if pipeline:
+            await pipeline.stop()
+
+    def _note_part_failure(self, machine: Machine, failure: PartFailure) -> None:
+        self._layout.note_failure(machine, failure)
+        self._part_failures.append((asyncio.get_running_loop().time(), str(failure), failure.has_hung))
 
     # Starting
 
@@ -184,21 +196,15 @@ class GateProcess:
             self._distrusted.clear()  # Nothing is left to try, so the fault may have been this process's own.
             return None
         self._started_from = None
-        if shards := self._layout.begin(0):
-            return await self._with_crew(shards, attested, None, History(), {})
-        return self._alone(attested, 0, History(), Gate())
+        return await self._start(attested, None, None)
 
     async def _from_seal(self, seal: Seal, attested: Attested) -> GateFollower | None:
         try:
-            unkept, began = await self._repair.gather(seal.snapshot), time.monotonic()
-            sealed = await asyncio.to_thread(
-                Sealed, seal.snapshot, partial(self._files.content, unkept=unkept)
+            self._unkept, began = await self._repair.gather(seal.snapshot), time.monotonic()
+            content_of = partial(self._files.content, unkept=self._unkept)
+            started = await self._start(
+                attested, seal, await asyncio.to_thread(Sealed, seal.snapshot, content_of)
             )
-            if shards := self._layout.begin(checkpoint.live_series(sealed)):
-                history = await asyncio.to_thread(sealed.history)
-                started = await self._with_crew(shards, attested, seal, history, unkept)
-            else:
-                started = self._alone(attested, seal.number, *await asyncio.to_thread(load, sealed))
             self._loading_s = time.monotonic() - began
             return started
         except _CannotStart:
@@ -208,32 +214,41 @@ class GateProcess:
                 self._distrusted.add(seal.snapshot)
             log.warning("passing over the seal at position %d: %r", seal.position, error)
             return None
+        finally:
+            self._unkept = {}
 
-    def _alone(self, attested: Attested, period: int, history: History, gate: Gate) -> GateFollower:
-        fold = GateFold(self._name, attested, gate, history, period, *self._suspects.ranges)
-        return SingleProcessFollower(fold, self._log, self._files, self._repair, self._suspects)
+    async def _start(self, attested: Attested, seal: Seal | None, sealed: Sealed | None) -> GateFollower:
+        """With no seal, the gate stands before the log's first entry."""
+        epoch = Epoch(attested.epoch, attested.taken_over_at, attested.stepwise)
+        if zone := await self._layout.begin(checkpoint.live_series(sealed) if sealed else 0):
+            history = await asyncio.to_thread(sealed.history) if sealed else History()
+            self._pipeline = await self._start_processes(zone, epoch, seal)
+        else:
+            history, gate = await asyncio.to_thread(load, sealed) if sealed else (History(), Gate())
+            self._pipeline = LocalPipeline(gate, epoch, self._files)
+        period, suspects = seal.number if seal else 0, self._suspects
+        progress = ApplyProgress(self._name, attested, self._pipeline.view, history, period, *suspects.ranges)
+        return GateFollower(progress, self._pipeline, self._log, self._files, self._repair, suspects)
 
-    async def _with_crew(
-        self, shards: int, attested: Attested, seal: Seal | None, history: History, unkept: dict[str, bytes]
-    ) -> GateFollower:
-        child_processes = self._child_processes = ChildProcesses(self._local_machine, shards)
-        manifest, period = (seal.snapshot, seal.number) if seal else (None, 0)
+    async def _start_processes(self, zone: Zone, epoch: Epoch, seal: Seal | None) -> Pipeline:
+        pipeline = ProcessPipeline(
+            self._local_machine, self._layout.layout, zone, epoch, self._note_part_failure
+        )
         try:
-            first = await child_processes.start(
-                ChildStart(manifest, unkept, attested.epoch, attested.taken_over_at, attested.stepwise)
-            )
-            view = await asyncio.to_thread(GateView, first)
+            await pipeline.start(seal.snapshot if seal else None)
         except Exception as error:
-            await self._end_child_processes()
-            if seal and not isinstance(error, Unavailable | OSError):
+            await pipeline.stop()
+            has_raised = (
+                error.has_raised
+                if isinstance(error, PartFailure)
+                else not isinstance(error, Unavailable | OSError)
+            )
+            if seal and has_raised:
                 raise
             self._set_back(str(error))
             await asyncio.sleep(WATCH_EVERY_S)
             raise _CannotStart from error
-        progress = ApplyProgress(self._name, attested, view, history, period, *self._suspects.ranges)
-        return MultiProcessFollower(
-            child_processes, progress, self._log, self._files, self._repair, self._suspects
-        )
+        return pipeline
 
     # Following
 
@@ -265,33 +280,33 @@ class GateProcess:
         await reader.index.keep_up()
 
     def _foresee_layout(self, view: GateView, entries: list[Entry]) -> None:
-        if not view.version and self._layout.foresee(entries):
-            raise StartOver(f"the first inventory calls for {self._layout.shards} shards")
+        if not view.version:
+            self._layout.foresee(entries)
 
     async def _review_layout(self, follower: GateFollower) -> NoReturn:
-        view = follower.fold.view
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
-            reasons = reasons_itself(self._local_machine.machine, view.roster.machines)
-            fleet = await follower.query_router.live_series(), reasons
-            if self._queries and await self._layout.review(*fleet, view.clock.steady):
-                raise StartOver(f"the fleet calls for {self._layout.shards} shards")
+            if self._queries:
+                await self._layout.review(follower.pipeline, await follower.query_router.live_series())
 
     async def _watch(self, follower: GateFollower) -> NoReturn:
         """Looks past a backlog, and past entries that cannot be read because their archive is down.
 
         A part that is not running is left to its watch, so that it is paged for if it hangs.
         """
-        started = follower.fold
+        started, mending_looks = follower.fold, 0
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
+            mending_looks *= follower.pipeline.is_mending
             latest = await self._attested()
             if latest.epoch != started.confirmer.epoch:
                 raise StartOver(f"epoch {latest.epoch} has begun")
             if latest.sealed > started.view.clock.index and latest.seals[-1].snapshot not in self._distrusted:
                 is_far = await is_far_behind(lambda: started.view.clock.index, latest.sealed, self._loading_s)
                 all_run = all(part.is_running for part in follower.parts())
-                if is_far and all_run and self._repair.holds(latest.seals[-1].snapshot):
+                mending_looks += 1
+                is_mending = follower.pipeline.is_mending and mending_looks < MENDING_LOOKS_MAX
+                if is_far and all_run and not is_mending and self._repair.holds(latest.seals[-1].snapshot):
                     raise StartOver(f"it is far behind the seal at position {latest.seals[-1].position}")
 
     async def _after_failure(self, failed: Failed, epoch: int) -> None:
@@ -327,7 +342,18 @@ class GateProcess:
         return self._setback[1] if self._setback else "it is catching up with the log"
 
     async def _file(self, wanted: tuple[str, int]) -> bytes | None:
-        return await asyncio.to_thread(self._files.piece, *wanted, api.FILE_PIECE_BYTES)
+        name, offset = wanted
+        if name in self._unkept:
+            return self._unkept[name][offset : offset + api.FILE_PIECE_BYTES]
+        return await asyncio.to_thread(self._files.piece, name, offset, api.FILE_PIECE_BYTES)
+
+    async def _store_file(self, file: tuple[str, bytes]) -> None:
+        if not files.is_name(file[0]):
+            raise InvalidInput(f"{file[0]!r} cannot name a file of a seal")
+        try:
+            await asyncio.to_thread(self._files.copy_in, *file)
+        except OSError as error:
+            raise Unavailable(f"{self._name} cannot store {file[0]}: {error}") from None
 
     async def _status(self, _: None) -> api.GateStatus:
         troubles, running = self._troubles(), self._follower
@@ -360,19 +386,12 @@ class GateProcess:
             troubles.append(Trouble("gate_diverges", summary))
         if self._setback and now - self._setback[0] > TROUBLE_AFTER_S:
             troubles.append(Trouble("gate_down", f"The gate of {self._name} is down: {self._setback[1]}"))
-        if (
-            sum(now - then < CHILD_FAILURES_WITHIN_S for then, _ in self._child_failures)
-            >= CHILD_FAILURES_TO_PAGE
-        ):
-            _, last = self._child_failures[-1]
-            summary = f"The gate of {self._name} keeps starting over. The last time, {last.cause}"
+        failures = self._part_failures
+        if sum(now - then < PART_FAILURES_WITHIN_S for then, _, _ in failures) >= PART_FAILURES_TO_PAGE:
+            summary = f"Parts of the gate of {self._name} keep failing. The last time, {failures[-1][1]}"
             troubles.append(Trouble("gate_part_failing", summary))
-        if hangs := [
-            child_failure.cause
-            for then, child_failure in self._child_failures
-            if child_failure.hang and now - then < TROUBLE_FOR_S
-        ]:
-            troubles.append(Trouble("gate_silent", f"The gate of {self._name} starts over: {hangs[-1]}"))
+        if hangs := [cause for then, cause, has_hung in failures if has_hung and now - then < TROUBLE_FOR_S]:
+            troubles.append(Trouble("gate_silent", f"The gate of {self._name} restarts a part: {hangs[-1]}"))
         for part in self._follower.parts() if self._follower else ():
             if part.behind_s > TROUBLE_AFTER_S:
                 summary = f"The gate of {self._name} is behind, because its {part.name} cannot keep up"

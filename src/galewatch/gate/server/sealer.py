@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
-from itertools import chain
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -13,6 +12,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
+from galewatch.gate.pipeline.api import Pipeline
 from galewatch.gate.server.confirmer import Diverged
 from galewatch.gate.server.fold import ApplyProgress, Candidate
 from galewatch.log.ledger.attestations import Attestation, Seal, SealVote
@@ -27,6 +27,7 @@ class Sealer:
     def __init__(
         self,
         fold: ApplyProgress,
+        pipeline: Pipeline,
         files: Files,
         repair: Repair,
         notifier: Notifier,
@@ -41,6 +42,7 @@ class Sealer:
             notifier,
             attest,
         )
+        self._pipeline = pipeline
         self._candidate: Candidate | None = None
         self._written: Seal | None = None
 
@@ -76,13 +78,14 @@ class Sealer:
     async def _seal(self, candidate: Candidate) -> None:
         fold, seal = self._fold, candidate.seal
         try:
-            others = await candidate.others() if candidate.others else []
-            name = await asyncio.to_thread(self._write, candidate, others)
+            shares = await candidate.shares() if candidate.shares else []
+            name = await asyncio.to_thread(self._write, candidate, [share.written for share in shares])
         except (OSError, Unavailable):
             await self._drop_before(seal.index + 1)  # The log needs the room that its first parts took.
             raise
         seal = self._written = replace(seal, snapshot=name)
         self.check()
+        self._pipeline.note_seal(seal.index, name, shares)
         fold.confirmer.ask_for(seal.index)  # Then the marks hold every row, should this snapshot be lost.
         self._notifier.notify()
         while not self._candidate and fold.attested.sealed < seal.index:
@@ -95,7 +98,7 @@ class Sealer:
 
     def _write(self, candidate: Candidate, others: list[snapshot.Written]) -> str:
         place = self._files, candidate.seal.index, candidate.fleet_series
-        sections = chain(candidate.sections, snapshot.history_sections(self._files, candidate.history))
+        sections = snapshot.history_sections(self._files, candidate.history)
         name = snapshot.write_manifest(*place, [*others, snapshot.write_parts(*place, sections)])
         self._repair.read_manifests([name])
         return name

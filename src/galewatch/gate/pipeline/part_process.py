@@ -1,0 +1,132 @@
+"""The process of a dealer, a shard, a decider or the commons. It carries messages to and from that one part.
+
+It keeps nothing on disk but its share of seals, and mends nothing. After an error it tells the history.
+"""
+
+import gc
+import sys
+from typing import Any, NoReturn
+
+from galewatch.cluster.config import LocalMachine
+from galewatch.evidence.frames.samples import Samples
+from galewatch.gate import checkpoint
+from galewatch.gate.dealer import successors
+from galewatch.gate.dealer.arbiter_link import ArbiterLink
+from galewatch.gate.dealer.dealer import Dealer
+from galewatch.gate.dealer.transport import ShardTransport
+from galewatch.gate.gate import blank_checkpoint
+from galewatch.gate.parts import assembly
+from galewatch.gate.parts.assembly import encode
+from galewatch.gate.pipeline import control
+from galewatch.gate.pipeline.api import WRITE_SHARE, Run
+from galewatch.gate.pipeline.control import Greeting, Request, Sealed, Start
+from galewatch.gate.pipeline.plumbing import Plumbing
+from galewatch.gate.pipeline.replay import SentMessages
+from galewatch.gate.query_handlers import DealerQueryHandlers
+from galewatch.gate.transport import DEALER, Address
+from galewatch.log.passes import SWITCH_INTERVAL_S
+from galewatch.watchdog import pulse
+
+LIMITS = pulse.HEAVY._replace(blocked_s=15)
+"""Once it has loaded its seal, a part's loop never waits for a disk."""
+
+
+async def serve(local_machine: LocalMachine) -> NoReturn:
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    plumbing = Plumbing(local_machine)
+    await plumbing.run(lambda start: (_run_dealer if start.address == DEALER else _run_part)(plumbing, start))
+
+
+class _DealersTransport:
+    """It keeps what it has sent to the shards, and sends that again to any successor."""
+
+    def __init__(self, plumbing: Plumbing) -> None:
+        self._peers, self._inputs, self.sent = plumbing.peers, plumbing.inputs, SentMessages()
+        self._peers.on_greeting = self._bring_up
+
+    def send(self, to: Address, message: Any) -> None:
+        self._peers.send(to, content := encode(message))
+        if to.role == "shard":
+            self.sent.add(to, content)
+
+    def receive(self, sender: Address) -> Any:
+        while not self._inputs[sender]:
+            self._peers.poll(pulse.BEAT_EVERY_S)
+            pulse.beat()  # A dealer that waits for a slow part does not hang.
+        return assembly.decode(sender, DEALER, self._inputs[sender].popleft())
+
+    def _bring_up(self, successor: Greeting) -> None:
+        for content in self.sent.since(successor.sealed_at, successor.sender):
+            self._peers.send(successor.sender, content)
+
+
+async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
+    layout, transport = start.layout, _DealersTransport(plumbing)
+    world, state = checkpoint.dealers_state(plumbing.sealed(start))
+    shards = ShardTransport(world, layout, transport)
+    dealer = Dealer(world, state, shards, ArbiterLink(world, layout, transport, shards.flush))
+    dealer.decides_after, dealer.stepwise = start.epoch.decides_after, start.epoch.stepwise
+    del world  # A new policy replaces it.
+    queries = DealerQueryHandlers(dealer, start.epoch.number)
+    handlers = queries.handlers | plumbing.writer.handlers_of_dealer(dealer)
+
+    def pass_on(request: Request) -> None:
+        if request.method == WRITE_SHARE.name:
+            preambles = dict.fromkeys(layout.shard_addresses, encode(successors.standing_commands(shards)))
+            transport.sent.mark_seal(dealer.clock.index, preambles)
+        for part in request.parts:
+            if part == DEALER:
+                plumbing.begin(request, handlers)
+            else:
+                plumbing.peers.send(part, encode(request), is_control=True)
+
+    def follow(command: Run | Request | Sealed) -> None:
+        match command:
+            case Run(entries, is_set_aside=True):
+                queries.publish(dealer.set_aside(*entries))
+            case Run(entries):
+                queries.publish(dealer.apply(entries, Samples.read(entries)))
+            case Request():
+                pass_on(command)
+            case Sealed(log_index):
+                transport.sent.forget_before(log_index)
+
+    pulse.limit_to(LIMITS)
+    while True:
+        plumbing.place = dealer.clock.position, dealer.clock.time
+        await plumbing.until(lambda: plumbing.commands)
+        follow(control.decode_command(plumbing.commands.popleft().content))
+
+
+async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
+    address, layout, commands, inputs = start.address, start.layout, plumbing.commands, plumbing.inputs
+
+    def send(to: Address, message: Any) -> None:
+        plumbing.peers.send(to, encode(message))
+
+    def can_follow_a_command() -> bool:
+        """A request must find the part exactly after the dealer's earlier commands."""
+        return bool(commands) and not (commands[0].is_control and part.is_waiting)
+
+    part = assembly.open_part(address, layout, saved := plumbing.sealed(start), send, blank_checkpoint)
+    if start.resume_point.sealed_at is not None:  # The dealer's opening was for an earlier seal.
+        if opening := successors.opening_at_seal(checkpoint.dealers_state(saved)[0], layout, address.number):
+            gc.collect()  # The whole fleet is held in cycles.
+            part.receive(DEALER, opening)
+        del opening
+    del saved
+    handlers = plumbing.writer.handlers_of_part(address, layout, part)
+    pulse.limit_to(LIMITS)
+    while True:
+        await plumbing.until(lambda: can_follow_a_command() or any(inputs.values()))
+        has_begun = plumbing.place is not None or can_follow_a_command()
+        if can_follow_a_command():
+            if commands[0].is_control:
+                plumbing.begin(control.decode_request(commands.popleft().content), handlers)
+                continue
+            part.receive(DEALER, assembly.decode(DEALER, address, commands.popleft().content))
+        for sender, waiting in inputs.items():
+            if waiting:
+                part.receive(sender, assembly.decode(sender, address, waiting.popleft()))
+        if has_begun:
+            plumbing.place = part.place

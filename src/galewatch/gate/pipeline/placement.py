@@ -1,0 +1,85 @@
+"""Which of a zone's machines runs each part of its gate. It does no IO, and no result depends on the choice.
+
+The dealer stays on the member, beside the log. The deciders and the commons trade messages several times a
+round, so they share a machine. Each shard goes to whichever machine would then be least busy in a storm.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from operator import attrgetter
+from typing import NamedTuple
+
+from galewatch.cluster import sizing
+from galewatch.cluster.config import Machine
+from galewatch.gate.parts import assembly
+from galewatch.gate.transport import DEALER, Address, Layout
+
+MEMBER_BUSY_MAX = 0.85
+"""The deciders stay on the member unless they would make it busier than this. There they need no network, and
+no other machine's death restarts the gate."""
+
+Places = dict[Address, Machine]
+
+
+class Zone(NamedTuple):
+    member: Machine
+    cores: Mapping[Machine, float]
+    """Of the member, and of each other machine that may be given parts."""
+    series: int
+    """The fleet's live ones."""
+
+    def without(self, machine: Machine) -> "Zone":
+        return self._replace(cores={other: cores for other, cores in self.cores.items() if other != machine})
+
+    @property
+    def spare_cores(self) -> float:
+        """What the workers and gateways leave of the machines other than the member."""
+        return sum(
+            max(0, self.cores[other] - self.usual_load(other)) for other in self.cores if other != self.member
+        )
+
+    def usual_load(self, machine: Machine) -> float:
+        """Returns the cores that a machine needs in a storm, before it is given shards or deciders."""
+        others, is_member = len(self.cores) - 1, machine == self.member
+        share = float(not others) if is_member else 1 / others
+        return sizing.storm_cores(max(1, self.series), share, is_member)
+
+
+def place(layout: Layout, zone: Zone) -> Places:
+    deciding = [address for address in assembly.addresses(layout) if address.role != "shard"]
+    needed, home = sizing.deciding_cores(max(1, zone.series)), zone.member
+    busy = {machine: (zone.usual_load(machine) + needed) / cores for machine, cores in zone.cores.items()}
+    if busy[home] > MEMBER_BUSY_MAX:
+        home = min(busy, key=busy.__getitem__)
+    return with_shards(layout, zone, {DEALER: zone.member} | dict.fromkeys(deciding, home))
+
+
+def with_shards(layout: Layout, zone: Zone, settled: Places) -> Places:
+    """Adds a place for each shard that has none."""
+    places, series = dict(settled), max(1, zone.series)
+    each = sizing.sharded_cores(series) / layout.shards
+    loads = {machine: zone.usual_load(machine) for machine in sorted(zone.cores, key=attrgetter("name"))}
+    for address, machine in places.items():
+        if address.role in ("shard", "commons"):
+            loads[machine] += each if address.role == "shard" else sizing.deciding_cores(series)
+    for shard in layout.shard_addresses:
+        if shard not in places:
+            places[shard] = min(loads, key=lambda machine: (loads[machine] + each) / zone.cores[machine])
+            loads[places[shard]] += each
+    return places
+
+
+def rebalanced(layout: Layout, zone: Zone, places: Places) -> Places:
+    """Gives each machine as many shards as a fresh placement would, and moves as few as it can."""
+    settled = {address: machine for address, machine in places.items() if address.role != "shard"}
+    room = _shard_counts(with_shards(layout, zone, settled).items())
+    leaving = []
+    for shard in layout.shard_addresses:
+        room[places[shard]] -= 1
+        if room[places[shard]] < 0:
+            leaving.append(shard)
+    return places | dict(zip(leaving, room.elements(), strict=True))
+
+
+def _shard_counts(places: Iterable[tuple[Address, Machine]]) -> Counter[Machine]:
+    return Counter(machine for address, machine in places if address.role == "shard")
