@@ -17,7 +17,7 @@ from galewatch.gate.transport import DEALER, Address, Layout, ShufflingCarrier
 
 
 class MortalShards(ShufflingCarrier):
-    """It builds its own `gate`. Before each delivery a shard may die, with whatever it had yet to send or
+    """It builds its own `gate`. After each delivery a shard may die, with whatever it had yet to send or
     read."""
 
     def __init__(self, saved: bytes | None, layout: Layout, rng: random.Random, death_chance: float) -> None:
@@ -52,12 +52,11 @@ class MortalShards(ShufflingCarrier):
 
     def _deliver_all(self) -> None:
         while self._queue:
-            if self._rng.random() < self._death_chance:
-                self._replace(self._rng.choice(self._layout.shard_addresses))
-                continue
             sender, to, message = self._take_next()
-            if self._repeats[to].is_new(sender):
+            if self._repeats[to].is_new(sender):  # If repeats brought deaths too, replays might never end.
                 self.parts[to].receive(sender, message)
+                if self._rng.random() < self._death_chance:
+                    self._replace(self._rng.choice(self._layout.shard_addresses))
 
     def _replace(self, shard: Address) -> None:
         self.deaths += 1

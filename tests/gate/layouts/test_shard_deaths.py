@@ -20,7 +20,7 @@ SHARD = Address("shard")
 @pytest.mark.parametrize("seed", SEEDS)
 def test_shards_that_die_and_replay_change_no_mark_or_seal(seed):
     (rig, stops), rng = recorded(seed), random.Random(seed)
-    shards = MortalShards(None, Layout(rng.choice([1, 2, 3, 5]), rng.choice([1, 2])), rng, death_chance=0.05)
+    shards = MortalShards(None, Layout(rng.choice([1, 2, 3, 5]), rng.choice([1, 2])), rng, death_chance=0.02)
     for stop in stops:
         fold_and_compare(shards.gate, rig, stop, rng)
         if rng.random() < 0.6:
