@@ -2,17 +2,26 @@
 
 The driver passes in each entry as it is read, and each output as it is folded. It appends what `mark`
 returns, and shows nobody the gate's state at an index until `released` has reached that index.
+
+Marks also carry each step's rows, for the next upgrade. The two gates that confirm a step usually mark it at
+the same moment, so one member is *spared* from carrying it: the author of the last mark before that step.
+
+Invariant: the rows of every confirmed step are in the log. Every gate finds the same spared member in the
+log, or knows none and carries the rows. So of any two marks that match, one has them or has seen them logged.
 """
 
+import contextlib
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterable, Sequence
 from operator import itemgetter
 
+import msgspec
+
 from galewatch.gate import records, state_diff
 from galewatch.gate.output import StateStep
-from galewatch.log.entries import Entry
-from galewatch.log.ledger.attestations import Attested, Digests, MarkWithRows, digest_at
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.attestations import Attested, Digests, Mark, MarkWithRows, digest_at
 
 DIGESTS_PER_MARK_MAX = 256
 ROWS_PER_MARK_BYTES_MAX = 1 << 20
@@ -22,6 +31,8 @@ REPEATED_ROWS_BYTES_MAX = 96 << 10
 UNMARKED_STEPS_MAX = 64
 """Steps that nobody awaits are marked once there are so many, so that no decision queues behind them."""
 WANTS_TIMED_MAX = 256
+
+_decode_mark = msgspec.msgpack.Decoder(Mark).decode
 
 
 class StartOver(Exception):
@@ -39,8 +50,11 @@ class Confirmer:
         self._index = self.confirmed = index
         """`confirmed` is the newest index at which this gate was found to agree with two members."""
         self._digests: Digests = [(index, digest)]
-        self._rows: dict[int, bytes] = {}
-        """Of the steps that have yet to be confirmed, by index."""
+        self._rows: dict[int, tuple[bytes, str | None]] = {}
+        """Each unconfirmed step's rows, and who is spared from them if that is known, by index."""
+        self._read_index, self._markers = index, deque[tuple[int, str]]()
+        """The index and author of each mark that has been read and not folded."""
+        self._last_marker: str | None = None
         self._held: deque[int] = deque()
         """The indexes at which there is output that waits for confirmation."""
         self._asked = 0
@@ -76,6 +90,11 @@ class Confirmer:
 
     def read(self, entries: Iterable[Entry]) -> None:
         for entry in entries:
+            if entry.index > self._read_index:
+                self._read_index = entry.index
+                if entry.kind is Kind.MARK:
+                    with contextlib.suppress(msgspec.DecodeError):  # It is another sort of statement.
+                        self._markers.append((entry.index, _decode_mark(entry.payload).member))
             if entry.index > self.attested.index:
                 self.attested.apply(entry)
                 self._note_confirmation()
@@ -93,12 +112,19 @@ class Confirmer:
         self._index = index
         for step in steps:
             self._digests.append((step.index, step.digest))
-            self._rows[step.index] = step.rows
+            self._rows[step.index] = step.rows, self._marker_before(step.index)
             if step.is_awaited:
                 self._held.append(step.index)
+        self._marker_before(index)
         self._check()
         if len(self._rows) >= UNMARKED_STEPS_MAX and self._asked <= self.confirmed:
             self.ask_for(index)
+
+    def _marker_before(self, index: int) -> str | None:
+        """Returns the author of the last mark before an entry, if one was read. `index` never falls."""
+        while self._markers and self._markers[0][0] < index:
+            self._last_marker = self._markers.popleft()[1]
+        return self._last_marker
 
     def hold(self) -> None:
         """Makes the present state wait for confirmation, whether or not the digest has changed."""
@@ -126,14 +152,14 @@ class Confirmer:
         if not wanted or attested.is_fenced:
             return None
         digests, through, rows, size = self._digests[:1], self._index, {}, 0
-        standing_marks = attested.marks.values()  # The rows that they cover are in the log already.
         for index, digest in self._digests[1:]:
             if len(digests) == DIGESTS_PER_MARK_MAX or size > ROWS_PER_MARK_BYTES_MAX:
                 through = digests[-1][0]  # A round ended there.
                 break
             digests.append((index, digest))
-            if index > attested.confirmed and not any(m.digest_at(index) == digest for m in standing_marks):
-                rows[index], size = self._rows[index], size + len(self._rows[index])
+            if self._must_carry(index, digest):
+                rows[index] = self._rows[index][0]
+                size += len(rows[index])
         standing, needed = attested.marks.get(self.member), min(wanted, through)
         if (
             standing
@@ -143,6 +169,14 @@ class Confirmer:
             return None
         packed = state_diff.pack_steps(rows)
         return MarkWithRows(self.member, self.epoch, wanted, through, digests, records.RULES, packed)
+
+    def _must_carry(self, index: int, digest: str) -> bool:
+        """Returns whether this gate's next mark must have a step's rows."""
+        spared = self._rows[index][1]
+        if index <= self.attested.confirmed or spared == self.member:
+            return False
+        others = (mark for member, mark in self.attested.marks.items() if member != spared)
+        return spared is None or not any(mark.digest_at(index) == digest for mark in others)
 
     def _note_confirmation(self) -> None:
         if self.attested.epoch != self.epoch:
