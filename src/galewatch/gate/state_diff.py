@@ -27,6 +27,7 @@ _ABSENT: Any = object()
 _HASHES = 1 << 64
 _ARRAY_32, _MAP_32 = b"\xdd", b"\xdf"  # MessagePack's headers, each followed by a length.
 _encode, _hash = msgspec.msgpack.Encoder().encode, xxhash.xxh3_64_intdigest
+_compress = zstandard.ZstdCompressor(1).compress
 
 Trim = Callable[[Any], object]
 """Gives the part of a row that lasts, or None if none does."""
@@ -135,7 +136,7 @@ def digest_after(digest: str, index: int, hash_sum: int) -> str:
 
 def pack_steps(steps: dict[int, bytes]) -> bytes:
     """Some steps' encoded rows by the index of their entry, as a mark carries them."""
-    return zstandard.compress(msgspec.msgpack.encode(steps), 1) if steps else b""
+    return _compress(_encode(steps)) if steps else b""
 
 
 def unpack_steps(packed: bytes) -> dict[int, bytes]:

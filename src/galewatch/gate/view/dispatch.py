@@ -12,7 +12,8 @@ pager. It hears of each action that has lasted a while, and of every page.
 import heapq
 from collections import deque
 from collections.abc import Collection, Iterable
-from itertools import islice
+from itertools import compress, islice, takewhile
+from typing import NamedTuple
 
 import xxhash
 from msgspec.structs import replace
@@ -26,18 +27,30 @@ from galewatch.gate.work import ExecutorPages, ExecutorWork, PagesWanted, Receiv
 NOTICES_LISTED_MAX = 1000
 ACT_CHANGES_KEPT, ACT_CHANGES_KEPT_S = 20_000, 60.0
 """An executor that is further behind gets all its unfinished actions afresh."""
+ALL_CHANGES_KEPT_S = 3.0
+"""However many there are. In a large storm, an executor would otherwise always be too far behind."""
 RESERVE_AFTER_S = 5.0
 """Every zone's worker has had its turn by then."""
-_RESERVES = ""
-"""In place of a group, which always has a name."""
+
+
+class _Changes(NamedTuple):
+    """The actions that one pass changed."""
+
+    log_index: int
+    steady: float
+    acts: dict[str, ActionRecord]
+    groups: list[str]
+    """The group of each of `acts`, in order."""
+    lasted: list[str]
+    """The actions of which the reserves must now hear."""
 
 
 class Dispatcher:
     def __init__(self, view: GateView) -> None:
         self._view = view
-        self._changes: deque[tuple[int, float, str, ActionRecord]] = deque()
-        """Each after its entry's index and steady time, and its group."""
+        self._changes, self._changes_count = deque[_Changes](), 0
         self._placement, self._workers = view.roster.placements, view.roster.workers
+        self._placed_for, self._placed = view.roster.workers, dict[str, frozenset[str]]()
         self._changes_from = self._paged_index = self.newest_index = view.clock.index
         self._sites_changed_at, self._sites_index = view.memory.controls.sites_changed_at, view.clock.index
         """The position of the sites' last change, and an index that is no earlier."""
@@ -51,15 +64,13 @@ class Dispatcher:
         index, placement = self._view.clock.index, self._view.roster.placements
         now = self._view.clock.steady
         if placement != self._placement:
-            self._changes.clear()
+            self._changes, self._changes_count = deque(), 0
             self._placement, self._changes_from, self._paged_index = placement, index, index
-        self._changes.extend((index, now, self._group_of(act.id), act) for act in output.acts.values())
         lasted = self._newly_lasted(output.acts.values())
-        self._changes.extend((index, now, _RESERVES, act) for act in lasted)
-        while self._changes and (
-            len(self._changes) > ACT_CHANGES_KEPT or self._changes[0][1] + ACT_CHANGES_KEPT_S < now
-        ):
-            self._changes_from = self._changes.popleft()[0]
+        if output.acts or lasted:
+            self._changes.append(_Changes(index, now, output.acts, self._groups_for(output.acts), lasted))
+            self._changes_count += len(output.acts) + len(lasted)
+        self._forget_old_changes(now)
         # A machine that has left may have had incidents, which the others must now hear of.
         before, self._workers = self._workers, self._view.roster.workers
         if output.paged or (before is not self._workers and before.keys() != self._workers.keys()):
@@ -69,8 +80,17 @@ class Dispatcher:
         if output.acts or lasted or output.ordered or self._changes_from == index:
             self.newest_index = index
 
-    def _newly_lasted(self, changed: Iterable[ActionRecord]) -> list[ActionRecord]:
-        """The actions of which the reserves must now hear."""
+    def _forget_old_changes(self, now: float) -> None:
+        while self._changes:
+            kept_s = ALL_CHANGES_KEPT_S if self._changes_count > ACT_CHANGES_KEPT else ACT_CHANGES_KEPT_S
+            if self._changes[0].steady + kept_s >= now:
+                return
+            oldest = self._changes.popleft()
+            self._changes_from = oldest.log_index
+            self._changes_count -= len(oldest.acts) + len(oldest.lasted)
+
+    def _newly_lasted(self, changed: Iterable[ActionRecord]) -> list[str]:
+        """Returns the actions of which the reserves must now hear."""
         due_at, time, lasted = self._due_at, self._view.clock.time, []
         for act in changed:
             if act.finished is not None or act.approve_by is not None:
@@ -81,26 +101,23 @@ class Dispatcher:
         while self._due and self._due[0][0] <= time:
             at, action = heapq.heappop(self._due)
             if due_at.get(action) == at:
-                lasted.append(self._view.live[action])
+                lasted.append(action)
         return lasted
 
     def work(self, wanted: WorkWanted) -> ExecutorWork:
         view, workers, after = self._view, self._view.roster.workers, wanted.after
         is_reserve, held = self._is_reserve(wanted.machine), set(wanted.held)
-        groups = [_RESERVES] if is_reserve else self._groups_of(wanted.machine)
-        acts, whole = {}, not after or after < self._changes_from
+        groups, whole = self._groups_of(wanted.machine), not after or after < self._changes_from
         if whole:
             if is_reserve:
                 held.update(action for action, at in self._due_at.items() if at <= view.clock.time)
-            acts = {a.id: a for a in view.live.values() if a.id in held or self._group_of(a.id) in groups}
-        for index, _, group, act in () if whole else reversed(self._changes):
-            if index <= after:
-                break
-            if group == _RESERVES:
-                if is_reserve and act.id in view.live:
-                    acts[act.id] = view.live[act.id]
-            elif group in groups or act.id in held:
-                acts.setdefault(act.id, act)  # The newest change comes first, and may be the action's end.
+            acts = _share_of(view.live, self._groups_for(view.live), groups, held)
+        else:
+            acts, unheard = {}, list(takewhile(lambda new: new.log_index > after, reversed(self._changes)))
+            for changes in reversed(unheard):
+                acts |= _share_of(changes.acts, changes.groups, groups, held)
+            lasted = (action for changes in unheard for action in changes.lasted) if is_reserve else ()
+            acts |= {action: view.live[action] for action in lasted if action in view.live}
         return ExecutorWork(
             index=view.clock.index,
             position=view.clock.position,
@@ -165,8 +182,24 @@ class Dispatcher:
         return worker is not None and worker.machine.holds_log and not self._groups_of(machine)
 
     def _groups_of(self, machine: str) -> Collection[str]:
-        return self._view.roster.groups_on(machine)
+        """Returns them as one set, which is made once for each placement."""
+        if self._placed_for is not (workers := self._view.roster.workers):
+            self._placed_for, self._placed = workers, {}
+        if machine not in self._placed:
+            self._placed[machine] = frozenset(self._view.roster.groups_on(machine))
+        return self._placed[machine]
 
     def _group_of(self, key: str) -> str:
-        groups = self._view.groups
-        return groups[xxhash.xxh3_64_intdigest(key.encode()) % len(groups)]
+        return self._groups_for([key])[0]
+
+    def _groups_for(self, keys: Iterable[str]) -> list[str]:
+        groups, count = self._view.groups, len(self._view.groups)
+        return [groups[number % count] for number in map(xxhash.xxh3_64_intdigest, map(str.encode, keys))]
+
+
+def _share_of(
+    acts: dict[str, ActionRecord], groups: list[str], own_groups: Collection[str], held: set[str]
+) -> dict[str, ActionRecord]:
+    """Picks one executor's actions, with no step of Python for another's. `groups` has each action's."""
+    share = dict(compress(acts.items(), map(own_groups.__contains__, groups)))
+    return share | {action: acts[action] for action in sorted((acts.keys() & held).difference(share))}

@@ -7,6 +7,7 @@ Nothing here is stored. A gate that starts takes it from its arbiter's first out
 """
 
 from collections import OrderedDict
+from collections.abc import Iterable
 
 import msgspec
 
@@ -110,8 +111,7 @@ class GateView:
         )
         for step in outcome.steps:
             self._follow(step, output)
-        for need in output.needs:
-            self._pose(need, outcome)
+        self._pose(output.needs, outcome)
         return output
 
     def _follow(self, step: StateStep, output: Output) -> None:
@@ -123,7 +123,10 @@ class GateView:
             self.live.pop(act.id, None)
             output.acts[act.id] = act
         output.judged += rows.judged
-        output.decided += [(_decode_heading(line), line, step.index) for line in rows.decisions]
+        if rows.decisions:  # A step's decisions have consecutive numbers, and one time.
+            first = _decode_heading(rows.decisions[0])
+            numbered = enumerate(rows.decisions, first.number)
+            output.decided += [(Heading(number, first.time), line, step.index) for number, line in numbered]
 
     def _replanned(self, outcome: PassOutcome) -> list[Need]:
         asked = self.questions
@@ -131,10 +134,12 @@ class GateView:
             need for need, its in outcome.rollbacks.items() if need in asked and its != asked[need].rollback
         ]
 
-    def _pose(self, need: Need, outcome: PassOutcome) -> None:
-        old = self.questions.pop(need, _UNASKED)
-        is_open, parked = outcome.slots.get(need) or (old.open, old.parked)
-        poll = outcome.polls.get(need) or (old.round, old.mood)
-        if is_open or parked or poll != (_UNASKED.round, _UNASKED.mood):
-            rollback = outcome.rollbacks.get(need, old.rollback) if is_open else None
-            self.questions[need] = CaseQuestion(need, is_open, *poll, parked, rollback)
+    def _pose(self, needs: Iterable[Need], outcome: PassOutcome) -> None:
+        questions, slots, polls, rollbacks = self.questions, outcome.slots, outcome.polls, outcome.rollbacks
+        for need in needs:
+            old = questions.pop(need, _UNASKED)
+            is_open, parked = slots.get(need) or (old.open, old.parked)
+            number, mood = polls.get(need) or (old.round, old.mood)
+            if is_open or parked or number != _UNASKED.round or mood != _UNASKED.mood:
+                rollback = rollbacks.get(need, old.rollback) if is_open else None
+                questions[need] = CaseQuestion(need, is_open, number, mood, parked, rollback)
