@@ -624,8 +624,8 @@ BUGS = [
         "take a former follower's patches",
         "follower_wakes_late",
         "the inventory ",
-        "gate/dealer/dealer.py",
-        {"if change.session and change.session not in self._control_flags.following:": "if False:"},
+        "gate/dealer/patches.py",
+        {"if change.session and change.session not in flags.following:": "if False:"},
     ),
     Bug(
         "doubt every loss",

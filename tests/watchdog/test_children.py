@@ -13,7 +13,7 @@ from galewatch.cluster.config import LocalMachine
 from galewatch.node.children import Child
 from galewatch.watchdog import pulse, watch
 from tests.cluster import QUICK, Cluster, small_inventory
-from tests.gate.server.test_child_processes import has_ended
+from tests.gate.server.test_part_processes import has_ended
 from tests.programs import PATIENCE_S, eventually
 
 IMPOSTOR = """

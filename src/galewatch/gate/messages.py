@@ -293,11 +293,9 @@ class NewEra(PartCommand, frozen=True):
     era: str
 
 
-class PatchVerdict(PartCommand, frozen=True):
-    """A patch's verdict."""
-
-    position: int
-    answer: OrderAnswer
+class PatchVerdicts(PartCommand, frozen=True):
+    answers: dict[int, OrderAnswer]
+    """By position."""
 
 
 Trait = Literal[
@@ -329,7 +327,7 @@ class InventorySummaryChange(PartCommand, frozen=True):
     """What one patch changed in the arbiter's inventory summary, or a piece of a whole fleet."""
 
     targets: list[TargetSummary]
-    """Those that joined, left, or changed in a way that can bear on an action."""
+    """Those that joined, left, or changed in themselves. `InstancesMoved` tells of the others."""
     details: list[tuple[Target, int, bytes]] = []
     """Encoded `Details` by slot, or nothing for a target that has none."""
     racks: list[str] = []
@@ -347,6 +345,23 @@ class InventorySummaryChange(PartCommand, frozen=True):
 
 
 open_piece = msgspec.msgpack.Decoder(InventorySummaryChange).decode
+
+
+class InstancesMoved(PartCommand, frozen=True):
+    """The present facts of the services and hosts whose instances some patches have changed. All the bytes
+    are columns of 32-bit numbers, and targets are given by slot."""
+
+    position: int
+    now: Moment
+    placed: bytes
+    """The `TargetSummary.services` of each of the `hosts`, one after another."""
+    services: bytes
+    serving_hosts: bytes
+    hosts: bytes
+    instance_counts: bytes
+    deserted_services: bytes
+    deserted_hosts: bytes
+    """These two have lost an instance."""
 
 
 class JudgeOrder(PartCommand, frozen=True):
@@ -455,7 +470,8 @@ class Inquire(PartCommand, frozen=True):
 
 _EachRound = (
     Advance
-    | PatchVerdict
+    | PatchVerdicts
+    | InstancesMoved
     | InventorySummaryChange
     | Chores
     | WorkerLiveness

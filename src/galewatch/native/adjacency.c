@@ -1,29 +1,11 @@
 // Keeps the lists of each service's and each host's instances, and what follows from where instances run.
 
-#include <stdbool.h>
-#include <stdint.h>
+#include "adjacency.h"
+
 #include <stdlib.h>
 #include <string.h>
 
-enum { DONE, NO_ROOM, OUT_OF_RANGE };
 enum { HAS_ONE = 1, HAS_TWO = 2, HAS_READY = 4 };
-
-// Each key's items lie together in `items`, in rising order. A changed list is written after all the others.
-typedef struct {
-    int64_t *starts, *counts, *items;
-    int64_t keys, used, capacity;
-    int64_t wanted;  // The room that the last change needed.
-} Adjacency;
-
-typedef struct {
-    Adjacency *by_service, *by_host;
-    const int64_t *services, *hosts;  // These and the next two are by instance.
-    const int8_t *ready;
-    bool *shares_host;
-    int64_t *serving_hosts;  // By service.
-    uint8_t *marks;          // By host. All are zero between calls.
-    int64_t instances;
-} Placement;
 
 // A pair is a key in the upper half, and an item in the lower.
 static int64_t key_of(uint64_t pair) { return (int64_t)(pair >> 32); }
@@ -122,10 +104,15 @@ int64_t placement_follow(const Placement *fleet, uint64_t *slots, int64_t moved,
     return DONE;
 }
 
-// For each of a host's instances: twice its service's slot, and one more if it is ready.
-int64_t placement_on_host(const Placement *fleet, int64_t host, int32_t *restrict out) {
-    const int64_t *instances = fleet->by_host->items + fleet->by_host->starts[host];
-    for (int64_t at = 0; at < fleet->by_host->counts[host]; at++)
-        out[at] = 2 * fleet->services[instances[at]] + fleet->ready[instances[at]];
-    return 0;
+// For each instance of each of these hosts in turn: twice its service's slot, and one more if it is ready.
+int64_t placement_on_hosts(const Placement *fleet, const int64_t *hosts, int64_t count, int32_t *out) {
+    const Adjacency *by_host = fleet->by_host;
+    int32_t *first = out;
+    for (int64_t at = 0; at < count; at++) {
+        const int64_t *instances = by_host->items + by_host->starts[hosts[at]];
+        for (int64_t place = 0; place < by_host->counts[hosts[at]]; place++) *out++ = (int32_t)instances[place];
+    }
+    // A loop of its own keeps many of these look-ups in flight at once.
+    for (; first < out; first++) *first = (int32_t)(2 * fleet->services[*first] + fleet->ready[*first]);
+    return DONE;
 }

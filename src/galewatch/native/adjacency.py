@@ -16,7 +16,7 @@ _NO_ROOM = 1
 _toggle = kernel("adjacency_toggle", c_void_p, c_void_p, c_int64, brief=True)
 _repack = kernel("adjacency_repack", c_void_p, c_void_p, c_int64, brief=True)
 _survey = kernel("placement_survey", c_void_p)
-_on_host = kernel("placement_on_host", c_void_p, c_int64, c_char_p, brief=True)
+_on_hosts = kernel("placement_on_hosts", c_void_p, c_void_p, c_int64, c_char_p, brief=True)
 _follow = kernel("placement_follow", c_void_p, c_void_p, c_int64, c_int64, brief=True)
 
 
@@ -107,21 +107,23 @@ class Placement:
             marks.ctypes.data,
             size,
         )
-        self._address = ctypes.addressof(self._native)
+        self.address = ctypes.addressof(self._native)
 
     def survey(self) -> None:
         """Works out `shares_host` and `serving_hosts` for every service."""
-        _survey(self._address)
+        _survey(self.address)
 
     def follow(self, moved: list[int], readied: list[int]) -> None:
         """Takes the instances that have joined or left, and those whose readiness has changed."""
         slots = array("q", moved + readied)
         at, count = slots.buffer_info()
-        while outcome := _follow(self._address, at, len(moved), count):
+        while outcome := _follow(self.address, at, len(moved), count):
             for table in self._tables:
                 table.make_room(outcome)
 
-    def on_host(self, host: int) -> bytes:
-        """32 bits for each of its instances: twice the service's slot, and one more if it is ready."""
-        _on_host(self._address, host, numbers := unfilled_bytes(None, 4 * self._tables[1].counts.item(host)))
+    def on_hosts(self, hosts: list[int]) -> bytes:
+        """Returns 32 bits for each instance of each host in turn: twice the service's slot, and one more if
+        the instance is ready."""
+        slots, count = array("q", hosts), sum(map(self._tables[1].counts.data.__getitem__, hosts))
+        _on_hosts(self.address, *slots.buffer_info(), numbers := unfilled_bytes(None, 4 * count))
         return numbers

@@ -189,6 +189,9 @@ class Catalog(msgspec.Struct, dict=True):
         )
         return services, hosts, list(map(self.instance_ids.__getitem__, slots.tolist()))
 
+    def is_blank(self, of: Subject, slot: int) -> bool:
+        return self.instance_hosts[slot] == BLANK if of == "instance" else not self.names(of)[slot]
+
     def is_named(self, of: Subject) -> NDArray[np.bool_]:
         if of == "instance":
             return np.not_equal(self.instances["host"], BLANK)
@@ -326,9 +329,13 @@ class Catalog(msgspec.Struct, dict=True):
             if "_names" in self.__dict__:
                 self._names[of][slot] = name
         else:
-            self.instance_services[slot], self.instance_hosts[slot], self.instance_ids[slot] = name
-            if "_ids" in self.__dict__:
-                self._ids[slot] = name[2] or None
+            self.instance_services[slot], self.instance_hosts[slot], id_ = name
+            self.assign_id(slot, id_)
+
+    def assign_id(self, instance: int, id_: str) -> None:
+        self.instance_ids[instance] = id_
+        if "_ids" in self.__dict__:
+            self._ids[instance] = id_ or None
 
     def assign_first(self, of: Subject, names: list[str]) -> None:
         """Names the lowest slots. For instances these are the ids, and the caller fills `instances`."""

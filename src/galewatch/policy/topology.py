@@ -7,7 +7,7 @@ import sys
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from functools import cached_property, lru_cache
-from itertools import repeat
+from itertools import chain
 from typing import Any, NamedTuple, get_args
 
 import msgspec
@@ -26,8 +26,6 @@ from galewatch.policy.slots import Numbering, SlotAllocator
 
 TARGETS: tuple[Target, ...] = get_args(Target)
 _ALL = slice(None)
-FEW = 24
-"""A service with no more instances than this keeps no index of their ids."""
 
 COLUMNS: dict[str, Subject] = {
     "group": "service",
@@ -75,7 +73,7 @@ class Touched(msgspec.Struct):
     joined: dict[Subject, list[int]] = msgspec.field(default_factory=_none_of_each)
     left: dict[Subject, list[int]] = msgspec.field(default_factory=_none_of_each)
     moves: list[Move] = []
-    """Of the services that were there before and still are."""
+    """Of the services that were there before and still are. A brief topology leaves it empty."""
     old_versions: dict[str, str] = {}
     """Of the services whose `version` changed."""
     reversioned: dict[int, str | None] = {}
@@ -83,7 +81,7 @@ class Touched(msgspec.Struct):
     readiness: list[int] = []
     """The instances that stayed, and became ready or ceased to be."""
     old_census: dict[int, Census] = {}
-    """Of the services whose census changed."""
+    """Of the services whose census changed. A brief topology leaves it empty."""
     rollouts: list[int] = []
     """The services whose `rollout` changed."""
     host_readiness: list[str] = []
@@ -99,8 +97,13 @@ class Touched(msgspec.Struct):
     """Those that came into `Topology.leavers`, or were forgotten before their time."""
     displaced: list[Whose] = []
     """Those that were forgotten with their aliases, because one of their names is in use again."""
+    described: dict[tuple[Target, str], None] = {}
+    """The targets that joined, left, or changed in themselves in a way that can bear on an action. A tenant
+    that has other services is among them."""
     targets: dict[tuple[Target, str], None] = {}
-    """Those that joined, left, or changed in a way that can bear on an action."""
+    """Those, and the targets whose instances or `rollouts` changed. A brief topology leaves it empty."""
+    has_new_details: bool = False
+    """Some service has other dependencies or templates."""
     given: dict[tuple[Target, str], None] = {}
     """The hosts and tenants among `targets` that changed in themselves, and not only in what runs there.
     Every slice of the fleet finds the same."""
@@ -122,6 +125,17 @@ class Touched(msgspec.Struct):
     """The catalog has more slots and series."""
     closed: ClosedEpoch | None = None
     numbering: Numbering = Numbering()
+
+    @property
+    def is_only_moves(self) -> bool:
+        """Whether it changed no more than instances, and services' versions and rollouts."""
+        return not (
+            self.described or self.has_new_details or self.realiased or self.new_groups or self.closed
+        )
+
+    def instances(self) -> list[int]:
+        """Returns those that left, joined or changed. One may come twice."""
+        return [*self.readiness, *self.reversioned, *self.left["instance"], *self.joined["instance"]]
 
     @property
     def groups_changed(self) -> bool:
@@ -196,6 +210,10 @@ class Topology(Mapping[str, Service]):
             for name in COLUMNS
         }
         # All that follows is derived.
+        self.may_have_extras = bytearray()
+        """By service: 0 only if it has none of the optional fields, other than its instances."""
+        self.censuses: list[Census | None] = []
+        """By service, or None until it is asked for. Services share equal ones, so each is replaced."""
         self.group_numbers = {group: number for number, group in enumerate(self.groups)}
         self._lengthen_columns()
         self.reindex()
@@ -209,37 +227,19 @@ class Topology(Mapping[str, Service]):
         )
         self.listed = set(stored.listing)
         """The services that list `instances`."""
-        self.id_indexes: dict[int, dict[str, int]] = {}
-        """What `slots_by_id` has found for services with more than a `FEW` instances."""
-        counts = self.instances["service"].counts.data, self.serving_hosts.data
-        self.censuses = list(map(census_of_one, repeat(None), *counts))
-        """By service. Services share equal ones, so each is replaced when it changes."""
-        for service in stored.listing:
-            self.censuses[service] = self.count(service)
-        self._by_slot = (
-            *(self.depends_on, self.gone, self.rollouts, self.templates, self.version_by_label),
-            *(self.namespaces, self.unconfirmed, self.redundant, self.pools),
-        )
-        self._by_name = (
-            *(self.labels["service"], self.protected["service"], self.unlisted["service"]),
-            self.aliases.of_services.held,
-        )
+        self.is_brief = False
+        """Set where nobody folds evidence. A patch's `Touched` then leaves out what only a fold needs."""
+        self._mark_extras()
 
-    def count(self, service: int) -> Census:
-        versions, ready, slots = (
-            self.instance_versions,
-            self.readiness,
-            self.instances["service"].list_of(service),
-        )
-        return recounted(NO_INSTANCES, [(versions[slot], 1, ready[slot]) for slot in slots])
-
-    def has_extras(self, service: int, name: str) -> bool:
-        """Whether a service was given any optional field other than its instances."""
-        for by_slot in self._by_slot:
-            if service in by_slot:
-                return True
-        labels, protected, unlisted, aliases = self._by_name
-        return name in labels or name in protected or name in unlisted or name in aliases
+    def _mark_extras(self) -> None:
+        by_slot = self.depends_on, self.gone, self.rollouts, self.templates, self.version_by_label
+        by_name = self.labels["service"], self.protected["service"], self.unlisted["service"]
+        with_aliases = (owner for owner in self.aliases.of_services.held if isinstance(owner, str))
+        for service in chain(
+            *(*by_slot, self.namespaces, self.unconfirmed, self.redundant, self.pools),
+            map(self.targets["service"].__getitem__, chain(*by_name, with_aliases)),
+        ):
+            self.may_have_extras[service] = True
 
     def store(self, with_retired: bool = True) -> StoredTopology:
         return StoredTopology(
@@ -277,13 +277,14 @@ class Topology(Mapping[str, Service]):
         for of, instances in self.instances.items():
             instances.lengthen(size(of))
         self.tenants_services.lengthen(size("tenant"))
-        self.censuses += [NO_INSTANCES] * (size("service") - len(self.censuses))
         self._place()
 
     def _lengthen_columns(self) -> None:
         size = self.catalog.subjects
         self.racks += [""] * (size("host") - len(self.racks))
         self.versions += [""] * (size("service") - len(self.versions))
+        self.censuses += [None] * (size("service") - len(self.censuses))
+        self.may_have_extras += bytes(size("service") - len(self.may_have_extras))
         self.instance_versions += [None] * (size("instance") - len(self.instance_versions))
         for name, column in self.columns.items():
             self.columns[name] = lengthened(column, size(COLUMNS[name]), BLANK)
@@ -316,6 +317,7 @@ class Topology(Mapping[str, Service]):
             self.shares_host,
             self.serving_hosts,
         )
+        self.slots.instances.attach(self.placement, self.columns["rank"], self.columns["ready"])
 
     # Targets
 
@@ -412,33 +414,33 @@ class Topology(Mapping[str, Service]):
         return ready
 
     def census(self, service: int) -> Census:
-        return self.censuses[service]
+        if (census := self.censuses[service]) is None:
+            census = self.censuses[service] = self._count(service)
+        return census
+
+    def _count(self, service: int) -> Census:
+        instances, versions, ready = self.instances["service"], self.instance_versions, self.readiness
+        if service not in self.listed:
+            return census_of_one(None, instances.counts.item(service), self.serving_hosts.item(service))
+        return recounted(
+            NO_INSTANCES, [(versions[slot], 1, ready[slot]) for slot in instances.list_of(service)]
+        )
 
     def slots_by_id(self, service: int) -> dict[str, int]:
-        """Of its listed instances, in their order. Only a patch may change the result."""
-        if service not in self.listed:
-            return {}
-        if (index := self.id_indexes.get(service)) is None:
-            ids = self.catalog.instance_ids
-            if len(index := {ids[slot]: slot for slot in self.ranked(service)}) > FEW:
-                self.id_indexes[service] = index
-        return index
+        """Returns its listed instances, in their order. `with_id` finds one of them far sooner."""
+        ids = self.catalog.instance_ids
+        return {ids[slot]: slot for slot in self.ranked(service)} if service in self.listed else {}
+
+    def with_id(self, service: int, id_: str) -> int | None:
+        return self.slots.instances.find_live(service, id_) if id_ else None
 
     def instance(self, service: str, host: str | None, id_: str | None = None) -> int | None:
         """The one that an event with these names is about. None if there is none, or if several could be."""
         if id_ and (slot := self.targets["service"].get(service, BLANK)) in self.listed:
-            found = self._with_id(slot, id_)
+            found = self.with_id(slot, id_)
             return found if found is None or not host or self._host_of(found) == host else None
         there = self._instances_at(service, host or "")
         return there[0] if len(there) == 1 else None
-
-    def _with_id(self, service: int, id_: str) -> int | None:
-        if service in self.id_indexes or len(slots := self.instances["service"].list_of(service)) > FEW:
-            return self.slots_by_id(service).get(id_)
-        for slot in slots:
-            if self.catalog.instance_ids[slot] == id_:
-                return slot
-        return None
 
     def ids_at(self, service: str, host: str) -> list[str]:
         """Of a service's listed instances on a host."""
@@ -495,9 +497,9 @@ class Topology(Mapping[str, Service]):
 
     def instance_called(self, service: str, name: str) -> tuple[str | None, str | None]:
         """What the two above say of one name: its host and its id."""
-        owners, listed = self.aliases.of_services, self.slots_by_id(self.targets["service"][service])
-        slot, owner = listed.get(name), owners.owner_of.get(name)
-        if slot is None and isinstance(owner, int) and listed.get(self.catalog.instance_ids[owner]) == owner:
+        owners, service_slot = self.aliases.of_services, self.targets["service"][service]
+        slot, owner = self.with_id(service_slot, name), owners.owner_of.get(name)
+        if slot is None and isinstance(owner, int) and self.catalog.instance_services[owner] == service_slot:
             slot = owner
         host, id_ = (None, None) if slot is None else (self._host_of(slot), self.catalog.instance_ids[slot])
         return owners.held.get(service, {}).get(name, host), id_

@@ -31,10 +31,11 @@ from galewatch.policy.patching.checks import check_references, slots_wanted
 from galewatch.policy.patching.departures import follow_departures
 from galewatch.policy.patching.epochs import begin_epoch, free_slots
 from galewatch.policy.patching.first import FirstPatcher
+from galewatch.policy.patching.instances import list_targets
 from galewatch.policy.patching.patcher import Patcher
 from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import NO_CHOICES, Numbering
-from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
+from galewatch.policy.topology import TARGETS, ClosedEpoch, StoredTopology, Topology, Touched
 from galewatch.policy.verbs import DRAIN, switch_of
 
 SERIES_MAX = 30_000_000
@@ -284,7 +285,8 @@ class World(Needs):
                 self.grow(numbering.added)
             topology.slots.dictate(numbering.named)
         self.apply_in_room(patch, touched)
-        follow_departures(topology, touched, time)
+        if touched.renamed:
+            follow_departures(topology, touched, time)
         if touched.named or numbering is not NO_CHOICES:
             touched.numbering = Numbering(numbering.freed, numbering.added, tuple(touched.named))
         return touched
@@ -301,25 +303,28 @@ class World(Needs):
         """Applies a patch that is known to be right, and for which there are enough blank slots."""
         topology = self.topology
         (FirstPatcher if touched.is_first else Patcher)(topology, touched).apply(patch, new_groups)
+        if not topology.is_brief:
+            list_targets(topology, touched)
         if self.memo:
             self.memo.follow(touched)
+        joined, left = touched.joined["instance"], touched.left["instance"]
         # Which instance an event is about depends on which are present, so frames must say what they knew.
-        if (
-            touched.joined["instance"]
-            or touched.named
-            or touched.grew
-            or any(map(topology.is_listed, touched.left["instance"]))
-        ):
+        if joined or touched.named or touched.grew or any(map(topology.is_listed, left)):
             self.catalog.version += 1
         if touched.is_first:
             self._mark_the_live()
-        elif touched.targets:
-            presence = self._presence
-            for changed, is_present in (touched.left, False), (touched.joined, True):
-                for of, slots in changed.items():
-                    for slot in slots:
-                        for series in self._series_about[of]:
-                            presence[series[slot]] = is_present
+            return
+        self._mark("instance", left, joined)
+        for of in TARGETS if touched.described else ():
+            self._mark(of, touched.left[of], touched.joined[of])
+
+    def _mark(self, of: Subject, left: list[int], joined: list[int]) -> None:
+        presence = self._presence
+        for series in self._series_about[of]:
+            for slot in left:
+                presence[series[slot]] = False
+            for slot in joined:
+                presence[series[slot]] = True
 
     def changed_kinds(self, old: "World") -> set[str]:
         """Those that are new, gone, or mean something else under this policy. Rules do not count."""
@@ -480,7 +485,9 @@ class World(Needs):
         for signal, declared in self.policy.signals.items():
             rules[signal, "service" if declared.of == "instance" else declared.of, 0] = None
             for action in map(self.policy.actions.__getitem__, self._kinds_reading[signal]):
-                rules |= {(signal, action.target, role): None for role in range(1 + action.second_group)}
+                # A service's second group is on the same worker as its first, so it reads nothing more.
+                roles = range(1 + (action.second_group and action.target != "service"))
+                rules |= {(signal, action.target, role): None for role in roles}
         return list(rules)
 
     def readers(self, signals: Collection[str] | None = None) -> Iterator[tuple[Numbers, Numbers]]:

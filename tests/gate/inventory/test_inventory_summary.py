@@ -1,6 +1,7 @@
 """After any patches, the arbiter's inventory summary says of the fleet what the whole world does."""
 
 import contextlib
+import random
 
 import msgspec
 import pytest
@@ -56,13 +57,25 @@ def test_an_outline_follows_patches_through_epochs(seed, monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 3))
     monkeypatch.setattr(summarize_inventory, "TARGETS_PER_PIECE", 4)
     editor, world, fleet, epochs = Editor(seed), World.empty(), FleetSummary([]), 0
+    moves, rng, world.topology.is_brief = summarize_inventory.MovedInstances(), random.Random(seed), seed % 2
+
+    def tell_moves():
+        if moved := moves.take(world.topology, Clock()):
+            fleet.follow(fleet.expand(moved))
+
     for editor.turn in range(400):
         touched = None
         with contextlib.suppress(InvalidInput, ValueError):
-            touched = world.apply(patch := editor.patch(world))
+            if not world.topology.slots.has_room_for(patch := editor.patch(world)):
+                tell_moves()
+            touched = world.apply(patch)
         if touched:
             epochs += bool(touched.closed)
-            fleet.follow(sent(summarize_inventory.change(world, patch, touched, Clock())))
+            moves.add(touched)
+            if patch.tenants or not touched.is_only_moves:
+                fleet.follow(sent(summarize_inventory.change(world, patch, touched, Clock())))
+        if rng.random() < 0.4:
+            tell_moves()
             assert_agrees(fleet, world)
     assert_agrees(FleetSummary(map(sent, summarize_inventory.pieces(world))), world)
     assert epochs

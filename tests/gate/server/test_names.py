@@ -62,7 +62,7 @@ class OneGate:
 
 @pytest.mark.parametrize("asks_every", [1, 3, 20])
 def test_a_copy_that_follows_the_news_stays_equal_through_growth_and_epochs(rig, monkeypatch, asks_every):
-    monkeypatch.setattr(names, "CHANGES_KEPT", 500)
+    monkeypatch.setattr(names, "CHANGES_KEPT_MIN", 500)
     gates = OneGate(rig, monkeypatch)
     copy = Names(gates)
     for step in range(100):

@@ -139,8 +139,9 @@ class SeriesIndex:
     def _assign(self, version: int, named: Iterable[Naming]) -> None:
         catalog, slots = self.catalog, defaultdict[Subject, list[int]](list)
         for naming in named:
-            catalog.assign(naming)
-            slots[naming.of].append(naming.slot)
+            if catalog.is_blank(naming.of, naming.slot):  # Another gate may have told of it already.
+                catalog.assign(naming)
+                slots[naming.of].append(naming.slot)
         for of, its in slots.items():
             try:
                 self._tables.add(of, np.array(its, np.int64))

@@ -86,8 +86,11 @@ class ArbiterEnd:
         match command:
             case commands.Advance(lapse):
                 self._clock.follow(lapse)
-            case commands.PatchVerdict(position, answer):
-                self.coordinator.answer(position, answer)
+            case commands.PatchVerdicts(answers):
+                for position, answer in answers.items():
+                    self.coordinator.answer(position, answer)
+            case commands.InstancesMoved():
+                self.arbiter.follow(self.arbiter.inventory_summary.fleet.expand(command))
             case commands.InventorySummaryChange():
                 self.arbiter.follow(command)
                 self.coordinator.follow_inventory(command)

@@ -19,7 +19,7 @@ import msgspec
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
-from galewatch.gate.messages import InventorySummaryChange, TargetSummary, Trait, open_piece
+from galewatch.gate.messages import InstancesMoved, InventorySummaryChange, TargetSummary, Trait, open_piece
 from galewatch.native import fleet_columns
 from galewatch.native.fleet_columns import NO_STAND_IN, PRESENT, Blobs, FleetColumns, SortColumns
 from galewatch.native.reach import NO_REACH, Reach, reach_of, reach_of_service, services_in
@@ -117,6 +117,27 @@ class FleetSummary:
                     self._note_reshaped(of, name := self.name_at(of, slot), slot)
                     if of == "host" and (rack := self.rack_of.get(name)):
                         self._changed_racks.add(rack)
+
+    def expand(self, moved: InstancesMoved) -> InventorySummaryChange:
+        """Returns the same news, target by target."""
+        targets, start = list[TargetSummary](), 0
+        for slot, serving_hosts in zip(
+            array("i", moved.services), array("i", moved.serving_hosts), strict=True
+        ):
+            name, owner, traits = self._heading("service", slot)
+            pool = self.pool_of.get(name, "")
+            targets.append(TargetSummary("service", name, slot, owner, traits, serving_hosts, pool=pool))
+        for slot, count in zip(array("i", moved.hosts), array("i", moved.instance_counts), strict=True):
+            name, owner, traits = self._heading("host", slot)
+            services, start = moved.placed[start : start + 4 * count], start + 4 * count
+            targets.append(TargetSummary("host", name, slot, owner, traits, 0, services, self.rack_of[name]))
+        sorts: dict[Target, bytes] = {"host": moved.deserted_hosts, "service": moved.deserted_services}
+        deserted = [(of, self.name_at(of, slot)) for of, slots in sorts.items() for slot in array("i", slots)]
+        return InventorySummaryChange(targets, position=moved.position, now=moved.now, deserted=deserted)
+
+    def _heading(self, of: Target, slot: int) -> tuple[str, str, tuple[Trait, ...]]:
+        sort, name = self._sorts[of], self.name_at(of, slot)
+        return name, self._owner_names[sort.owners[slot]], sort.traits.get(name, ())
 
     def _follow_target(self, target: TargetSummary) -> None:
         of, name, slot = target.of, target.name, target.slot

@@ -22,24 +22,21 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate import messages as commands
 from galewatch.gate import records, retractions, state_diff
 from galewatch.gate.checkpoint import Effect
-from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.dealer.editor import Dealt, Editor
+from galewatch.gate.dealer.patches import Patches, check_sites
 from galewatch.gate.dealer.set_aside import verdict_on
 from galewatch.gate.dealer.shard_set import ShardSet
 from galewatch.gate.dealer.sites import name_under_prefix
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, PartLink
 from galewatch.gate.state import sites
-from galewatch.gate.state.answers import PatchAnswers, refusal
+from galewatch.gate.state.answers import refusal
 from galewatch.gate.state.clock import DOWN_S
-from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import DealerState, OrderAnswer
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Mark
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy
-from galewatch.policy.sites.names import site_of
-from galewatch.policy.sites.patches import check_patch
 from galewatch.policy.world import Edit, Need, World
 
 PLACE_EVERY_S = 5.0
@@ -60,7 +57,7 @@ class Dealer:
         self.state, self.clock, self.roster = state, state.clock, state.roster
         self._shards, self._arbiter, self._editor = shards, arbiter, Editor(world, state.clock, shards)
         self._lasting = state_diff.ChangeTracker({"memory": state}, _WORKING, {})
-        self._answers = PatchAnswers(state)
+        self._patches = Patches(state, self._editor, arbiter, self._lasting)
         self.decides_after = 0
         """Up to this index another release had the log, and this one only catches up with it."""
         self.stepwise: Sequence[rounds.Span] = ()
@@ -92,12 +89,13 @@ class Dealer:
         return rounds.ends_round(entry, [(0, self.decides_after), *self.stepwise])
 
     def apply(self, entries: Sequence[Entry], samples: Samples) -> Dealt:
-        unlabelled_through = self.decides_after * self.state.follows_unlabelled
+        clock, unlabelled_through = self.clock, self.decides_after * self.state.follows_unlabelled
         for entry, before in self._editor.walk(entries, samples, unlabelled_through):
             if before:
-                self._note_any_absence(*before)
-                if (step_s := self.clock.take_step_s()) and entry.index > self.decides_after:
-                    self._tell(commands.ClockStep(step_s))
+                if before[0] != clock.time or clock.stepped_s:
+                    self._note_any_absence(*before)
+                    if (step_s := clock.take_step_s()) and entry.index > self.decides_after:
+                        self._tell(commands.ClockStep(step_s))
                 self._follow(entry)
             elif entry.kind is Kind.MARK and self._control_flags.unseen_stop:
                 self._read_mark(entry)
@@ -128,8 +126,7 @@ class Dealer:
         """If an earlier copy of the order has an answer, that one stands."""
         match judged.order:
             case records.Change() | records.Refused(order=records.Change()):
-                answer = self._answers.once(judged.order, lambda: judged.verdict)
-                self._arbiter.tell(commands.PatchVerdict(self.clock.position, answer))
+                self._patches.refuse(judged.order, judged.verdict)
             case _:
                 self._tell(judged)
 
@@ -143,6 +140,7 @@ class Dealer:
 
     def _end_pass(self) -> Dealt:
         clock, world, dealt, groups = self.clock, self.world, self._editor.take_dealt(), None
+        self._patches.tell_verdicts()
         if world.groups != self._groups:
             groups = self._groups = world.groups.copy()
         place = clock.index, clock.position, clock.now, self.round_index, self.has_waiting
@@ -166,6 +164,7 @@ class Dealer:
 
     def _prepare(self, command: ArbiterCommand) -> None:
         """Sees to it that the arbiter has the time, and whatever news it will expect."""
+        self._patches.tell_moves()
         if self._arbiter_index != self.clock.index:
             self._arbiter.tell(commands.Advance(self.clock.since(self._arbiter_position)))
             self._arbiter_index, self._arbiter_position = self.clock.index, self.clock.position
@@ -204,6 +203,10 @@ class Dealer:
 
     def _follow(self, entry: Entry) -> None:
         record = records.unpack_record(entry.payload) if entry.holds_record else None
+        is_routine = entry.kind is Kind.RECORD and entry.index > self.decides_after and not self.stepwise
+        if is_routine and type(record) is records.Change:  # This is only a shorter way, for most entries.
+            self._change(record)
+            return
         if entry.kind is Kind.TICK and entry.payload:
             self._tell(commands.NewEra(entry.payload.hex()))
         if entry.index <= self.decides_after and isinstance(record, records.Join | records.Report):
@@ -221,13 +224,9 @@ class Dealer:
             case records.Report():
                 self._hear_report(record)
             case records.Change():
-                answer = self._answers.once(record, lambda: self._change(record))
-                self._arbiter.tell(commands.PatchVerdict(self.clock.position, answer))
+                self._change(record)
             case records.Refused(order=records.Change()):
-                answer = self._answers.once(
-                    record, lambda: OrderAnswer(error=record.code, message=record.message)
-                )
-                self._arbiter.tell(commands.PatchVerdict(self.clock.position, answer))
+                self._patches.refuse(record, OrderAnswer(error=record.code, message=record.message))
             case records.Join():
                 self.roster.join(record, self.clock)
                 self._share_seats()
@@ -405,24 +404,11 @@ class Dealer:
     # Edits
 
     def _change(self, change: records.Change) -> None:
-        if change.session and change.session not in self._control_flags.following:
-            raise Refusal("stale", "its sender no longer follows the inventory's source")
-        patch = records.unpack_patch(change.patch)
-        if self.clock.index > self.decides_after:  # An earlier release may have acknowledged it.
-            self.world.vet(patch)
-        self._check_sites(patch, self._control_flags.following.get(change.session))
-        self._edit(None, patch)
-        if self._control_flags.is_halted:
-            self._ask(commands.Inquire())  # A veto counts from when its target left.
-
-    def _check_sites(self, patch: Patch, owner: str | None = None) -> None:
-        """`owner` is the site whose source the patch is from. A named site's gives every name its prefix."""
-        flags = self._control_flags
-        if flags.site_names and not owner:
-            check_patch(patch, flags.site_names, owner)
-        for tenant in patch.tenants:
-            actuator = flags.kubernetes_actuators.get(site_of(tenant.id, flags.site_names))
-            check_tenants([actuator], None, tenant.by_label)
+        self.has_waiting, flags = True, self._control_flags
+        if self._patches.take(change, flags, must_stand=self.clock.index <= self.decides_after):
+            self._share_seats()
+            if flags.is_halted:
+                self._ask(commands.Inquire())  # A veto counts from when its target left.
 
     def _configure(self, order: records.Configure) -> None:
         try:
@@ -452,19 +438,16 @@ class Dealer:
             )
         patch = records.unpack_patch(order.patch) if order.patch else None
         world.check(order.policy or world.policy, patch or Patch())
-        self._check_sites(patch or Patch())
+        check_sites(patch or Patch(), self._control_flags)
         return None, patch
 
-    def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:
+    def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool) -> None:
         clock, numbering, has_freed = self.clock, None, False
         if policy:
             has_freed = self._editor.follow_policy(policy)
             self._tell(commands.Adopt(policy, is_founding))
         if patch:
-            touched = self._editor.follow_patch(patch)
-            numbering = touched.numbering
-            self._arbiter.tell(summarize_inventory.change(self.world, patch, touched, clock))
-            self.roster.follow(touched)
+            numbering = self._patches.apply(patch)
             self._share_seats()
         self._lasting.note("noted.effects", clock.position, Effect(None, numbering, has_freed))
         self._editor.dealt.edits.append(Edit(clock.position, clock.time, policy, patch))

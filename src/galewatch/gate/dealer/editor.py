@@ -93,9 +93,10 @@ class Editor:
         self._shards.tell(commands.ShareFleetView(self.dealt.survey))
 
     def _advance(self, entry: Entry) -> None:
-        if entry.index != self._clock.index + 1 or entry.first != self._clock.position + 1:
-            raise AssertionError(f"entry {entry.index} at {entry.first} does not follow {self._clock.index}")
-        self._clock.advance(entry)
+        clock = self._clock
+        if entry.index != clock.index + 1 or entry.first != clock.position + 1:
+            raise AssertionError(f"entry {entry.index} at {entry.first} does not follow {clock.index}")
+        clock.advance(entry)
 
     def follow_policy(self, policy: Policy, frees_signals: bool = True) -> bool:
         """Returns whether it freed the numbers of dropped signals."""

@@ -1,6 +1,7 @@
 """The gate's end of the stream that keeps a gateway's names current: policy, series' numbers and aliases.
 
-Every gate has the same revisions at the same indexes, so a gateway may take its cursor from one to another.
+Every gate has the same edits at the same indexes, so a gateway may take its cursor from one to another.
+It may then hear of some edits twice, which changes nothing.
 Aliases are told as soon as they are folded. Numbers are told only once marks confirm them, since a patch that
 was set aside would take them back, and frames that used them would then mean other series.
 """
@@ -21,19 +22,20 @@ from galewatch.capture import capture
 from galewatch.gate import api
 from galewatch.gate.output import CatalogRevision
 from galewatch.gate.state.clock import Clock
-from galewatch.policy.catalog import CATALOG_BULK
+from galewatch.policy.catalog import CATALOG_BULK, SUBJECTS, Naming
+from galewatch.policy.inventory import Patch
 from galewatch.policy.leavers import Whose
-from galewatch.policy.schema import Target
+from galewatch.policy.schema import Subject, Target
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, World
 
-CHANGES_KEPT = 100_000
-"""Of subjects. A gateway that is further behind gets everything afresh."""
+CHANGES_KEPT_MIN, SERIES_PER_CHANGE_KEPT = 100_000, 8
+"""Changes are counted in subjects. A gateway that is further behind gets everything afresh, which takes the
+longer the larger the fleet is."""
 RENAMINGS_KEPT = 100_000
 _BULK = *(f"catalog.{name}" for name in CATALOG_BULK), "aliases.of_hosts", "aliases.of_services"
 _encode = msgspec.msgpack.Encoder().encode
 _log_index, _numbering = attrgetter("log_index"), attrgetter("numbering")
-_slots = itemgetter(1)
 
 
 class NamesSource(Protocol):
@@ -60,13 +62,18 @@ class Told(NamedTuple):
 
 
 class _Revision(NamedTuple):
+    """What the edits of some consecutive entries did together. Gates may join different ones."""
+
+    first_index: int
     log_index: int
+    """Of the last entry."""
     time: float
+    """Of the first."""
     numbering: msgspec.Raw | None
     """A `Renumbering`, encoded once for all gateways. None if only a whole catalog can tell it, as after
     an edit of the policy's signals."""
     subjects: list[tuple[Target, str]]
-    """Those that the patch gave whole or removed, and hosts that have other aliases."""
+    """Those that were given whole or removed, and hosts that have other aliases."""
     renamed: list[tuple[str, str]]
     leavers: list[Whose]
     weight: int
@@ -88,48 +95,57 @@ class RecentNames:
         """There has been no revision after this entry."""
 
     def publish(self, output: Edited) -> None:
-        for (index, version, touched), edit in zip(output.revisions, _edits_of(output), strict=True):
-            subjects, renamed = [], list(touched.renamed if touched else ())
-            for _, name in renamed:
-                self._renamed.append(name)
-                self._renamed_at.append(edit.time)
-            if touched and touched.is_first:
-                # Gateways get it whole. Its names lie all over the decoded inventory, and would keep that.
-                self._revisions.clear()
-                self._since, self.changed_index, self._weight = index, index, 0
-                continue
-            numbering = self._renumbering(version, touched, edit)
-            if touched and edit.patch:
-                subjects = list(touched.realiased)
-                for of, names in edit.patch.removed().items():
-                    subjects += [(of, name) for name in names]
-                for of, items in edit.patch.items().items():
-                    subjects += [(of, item.id) for item in items]
-            encoded, weight = None, 1 + len(subjects) + len(renamed)
-            if numbering:
-                encoded = msgspec.Raw(_encode(numbering))
-                weight += sum(map(len, (*numbering.joined.values(), *numbering.left.values())))
-            leavers = touched.leavers if touched else []
-            self._revisions.append(_Revision(index, edit.time, encoded, subjects, renamed, leavers, weight))
-            self.changed_index, self._weight = index, self._weight + weight
-        while self._weight > CHANGES_KEPT:
+        """Patches that only use the catalog's room are joined, as far as they are of one round."""
+        edits = (edit for edit in output.edits for part in (edit.policy, edit.patch) if part)
+        run: list[tuple[CatalogRevision, Edit]] = []
+        for revision, edit in zip(output.revisions, edits, strict=True):
+            stands_alone = not (touched := revision.touched) or touched.grew or touched.closed
+            if run and (stands_alone or edit.time != run[0][1].time):
+                self._add(run)
+                run = []
+            run.append((revision, edit))
+            if stands_alone:
+                self._add(run)
+                run = []
+        if run:
+            self._add(run)
+        kept = max(CHANGES_KEPT_MIN, self._source.world.catalog.size // SERIES_PER_CHANGE_KEPT)
+        while self._weight > kept:
             dropped = self._revisions.popleft()
             self._since, self._weight = dropped.log_index, self._weight - dropped.weight
 
-    def _renumbering(self, version: int, touched: Touched | None, edit: Edit) -> api.Renumbering | None:
-        if touched is None:
-            old, new = self._policy, edit.policy or self._policy
-            self._policy = new
-            is_same = list(old.signals.items()) == list(new.signals.items()) and old.labels == new.labels
-            # Any policy may begin an epoch, by freeing the numbers of signals that an earlier one dropped.
-            is_same &= self._source.world.catalog.epoch_start < max(1, version - 1)
-            return api.Renumbering(version, [], {}, {}) if is_same else None
-        reshape, choices = None, touched.numbering
-        if touched.grew or touched.closed:
-            epoch_start = touched.closed.last_version + 1 if touched.closed else 0
-            reshape = api.Reshape(choices.freed, epoch_start, choices.added)
-        joined, left = (dict(filter(_slots, its.items())) for its in (touched.joined, touched.left))
-        return api.Renumbering(version, touched.named, joined, left, reshape)
+    def _add(self, run: list[tuple[CatalogRevision, Edit]]) -> None:
+        ((first_index, _, first), edit), (self.changed_index, version, _) = run[0], run[-1][0]
+        subjects, renamed, leavers = list[tuple[Target, str]](), list[tuple[str, str]](), list[Whose]()
+        patches = [revision.touched for revision, _ in run if revision.touched]
+        for touched, (_, each) in zip(patches, run, strict=False):
+            if (touched.renamed or not touched.is_only_moves) and each.patch:
+                subjects += _subjects_of(each.patch, touched)
+                renamed += touched.renamed
+                leavers += touched.leavers
+        self._renamed.extend(map(itemgetter(1), renamed))
+        self._renamed_at.extend([edit.time] * len(renamed))
+        if first and first.is_first:
+            # Gateways get it whole. Its names lie all over the decoded inventory, and would keep that.
+            self._revisions.clear()
+            self._since, self._weight = first_index, 0
+            return
+        numbering = _renumbering(version, patches) if patches else self._after_policy(version, edit)
+        encoded, weight = None, len(run) + len(subjects) + len(renamed)
+        if numbering:
+            encoded = msgspec.Raw(_encode(numbering))
+            weight += sum(map(len, (*numbering.joined.values(), *numbering.left.values())))
+        place = first_index, self.changed_index, edit.time
+        self._revisions.append(_Revision(*place, encoded, subjects, renamed, leavers, weight))
+        self._weight += weight
+
+    def _after_policy(self, version: int, edit: Edit) -> api.Renumbering | None:
+        old, new = self._policy, edit.policy or self._policy
+        self._policy = new
+        is_same = list(old.signals.items()) == list(new.signals.items()) and old.labels == new.labels
+        # Any policy may begin an epoch, by freeing the numbers of signals that an earlier one dropped.
+        is_same &= self._source.world.catalog.epoch_start < max(1, version - 1)
+        return api.Renumbering(version, [], {}, {}) if is_same else None
 
     def after(self, cursor: api.NewsCursor, confirmed: int) -> Told:
         """Numbers go as far as `confirmed` where they can."""
@@ -147,7 +163,8 @@ class RecentNames:
             return Told(api.NamesUpdate(now, aliases, []), self.changed_index, whole)
         told = later[: bisect_right(later, confirmed, key=_log_index)]
         if untold := later[len(told) :]:
-            now = replace(now, numbers=untold[0].log_index - 1, numbers_time=untold[0].time)
+            numbers = max(cursor.numbers, untold[0].first_index - 1)
+            now = replace(now, numbers=numbers, numbers_time=untold[0].time)
         numberings = list(map(_numbering, told))
         return Told(api.NamesUpdate(now, aliases, numberings), told[-1].log_index if told else 0)
 
@@ -188,6 +205,36 @@ def _whole(world: World, aliases: api.AllAliases | None) -> Callable[[], bytes]:
     return lambda: zstandard.compress(b"".join(content), 1)
 
 
-def _edits_of(output: Edited) -> list[Edit]:
-    """One for each revision. An edit of both the policy and the inventory makes two."""
-    return [edit for edit in output.edits for part in (edit.policy, edit.patch) if part]
+def _subjects_of(patch: Patch, touched: Touched) -> list[tuple[Target, str]]:
+    subjects = list(touched.realiased)
+    for service in patch.services:
+        subjects.append(("service", service.id))
+    if not touched.is_only_moves:
+        subjects += [("host", name) for name in (*(host.id for host in patch.hosts), *patch.remove.hosts)]
+        subjects += [("service", name) for name in patch.remove.services]
+    return subjects
+
+
+def _renumbering(version: int, patches: list[Touched]) -> api.Renumbering:
+    """Returns what these patches did together. Only one that stands alone may have reshaped the catalog."""
+    named, reshape = list[Naming](), None
+    is_present: dict[Subject, dict[int, bool]] = {of: {} for of in SUBJECTS}
+    for touched in patches:
+        named += touched.named
+        for of in ("instance",) if touched.is_only_moves else SUBJECTS:
+            for slot in touched.left[of]:
+                is_present[of][slot] = False
+            for slot in touched.joined[of]:
+                is_present[of][slot] = True
+        if touched.grew or touched.closed:
+            epoch_start = touched.closed.last_version + 1 if touched.closed else 0
+            reshape = api.Reshape(touched.numbering.freed, epoch_start, touched.numbering.added)
+    joined, left = (
+        {
+            of: [slot for slot, now in slots.items() if now is wanted]
+            for of, slots in is_present.items()
+            if slots
+        }
+        for wanted in (True, False)
+    )
+    return api.Renumbering(version, named, joined, left, reshape)

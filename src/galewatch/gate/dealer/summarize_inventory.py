@@ -1,6 +1,6 @@
 """Makes the arbiter's inventory summary, and its changes, where the whole `World` is."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice
 
 import msgspec
@@ -8,12 +8,13 @@ import numpy as np
 from msgspec import UNSET
 
 from galewatch.gate.arbiter.inventory_summary import Details, FleetSummary, InventorySummary
-from galewatch.gate.messages import InventorySummaryChange, TargetSummary, Trait
+from galewatch.gate.messages import InstancesMoved, InventorySummaryChange, TargetSummary, Trait
 from galewatch.gate.state.clock import Clock
+from galewatch.policy.catalog import Numbers
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Target
 from galewatch.policy.source_labels import is_unsure, other_values
-from galewatch.policy.topology import TARGETS, Topology, Touched
+from galewatch.policy.topology import TARGETS, Topology, Touched, distinct
 from galewatch.policy.world import World
 
 TARGETS_PER_PIECE = 10_000
@@ -34,9 +35,50 @@ def pieces(world: World) -> Iterator[InventorySummaryChange]:
             yield InventorySummaryChange([_outlined(topology, of, name) for name in some], details)
 
 
+class MovedInstances:
+    """Gathers what patches do to instances, so that the arbiter hears of a whole round's at once."""
+
+    def __init__(self) -> None:
+        self._instances, self._left, self._services = list[int](), list[int](), list[int]()
+
+    def add(self, touched: Touched) -> None:
+        if touched.is_first:  # `change` tells of all its targets.
+            return
+        self._instances += touched.instances()
+        self._left += touched.left["instance"]
+        self._services += touched.rollouts
+
+    def take(self, topology: Topology, clock: Clock) -> InstancesMoved | None:
+        """Call it before an epoch closes, since the instances that left must still have their names."""
+        if not (self._instances or self._services):
+            return None
+        owners = topology.catalog.instances
+
+        def owners_of(of: Target, instances: list[int], more: Sequence[int] = ()) -> Numbers:
+            slots = distinct(np.append(owners[of].take(instances), np.array(more, np.int64)))
+            return slots.compress(topology.are_live(of, slots))
+
+        services, hosts = (
+            owners_of("service", self._instances, self._services),
+            owners_of("host", self._instances),
+        )
+        columns = (
+            *(
+                services,
+                topology.serving_hosts.take(services),
+                hosts,
+                topology.instances["host"].counts.take(hosts),
+            ),
+            *(owners_of("service", self._left), owners_of("host", self._left)),
+        )
+        self._instances, self._left, self._services = [], [], []
+        packed = [column.astype(np.intc).tobytes() for column in columns]
+        return InstancesMoved(clock.position, clock.now, topology.placement.on_hosts(hosts.tolist()), *packed)
+
+
 def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> InventorySummaryChange:
-    """Call it as soon as the world has applied the patch."""
-    topology, targets, details = world.topology, touched.targets, []
+    """Tells of the targets that a patch has changed in themselves. Call it as soon as the world has it."""
+    topology, targets, details = world.topology, touched.described, []
     for of, items in patch.items().items():
         for item in items:
             if item.id in topology.targets[of]:
@@ -48,25 +90,15 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Invent
         targets = targets | {("tenant", tenant.id): None for tenant in patch.tenants}
     resized = [of for of in TARGETS if touched.joined[of] or of in touched.relisted]
     racks, when = list(touched.racks | _racks_with_new_doubts(topology, touched)), (clock.position, clock.now)
-    deserted = _deserted(world, touched)
     if len(targets) <= TARGETS_PER_PIECE:
         whole = [_outlined(topology, *target) for target in targets]
-        return InventorySummaryChange(whole, details, racks, resized, *when, deserted=deserted)
+        return InventorySummaryChange(whole, details, racks, resized, *when)
     outlined, left, packed = (_outlined(topology, *one) for one in targets), iter(details), []
     while some := list(islice(outlined, TARGETS_PER_PIECE)):
         packed.append(_encode(InventorySummaryChange(some, [], [], resized, *when)))
     while more := list(islice(left, TARGETS_PER_PIECE)):
         packed.append(_encode(InventorySummaryChange([], more)))
-    return InventorySummaryChange([], [], racks, resized, *when, packed, deserted)
-
-
-def _deserted(world: World, touched: Touched) -> list[tuple[Target, str]]:
-    left, sorts = touched.left["instance"], list[Target](("host", "service"))
-    return [
-        (of, name)
-        for of in (sorts if left else ())
-        for name in world.named(of, np.unique(world.catalog.instances[of][left]))
-    ]
+    return InventorySummaryChange([], [], racks, resized, *when, packed)
 
 
 def _racks_with_new_doubts(topology: Topology, touched: Touched) -> dict[str, None]:
@@ -105,7 +137,7 @@ def _outlined(topology: Topology, of: Target, name: str) -> TargetSummary:
     if name in topology.unready_hosts:
         traits += ("unready",)
     return TargetSummary(
-        of, name, slot, owner, traits, 0, topology.placement.on_host(slot), topology.racks[slot]
+        of, name, slot, owner, traits, 0, topology.placement.on_hosts([slot]), topology.racks[slot]
     )
 
 

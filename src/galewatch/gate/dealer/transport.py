@@ -39,7 +39,7 @@ class ShardTransport:
 
     def __init__(self, world: World, layout: Layout, transport: Transport) -> None:
         self._transport, self._shards = transport, (shards := layout.shard_addresses)
-        self._shares = self._shares_under(world.policy)
+        self._shares, world.topology.is_brief = self._shares_under(world.policy), True
         self._cutter = Cutter(world, ByPartition(dict(enumerate(self._shares))))
         self._dealing = Dealing(Samples.read([]), self._cutter)
         self._commands: list[list[ShardCommand]] = [[] for _ in shards]
@@ -63,8 +63,9 @@ class ShardTransport:
 
     def before_edit(self, edit: Policy | Patch) -> None:
         self._dealing.route_before(self._place.position + 1)
-        old = self._cutter.world.policy
-        if isinstance(edit, Policy) and (reads_across(edit) or passes_debts_across(old, edit)):
+        if isinstance(edit, Policy) and (
+            reads_across(edit) or passes_debts_across(self._cutter.world.policy, edit)
+        ):
             self._share_out(shares_of(1))
 
     def follow_policy(self, world: World) -> None:

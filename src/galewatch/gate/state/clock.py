@@ -41,13 +41,23 @@ class Clock(msgspec.Struct):
     time: float = 0
     steady: float = 0
     recent: list[tuple[int, float]] = []
-    """The first position and the time of this term's entries of the last `LAG_S_MAX`, oldest first."""
+    """Each time that this term's entries of the last `LAG_S_MAX` have, after the first position that has it.
+    The oldest comes first."""
     resumed: float = -math.inf
     """The time of the first entry since the cluster was last down."""
     stepped_s: int = 0
     """How far log time has jumped while no leader saw such time pass, since this was last taken."""
 
     def advance(self, entry: Entry) -> None:
+        time, recent = entry.time, self.recent
+        if (
+            recent
+            and recent[-1][1] == time == self.time
+            and entry.steady == self.steady
+            and entry.term == self.term
+        ):
+            self.index, self.position = entry.index, entry.last  # A round's records all have the same times.
+            return
         if entry.term != self.term:
             # Nobody knows how long the gap between two leaders was.
             self.recent.clear()

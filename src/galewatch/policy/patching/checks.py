@@ -24,7 +24,7 @@ def check_references(topology: Topology, patch: Patch) -> None:
     for service in patch.services:
         require(service.id, "tenant", [service.tenant])
         require(service.id, "host", service.hosts)
-    replaced: set[int] = set()
+    replaced: set[int | None] = set()
     for update in patch.updates:
         slot = targets["service"].get(update.service, BLANK)
         if (
@@ -36,8 +36,7 @@ def check_references(topology: Topology, patch: Patch) -> None:
             raise Refusal("conflict", f"service {update.service!r} cannot be updated: {cause}")
         require(update.service, "host", (instance.host for instance in update.instances))
         ids = *update.remove, *(instance.id for instance in update.instances)
-        listed = topology.slots_by_id(slot) if remove.hosts else {}
-        replaced.update(listed[id_] for id_ in ids if id_ in listed)
+        replaced.update(topology.with_id(slot, id_) for id_ in (ids if remove.hosts else ()))
     for of in TARGETS:
         for name in gone[of] if of != "service" else ():
             for user in _users(topology, of, name, replaced):
@@ -88,14 +87,14 @@ def _joining(
     if instances is None:
         running = topology.instances["service"].of(slot).tolist()
         return len(set(hosts).difference([catalog.hosts[catalog.instance_hosts[one]] for one in running]))
-    listed = topology.slots_by_id(slot)
     return sum(
-        one.id not in listed or catalog.hosts[catalog.instance_hosts[listed[one.id]]] != one.host
-        for one in instances
+        (old := topology.with_id(slot, instance.id)) is None
+        or catalog.hosts[catalog.instance_hosts[old]] != instance.host
+        for instance in instances
     )
 
 
-def _users(topology: Topology, of: Target, name: str, replaced: set[int]) -> Iterable[str]:
+def _users(topology: Topology, of: Target, name: str, replaced: set[int | None]) -> Iterable[str]:
     """The services of a tenant, or those with an instance on a host that is not among the `replaced`."""
     catalog, slot = topology.catalog, topology.targets[of].get(name)
     if slot is None or of == "tenant":

@@ -13,9 +13,10 @@ import numpy as np
 import xxhash
 
 from galewatch.policy.inventory import Host, Patch, Service, Tenant
+from galewatch.policy.patching.instances import give_aliases
 from galewatch.policy.patching.patcher import NO_GROUP, Patcher, extras_of
 from galewatch.policy.schema import Target
-from galewatch.policy.topology import NO_INSTANCES, census_of_one
+from galewatch.policy.topology import NO_INSTANCES
 
 
 class FirstPatcher(Patcher):
@@ -41,7 +42,7 @@ class FirstPatcher(Patcher):
         self._topology.slots.take_first(of, names)
         touched.joined[of].extend(range(len(names)))
         self._targets[of].update(zip(names, touched.joined[of], strict=True))
-        touched.targets |= (targets := dict.fromkeys(zip(repeat(of), names)))
+        touched.described |= (targets := dict.fromkeys(zip(repeat(of), names)))
         if of != "service":
             touched.given |= targets
             drawn = np.fromiter(map(xxhash.xxh3_64_intdigest, map(str.encode, names)), np.uint64)
@@ -68,8 +69,6 @@ class FirstPatcher(Patcher):
         topology.versions[:count] = _interned([service.version for service in services])
         starts, slots = self._add_instances(services), touched.joined["service"]
         topology.reindex()
-        counts = topology.instances["service"].counts.data, topology.serving_hosts.data
-        topology.censuses = list(map(census_of_one, repeat(None), *counts))
         names, ids = self._catalog.services, self._catalog.instance_ids
         for slot, service, start in zip(slots, services, starts, strict=True):
             if any(extras_of(service)):
@@ -77,13 +76,14 @@ class FirstPatcher(Patcher):
                 self._set_extras(slot, service)
             if service.instances is not None:
                 topology.listed.add(slot)
-                topology.censuses[slot] = topology.count(slot)
                 for its, instance in enumerate(service.instances, start):
                     if instance.aliases:
-                        self._set_aliases(its, dict.fromkeys(instance.aliases, instance.host))
+                        give_aliases(topology, its, dict.fromkeys(instance.aliases, instance.host), touched)
                 for id_ in ids[start : start + len(service.instances)]:
                     touched.renamed[names[slot], id_] = None
-        touched.old_census = dict.fromkeys(compress(slots, topology.censuses), NO_INSTANCES)
+        if not topology.is_brief:
+            with_instances = compress(slots, topology.instances["service"].counts.data)
+            touched.old_census = dict.fromkeys(with_instances, NO_INSTANCES)
 
     def _add_instances(self, services: list[Service]) -> Iterable[int]:
         """Returns each service's first slot."""
@@ -110,7 +110,8 @@ class FirstPatcher(Patcher):
                 gone = set(service.gone)
                 for slot, host in enumerate(service.hosts, start):
                     readiness[slot] = host not in gone
-        topology.slots.take_first("instance", ids)
+        self._catalog.assign_first("instance", ids)
+        topology.slots.index_instances(ids)
         self._touched.joined["instance"].extend(range(total))
         return memoryview(starts)
 

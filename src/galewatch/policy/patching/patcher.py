@@ -9,21 +9,14 @@ import numpy as np
 import xxhash
 from msgspec import UNSET
 
+from galewatch.native.map import FOLLOWS
 from galewatch.policy.catalog import BLANK
-from galewatch.policy.inventory import Host, Instance, Patch, Rollout, Service, Tenant, Update
+from galewatch.policy.inventory import Host, Patch, Rollout, Service, Tenant, Update
+from galewatch.policy.patching.instances import give_aliases, place_service, place_update
 from galewatch.policy.schema import Target
 from galewatch.policy.sites.names import UNNAMED
 from galewatch.policy.source_labels import SITE
-from galewatch.policy.topology import (
-    TARGETS,
-    Census,
-    Move,
-    Topology,
-    Touched,
-    census_of_one,
-    recounted,
-    shared,
-)
+from galewatch.policy.topology import TARGETS, Topology, Touched, shared
 
 NO_GROUP = "default"
 """It reasons about hosts and tenants while there is no service."""
@@ -36,6 +29,7 @@ extras_of = attrgetter(
     )
 )
 """A service's optional fields, but for its instances. Each is false if it was not given."""
+NO_EXTRAS = extras_of(Service("", "", "", (), ""))
 
 Key = TypeVar("Key")
 
@@ -43,19 +37,24 @@ Key = TypeVar("Key")
 class Patcher:
     """Applies one patch that has passed `check_references`, once the catalog has room for it."""
 
-    __slots__ = "_catalog", "_counted", "_of_tenants", "_targets", "_topology", "_touched"
+    __slots__ = "_catalog", "_flags", "_of_tenants", "_targets", "_topology", "_touched"
 
     def __init__(self, topology: Topology, touched: Touched) -> None:
         self._topology, self._touched = topology, touched
         self._catalog, self._targets = topology.catalog, topology.targets
         self._of_tenants: list[tuple[int, int]] = []
         """Each tenant with a service that it has gained or lost. The adjacencies are changed last."""
-        self._counted: list[tuple[str | None, int, int]] = []
-        """For the service at hand, as `recounted` takes them. An instance that changes goes and comes."""
+        self._flags = 0
+        """For the requests that place instances."""
 
     def apply(self, patch: Patch, new_groups: Iterable[str] = ()) -> None:
         """A slice is told the `new_groups`, since it has all the fleet's and only some of its services."""
         topology, touched, groups_before = self._topology, self._touched, len(self._topology.groups)
+        remove = patch.remove
+        if len(patch.services) + len(patch.updates) == 1 and not remove.services:
+            self._flags = (
+                FOLLOWS  # That saves a call. With more services, hosts' lists would be copied often.
+            )
         for group in new_groups:
             self._add_group(group)
         for service in patch.services:
@@ -71,9 +70,11 @@ class Patcher:
             self._put_service(service)
         for update in patch.updates:
             self._update(update)
-        if (remove := patch.remove).services or remove.hosts or remove.tenants:
+        if remove.services or remove.hosts or remove.tenants:
             self._remove_all(patch)
-        if (moved := touched.left["instance"] + touched.joined["instance"]) or touched.readiness:
+        if not self._flags and (
+            (moved := touched.left["instance"] + touched.joined["instance"]) or touched.readiness
+        ):
             topology.placement.follow(moved, touched.readiness)
         if self._of_tenants:
             topology.tenants_services.toggle(self._of_tenants)
@@ -87,7 +88,7 @@ class Patcher:
         self._touch(of, slot)
 
     def _touch(self, of: Target, slot: int) -> None:
-        self._touched.targets[target := (of, self._catalog.names(of)[slot])] = None
+        self._touched.described[target := (of, self._catalog.names(of)[slot])] = None
         if of != "service":
             self._touched.given[target] = None
 
@@ -132,7 +133,7 @@ class Patcher:
             topology.versions[slot], nothing = "", Service(name, "", "", (), "")
             self._set_extras(slot, nothing)
             self._set_tenant(slot, BLANK)
-            self._set_hosts(slot, nothing, Move(name, [], []))
+            place_service(topology, slot, nothing, self._flags, self._touched, is_move=False)
         elif of == "host":
             self._place_host(slot, "", True)
             self._set_host_aliases(name, ())
@@ -185,7 +186,8 @@ class Patcher:
     def _put_service(self, service: Service) -> None:
         topology, touched, name = self._topology, self._touched, service.id
         slot, tenant = self._targets["service"].get(name, BLANK), self._targets["tenant"][service.tenant]
-        is_new, has_extras = slot == BLANK, any(extras_of(service)) or topology.has_extras(slot, name)
+        is_new = slot == BLANK
+        has_extras = extras_of(service) != NO_EXTRAS or (not is_new and topology.may_have_extras[slot])
         if is_new or has_extras:
             slot = self._put("service", service)
         if is_new:
@@ -202,21 +204,17 @@ class Patcher:
             self._set_tenant(slot, tenant)
         if has_extras:
             self._set_extras(slot, service)
-        move = Move(self._catalog.services[slot], [], [])
-        if service.instances is None:
-            self._set_hosts(slot, service, move)
-        else:
-            self._set_instances(slot, service.instances, move)
-        if not is_new and (move.left or move.joined):
-            touched.moves.append(move)
+        place_service(topology, slot, service, self._flags, touched, not is_new)
 
     def _set_extras(self, slot: int, service: Service) -> None:
         """The optional fields that hosts and tenants do not have."""
         topology = self._topology
+        topology.may_have_extras[slot] = extras_of(service) != NO_EXTRAS
+        self._touched.has_new_details |= topology.depends_on.get(slot, ()) != service.depends_on
         topology.set_depends_on(slot, service.depends_on)
+        self._set_templates(slot, service.templates)
         for table, value, bears_on_actions in (
             (topology.gone, service.gone, False),
-            (topology.templates, service.templates, False),
             (topology.version_by_label, service.version_by_label, False),
             (topology.namespaces, service.namespace, False),
             (topology.unconfirmed, service.unconfirmed, True),
@@ -228,7 +226,7 @@ class Patcher:
         if service.rollout or slot in topology.rollouts:
             self._set_rollout(slot, service.rollout)
         if service.aliases or service.id in topology.aliases.of_services.held:
-            self._set_aliases(service.id, service.aliases)
+            give_aliases(topology, service.id, service.aliases, self._touched)
 
     def _update(self, update: Update) -> None:
         topology, slot = self._topology, self._targets["service"][update.service]
@@ -237,25 +235,15 @@ class Patcher:
         if update.rollout is not UNSET:
             self._set_rollout(slot, update.rollout)
         if update.templates is not UNSET:
-            _set(topology.templates, slot, update.templates)
-        listed, move = topology.slots_by_id(slot), Move(self._catalog.services[slot], [], [])
-        rank = topology.ranks[next(reversed(listed.values()))] if listed else 0
-        move.left.extend(listed.pop(id_) for id_ in update.remove if id_ in listed)
-        for instance in update.instances:
-            old = listed.get(instance.id)
-            if (now := self._put_instance(slot, instance, old, move)) != old:
-                if old is not None:
-                    move.left.append(listed.pop(instance.id))
-                listed[self._catalog.instance_ids[now]] = now
-                topology.ranks[now] = rank = rank + 1
-        if move.left or move.joined:
-            self._finish_move(move)
-            self._touched.moves.append(move)
-        if self._counted:
-            self._set_census(slot, recounted(topology.censuses[slot], self._counted))
-        if move.left and (aliases := topology.aliases.of_services.held.get(update.service)):
-            hosts = {self._catalog.hosts[self._catalog.instance_hosts[one]] for one in listed.values()}
-            self._set_aliases(update.service, {a: host for a, host in aliases.items() if host in hosts})
+            self._set_templates(slot, update.templates)
+        place_update(topology, slot, update, self._flags, self._touched)
+
+    def _set_templates(self, service: int, templates: dict[str, str]) -> None:
+        topology = self._topology
+        if list(templates.items()) != list(topology.templates.get(service, {}).items()):
+            _set(topology.templates, service, templates)
+            topology.may_have_extras[service] |= bool(templates)
+            self._touched.has_new_details = True
 
     def _set_version(self, service: int, version: str) -> None:
         versions = self._topology.versions
@@ -265,8 +253,8 @@ class Patcher:
 
     def _set_rollout(self, service: int, rollout: Rollout | None) -> None:
         if _set(self._topology.rollouts, service, rollout):
+            self._topology.may_have_extras[service] |= bool(rollout)
             self._touched.rollouts.append(service)
-            self._touch("service", service)
 
     def _set_tenant(self, service: int, tenant: int) -> None:
         if (old := self._topology.service_tenants[service]) != tenant:
@@ -274,129 +262,7 @@ class Patcher:
             for one in old, tenant:
                 if one != BLANK:
                     self._of_tenants.append((one, service))
-                    self._touched.targets["tenant", self._catalog.tenants[one]] = None
-
-    def _set_aliases(self, owner: str | int, aliases: dict[str, str]) -> None:
-        owners, service_of = self._topology.aliases.of_services, self._topology.service_owning
-        before = [(alias, owners.owner_of.get(alias)) for alias in (*owners.held.get(owner, ()), *aliases)]
-        for alias, old in before if owners.give(owner, aliases) else ():
-            self._touched.renamed[service_of(owner), alias] = None
-            if isinstance(old, int):
-                self._touched.old_aliases.setdefault(old, {})[alias] = None
-            if old is not None and (loser := service_of(old)) != service_of(owner):
-                self._touched.renamed[loser, alias] = None
-                self._touched.lost_aliases.append((loser, alias))
-
-    # Instances
-
-    def _set_hosts(self, slot: int, service: Service, move: Move) -> None:
-        """For a service that lists no `instances`."""
-        topology, hosts, host_of = self._topology, self._targets["host"], self._catalog.instance_hosts
-        ranks, readiness, entries = topology.ranks, topology.readiness, {}
-        before, gone = topology.instances["service"].list_of(slot), set(service.gone) if service.gone else ()
-        if slot in topology.listed:
-            topology.listed.remove(slot)
-            topology.id_indexes.pop(slot, None)
-            move.left.extend(before)
-        else:
-            for entry in before:
-                entries[host_of[entry]] = entry
-        for rank, host in enumerate(service.hosts):
-            on, ready = hosts[host], host not in gone
-            if (entry := entries.pop(on, BLANK)) == BLANK:
-                entry = self._join((slot, on, ""), None, ready, move)
-            elif readiness[entry] != ready:
-                self._change(entry, None, ready)
-            ranks[entry] = rank
-        if entries or move.left or move.joined:
-            self._leave(entries.values(), move)
-        if self._counted:
-            self._set_census(slot, census_of_one(None, len(service.hosts), len(service.hosts) - len(gone)))
-
-    def _set_instances(self, slot: int, instances: Iterable[Instance], move: Move) -> None:
-        topology, ids, ranks, listed = self._topology, self._catalog.instance_ids, self._topology.ranks, {}
-        before = topology.instances["service"].list_of(slot)
-        if slot in topology.listed:
-            topology.id_indexes.pop(slot, None)
-            for one in before:
-                listed[ids[one]] = one
-        else:
-            topology.listed.add(slot)
-            move.left.extend(before)
-        for rank, instance in enumerate(instances):
-            old = listed.get(instance.id)
-            if (one := self._put_instance(slot, instance, old, move)) == old:
-                del listed[instance.id]
-            ranks[one] = rank
-        if listed or move.left or move.joined:
-            self._leave(listed.values(), move)
-        if self._counted:
-            self._set_census(slot, recounted(topology.censuses[slot], self._counted))
-
-    def _put_instance(self, service: int, instance: Instance, slot: int | None, move: Move) -> int:
-        """`slot` is that of the instance which has had this id."""
-        topology, on = self._topology, self._targets["host"][instance.host]
-        if slot is None or self._catalog.instance_hosts[slot] != on:
-            slot = self._join((service, on, instance.id), instance.version, instance.ready, move)
-        elif (
-            topology.instance_versions[slot] != instance.version or topology.readiness[slot] != instance.ready
-        ):
-            self._change(slot, instance.version, instance.ready)
-        if instance.aliases or slot in topology.aliases.of_services.held:
-            self._set_aliases(slot, dict.fromkeys(instance.aliases, instance.host))
-        return slot
-
-    def _join(self, name: tuple[int, int, str], version: str | None, ready: bool, move: Move) -> int:
-        topology = self._topology
-        slot = topology.slots.take("instance", name, self._touched.named)
-        topology.instance_versions[slot] = version = version and sys.intern(version)
-        topology.readiness[slot] = ready
-        self._counted.append((version, 1, ready))
-        move.joined.append(slot)
-        return slot
-
-    def _change(self, slot: int, version: str | None, ready: bool) -> None:
-        """Of an instance that stays."""
-        topology, catalog, touched = self._topology, self._catalog, self._touched
-        old, was_ready = topology.instance_versions[slot], topology.readiness[slot]
-        if was_ready != ready:
-            topology.readiness[slot] = ready
-            touched.readiness.append(slot)
-        if old != version:
-            topology.instance_versions[slot] = version and sys.intern(version)
-            touched.reversioned[slot] = old
-        self._counted += (old, -1, was_ready), (topology.instance_versions[slot], 1, ready)
-        touched.targets["service", catalog.services[catalog.instance_services[slot]]] = None
-        touched.targets["host", catalog.hosts[catalog.instance_hosts[slot]]] = None
-
-    def _leave(self, omitted: Iterable[int], move: Move) -> None:
-        """Finishes the move of a service that was given whole."""
-        move.left.extend(omitted)
-        if len(move.left) > 1:
-            move.left.sort(key=self._topology.ranks.__getitem__)
-        self._finish_move(move)
-
-    def _finish_move(self, move: Move) -> None:
-        topology, catalog, touched = self._topology, self._catalog, self._touched
-        name, left, joined = move
-        for slot in left:
-            topology.ranks[slot] = BLANK
-            self._counted.append((topology.instance_versions[slot], -1, topology.readiness[slot]))
-            if slot in topology.aliases.of_services.held:
-                self._set_aliases(slot, {})
-            topology.slots.retire("instance", slot)
-        touched.targets["service", name] = None
-        for slot in left + joined:
-            touched.targets["host", catalog.hosts[catalog.instance_hosts[slot]]] = None
-            if id_ := catalog.instance_ids[slot]:
-                touched.renamed[name, id_] = None
-        touched.left["instance"] += left
-        touched.joined["instance"] += joined
-
-    def _set_census(self, service: int, census: Census) -> None:
-        if (old := self._topology.censuses[service]) != census:
-            self._touched.old_census[service], self._topology.censuses[service] = old, census
-        self._counted.clear()
+                    self._touched.described["tenant", self._catalog.tenants[one]] = None
 
     # Groups
 

@@ -133,7 +133,7 @@ class Cutter:
             defaultdict[int, list[Retired]](list),
         )
         for service in changes:
-            slots = topology.slots.retired_instances(service)
+            slots = topology.slots.instances.retired_of(service)
             self._readers["instance"][[*slots, *topology.ranked(service)]] = self._readers["service"][service]
             for slot in slots:
                 names = catalog.instance_hosts[slot], catalog.instance_ids[slot]
@@ -146,17 +146,25 @@ class Cutter:
 
     def cut(self, patch: Patch, touched: Touched) -> dict[int, Cut]:
         """Call it after every patch, before the next. Consumers that it does not concern are left out."""
-        is_shared = patch.hosts or patch.tenants or patch.remove.hosts or patch.remove.tenants
-        concerns_all = is_shared or touched.grew or touched.closed or touched.groups_changed
-        stays_put = not (touched.joined["service"] or patch.remove.services or touched.regrouped)
-        if (
-            stays_put
-            and len(patch.services) + len(patch.updates) == 1
-            and not (concerns_all or touched.lost_aliases or touched.displaced)
+        remove, service_count = patch.remove, len(patch.services) + len(patch.updates)
+        is_shared = patch.hosts or patch.tenants or remove.hosts or remove.tenants
+        is_reshaped = touched.grew or touched.closed or touched.new_groups or touched.dropped_groups
+        if service_count == 1 and not (
+            is_shared
+            or is_reshaped
+            or remove.services
+            or touched.joined["service"]
+            or touched.regrouped
+            or touched.lost_aliases
+            or touched.displaced
         ):
             return self._pass_on(patch, touched.joined["instance"])
+        if not (service_count or remove.services or is_reshaped):
+            self._follow_shared(touched)
+            cut = Cut(patch, upheaval=CatalogChange(named=touched.named))
+            return dict.fromkeys(consumers_in(self.audience.everyone) if is_shared else (), cut)
         cuts = Cuts(Cut)
-        if concerns_all:
+        if is_shared or is_reshaped:
             self._cut_shared(patch, touched, cuts)
         if touched.is_first:
             self._cut_first(patch, cuts)
@@ -215,6 +223,10 @@ class Cutter:
         if touched.grew:
             readers.update({of: lengthened(its, catalog.subjects(of)) for of, its in readers.items()})
             self._route()
+        self._follow_shared(touched)
+
+    def _follow_shared(self, touched: Touched) -> None:
+        catalog, readers = self.world.catalog, self._readers
         for target in SHARED:
             names, live = catalog.names(target), self.world.targets[target]
             given = (live[name] for its, name in touched.given if its == target and name in live)

@@ -194,9 +194,8 @@ class Slice:
             self._pair("service", [service], [one.slot])
             joining[service] = iter(one.joined)
             for gone in one.retired:
-                own = topology.slots.take("instance", (service, gone.host, gone.id), touched.named)
+                own = topology.slots.add_retired_instance((service, gone.host, gone.id), touched.named)
                 topology.instance_versions[own], topology.columns["ready"][own] = gone.version, gone.ready
-                topology.slots.retire("instance", own)
                 self._pair("instance", [own], [gone.slot])
         others = []
         for own in touched.joined["instance"]:
@@ -216,7 +215,7 @@ class Slice:
 
     def _drop(self, service: int) -> None:
         """Gives up a service that is retired by now, with its instances."""
-        instances = self.world.topology.slots.retired_instances(service)
+        instances = self.world.topology.slots.instances.retired_of(service)
         dropped: list[tuple[Subject, int]] = [("instance", one) for one in instances]
         dropped.append(("service", service))
         for of, own in dropped:

@@ -63,6 +63,8 @@ class Rewirer:
         topology, joined, left = self._topology, touched.joined, touched.left
         self._has_grown |= touched.grew
         self._instances.update(joined["instance"], left["instance"])
+        if touched.is_only_moves:
+            return
         if patch.hosts or left["host"]:
             self._hosts.update([topology.targets["host"][one.id] for one in patch.hosts], left["host"])
         for service in patch.services:

@@ -34,7 +34,7 @@ class FeederCache:
 
     def follow(self, world: World, touched: Touched) -> None:
         """Forgets the targets that have left, as a worker does."""
-        for of, name in touched.targets:
+        for of, name in touched.described:
             if name not in world.targets[of]:
                 self._standings.pop(target_key(of, name), None)
                 self._shadow_standings.pop(target_key(of, name), None)

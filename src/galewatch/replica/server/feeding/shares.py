@@ -137,6 +137,7 @@ class WorkerShares:
     def __init__(self, world: World, first: FeedUpdate) -> None:
         """The world and the update with which a gate's feed opened."""
         self._world, self._graph = world, Graph.of(world.topology)
+        world.topology.is_brief = True
         self._rewirer = Rewirer(world.topology, self._graph)
         self._tables: list[_RoutingTable] = []
         self._board, self._seats, self._last = FeederCache(), dict(first.seats), _bare(first)
@@ -222,9 +223,10 @@ class WorkerShares:
         if not edit.patch:
             return False
         touched = self._world.apply(edit.patch, edit.time)
-        self._has_new_groups |= bool(touched.new_groups)
         self._rewirer.note(edit.patch, touched)
-        self._board.follow(self._world, touched)
+        self._has_new_groups |= bool(touched.new_groups)
+        if touched.described:
+            self._board.follow(self._world, touched)
         for table in self._tables:
             table.give(table.cutter.cut(edit.patch, touched), edit)
         return bool(touched.new_groups and touched.regrouped)

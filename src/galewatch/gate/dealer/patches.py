@@ -1,0 +1,91 @@
+"""The dealer's work on patches, of which a large fleet sends ten thousand a second.
+
+Each is judged, numbered and dealt to the shards at its own position. The arbiter hears at once only of the
+targets that changed in themselves. The verdicts, and all that happened to instances, wait and go together.
+"""
+
+from galewatch.errors import Refusal
+from galewatch.gate import messages as commands
+from galewatch.gate import records
+from galewatch.gate.checkpoint import Effect
+from galewatch.gate.dealer import summarize_inventory
+from galewatch.gate.dealer.editor import Editor
+from galewatch.gate.messages import ArbiterCommand, ArbiterReply, ControlFlags, PartLink
+from galewatch.gate.state.answers import PatchAnswers
+from galewatch.gate.state.controls import check_tenants
+from galewatch.gate.state.memory import DealerState, OrderAnswer
+from galewatch.gate.state_diff import ChangeTracker
+from galewatch.policy.inventory import Patch
+from galewatch.policy.sites.names import site_of
+from galewatch.policy.sites.patches import check_patch
+from galewatch.policy.slots import Numbering
+from galewatch.policy.world import Edit
+
+
+class Patches:
+    def __init__(
+        self,
+        state: DealerState,
+        editor: Editor,
+        arbiter: PartLink[ArbiterCommand, ArbiterReply],
+        lasting: ChangeTracker,
+    ) -> None:
+        self._clock, self._roster, self._answers = state.clock, state.roster, PatchAnswers(state)
+        self._editor, self._arbiter, self._lasting = editor, arbiter, lasting
+        self._verdicts: dict[int, OrderAnswer] = {}
+        self._moved = summarize_inventory.MovedInstances()
+
+    def take(self, change: records.Change, flags: ControlFlags, must_stand: bool) -> bool:
+        """Returns whether the patch took effect. One `must_stand` if an earlier release may have
+        acknowledged it."""
+        answers = self._answers
+        self._verdicts[self._clock.position] = answers.once(
+            change, lambda: self._obey(change, flags, must_stand)
+        )
+        return answers.has_obeyed
+
+    def refuse(self, change: records.AnyOrder, verdict: OrderAnswer | None) -> None:
+        """If an earlier copy of the patch has an answer, that one stands."""
+        self._verdicts[self._clock.position] = self._answers.once(change, lambda: verdict)
+
+    def _obey(self, change: records.Change, flags: ControlFlags, must_stand: bool) -> None:
+        if change.session and change.session not in flags.following:
+            raise Refusal("stale", "its sender no longer follows the inventory's source")
+        clock, editor, patch = self._clock, self._editor, records.unpack_patch(change.patch)
+        if not must_stand:
+            editor.world.vet(patch)
+        if flags.site_names or patch.tenants:
+            check_sites(patch, flags, flags.following.get(change.session))
+        self._lasting.note("noted.effects", clock.position, Effect(None, self.apply(patch)))
+        editor.dealt.edits.append(Edit(clock.position, clock.time, None, patch))
+
+    def apply(self, patch: Patch) -> Numbering:
+        """Returns the choices that it made about slots."""
+        world = self._editor.world
+        if not world.topology.slots.has_room_for(patch):  # An epoch may close.
+            self.tell_moves()
+        touched = self._editor.follow_patch(patch)
+        self._moved.add(touched)
+        if patch.tenants or not touched.is_only_moves:
+            self._arbiter.tell(summarize_inventory.change(world, patch, touched, self._clock))
+            self._roster.follow(touched)
+        return touched.numbering
+
+    def tell_moves(self) -> None:
+        """Call it before the arbiter judges anything. Where passes end must have no bearing on when."""
+        if moved := self._moved.take(self._editor.world.topology, self._clock):
+            self._arbiter.tell(moved)
+
+    def tell_verdicts(self) -> None:
+        if self._verdicts:
+            self._arbiter.tell(commands.PatchVerdicts(self._verdicts))
+            self._verdicts = {}
+
+
+def check_sites(patch: Patch, flags: ControlFlags, owner: str | None = None) -> None:
+    """`owner` is the site whose source the patch is from. A named site's gives every name its prefix."""
+    if flags.site_names and not owner:
+        check_patch(patch, flags.site_names, owner)
+    for tenant in patch.tenants:
+        actuator = flags.kubernetes_actuators.get(site_of(tenant.id, flags.site_names))
+        check_tenants([actuator], None, tenant.by_label)

@@ -1,0 +1,216 @@
+// Finds instances by their names, numbers them, and compares a service's instances with those that a patch gives.
+//
+// A name is three numbers: the slot of a service, the slot of a host, and the hash of an id, which is 0 for none.
+// `policy/slots.py` says what blank, live and retired slots are.
+
+#include <stdlib.h>
+#include <string.h>
+
+#include "adjacency.h"
+
+enum { BLANK = -1, UNSEEN = -2 };  // In place of a rank. Only a live instance that is being compared is unseen.
+enum { IS_UPDATE = 1, HAS_ONLY_HOSTS = 2, FOLLOWS = 4 };
+enum { NO_BLANK_SLOT = -1, OUT_IS_TOO_SHORT = -2, BAD_REQUEST = -3 };
+
+typedef struct {
+    const Placement *placement;
+    int64_t *services, *hosts, *ids, *retired_at;  // These and the next four are by instance.
+    int32_t *ranks, *next_in_bucket, *next_of_service;  // A link is one more than a slot, or 0 for none.
+    int8_t *ready;
+    int32_t *buckets, *first_of_service;
+    int64_t *out;
+    int64_t slots, service_slots, bucket_mask, out_length;
+    int64_t blank_count, lowest_blank;  // No slot below `lowest_blank` is blank.
+    int64_t retirements;
+} Map;
+
+// Instances of one service that share an id share a bucket, so an id is enough to find the live one.
+static int32_t *bucket_of(const Map *map, int64_t service, int64_t host, int64_t id) {
+    uint64_t key = ((uint64_t)service * 0x9e3779b97f4a7c15u + (uint64_t)(id ? id : host)) * 0xd6e8feb86659fd93u;
+    return map->buckets + (key >> 32 & (uint64_t)map->bucket_mask);
+}
+
+static void link_slot(Map *map, int64_t slot) {
+    int32_t *bucket = bucket_of(map, map->services[slot], map->hosts[slot], map->ids[slot]);
+    int32_t *first = map->first_of_service + map->services[slot];
+    map->next_in_bucket[slot] = *bucket;
+    map->next_of_service[slot] = *first;
+    *bucket = *first = (int32_t)slot + 1;
+}
+
+// Links every slot that has a name, and counts the others. The buckets and the services' lists must be empty.
+int64_t map_index(Map *map) {
+    map->blank_count = map->lowest_blank = 0;
+    for (int64_t slot = 0; slot < map->slots; slot++) {
+        if (map->hosts[slot] == BLANK)
+            map->blank_count++;
+        else if (map->services[slot] < 0 || map->services[slot] >= map->service_slots)
+            return BAD_REQUEST;
+        else
+            link_slot(map, slot);
+    }
+    return DONE;
+}
+
+// Returns the live or retired slot that has this name, or BLANK.
+int64_t map_find(const Map *map, int64_t service, int64_t host, int64_t id) {
+    int64_t slot = *bucket_of(map, service, host, id) - 1;
+    while (slot != BLANK && (map->services[slot] != service || map->hosts[slot] != host || map->ids[slot] != id))
+        slot = map->next_in_bucket[slot] - 1;
+    return slot;
+}
+
+// Returns the service's live instance that has this id, or BLANK.
+int64_t map_find_live(const Map *map, int64_t service, int64_t id) {
+    int64_t slot = *bucket_of(map, service, 0, id) - 1;
+    while (slot != BLANK && (map->services[slot] != service || map->ids[slot] != id || map->ranks[slot] < 0))
+        slot = map->next_in_bucket[slot] - 1;
+    return slot;
+}
+
+// Gives a name to the `wanted` slot if that is blank, or else to the lowest blank one. Returns the slot.
+int64_t map_name(Map *map, int64_t service, int64_t host, int64_t id, int64_t wanted) {
+    if (!map->blank_count) return NO_BLANK_SLOT;
+    if (service < 0 || service >= map->service_slots) return BAD_REQUEST;
+    int64_t slot = wanted;
+    if (slot < 0 || slot >= map->slots || map->hosts[slot] != BLANK) {
+        while (map->hosts[map->lowest_blank] != BLANK) map->lowest_blank++;
+        slot = map->lowest_blank;
+    }
+    map->services[slot] = service;
+    map->hosts[slot] = host;
+    map->ids[slot] = id;
+    map->blank_count--;
+    link_slot(map, slot);
+    return slot;
+}
+
+// Makes retired slots blank. It changes nothing unless all of them are retired.
+int64_t map_release(Map *map, const int64_t *slots, int64_t count) {
+    for (int64_t at = 0; at < count; at++)
+        if (slots[at] < 0 || slots[at] >= map->slots || !map->retired_at[slots[at]]) return BAD_REQUEST;
+    for (int64_t at = 0; at < count; at++) {
+        int64_t slot = slots[at];
+        if (map->hosts[slot] == BLANK) continue;
+        int32_t *link = bucket_of(map, map->services[slot], map->hosts[slot], map->ids[slot]);
+        while (*link != slot + 1) link = map->next_in_bucket + *link - 1;
+        *link = map->next_in_bucket[slot];
+        map->hosts[slot] = BLANK;
+        map->retired_at[slot] = 0;
+        map->blank_count++;
+        if (slot < map->lowest_blank) map->lowest_blank = slot;
+    }
+    // The first freed slot of a service takes all the others out of its list, so each list is walked once.
+    for (int64_t at = 0; at < count; at++) {
+        if (map->services[slots[at]] == BLANK) continue;
+        for (int32_t *link = map->first_of_service + map->services[slots[at]]; *link;) {
+            int64_t slot = *link - 1;
+            if (map->hosts[slot] == BLANK) {
+                map->services[slot] = BLANK;
+                *link = map->next_of_service[slot];
+            } else {
+                link = map->next_of_service + slot;
+            }
+        }
+    }
+    return DONE;
+}
+
+// Writes a service's retired instances to `out`, in no order. Returns how many there are.
+int64_t map_retired_of(const Map *map, int64_t service) {
+    int64_t count = 0;
+    if (service < 0 || service >= map->service_slots) return BAD_REQUEST;
+    for (int64_t slot = map->first_of_service[service] - 1; slot != BLANK; slot = map->next_of_service[slot] - 1) {
+        if (count == map->out_length) return OUT_IS_TOO_SHORT;
+        if (map->retired_at[slot]) map->out[count++] = slot;
+    }
+    return count;
+}
+
+typedef struct {
+    int64_t *items, count;
+} List;
+
+static void add(List *list, int64_t item) { list->items[list->count++] = item; }
+
+static int64_t *append(int64_t *end, List list) {
+    memmove(end, list.items, (size_t)list.count * sizeof *end);
+    return end + list.count;
+}
+
+static int compare(const void *a, const void *b) {
+    return (*(const int64_t *)a > *(const int64_t *)b) - (*(const int64_t *)a < *(const int64_t *)b);
+}
+
+// A rank goes in the upper half, so that those which leave can be put in their old order.
+static void mark_unseen(Map *map, List *unseen, int64_t slot) {
+    if (slot == BLANK) return;
+    add(unseen, (int64_t)map->ranks[slot] << 32 | slot);
+    map->ranks[slot] = UNSEEN;
+}
+
+// Gives one service its instances, or with IS_UPDATE changes only those that the request names.
+//
+//   request   service, flags, how many are given, | host, id, is ready + 2 * (wanted slot + 1) |..., removed ids...
+//   `out`     four counts, an outcome, left..., joined..., with another readiness..., newly named..., given...
+//
+// With HAS_ONLY_HOSTS each instance is just its host, and is ready. With FOLLOWS the outcome is that of
+// `placement_follow`. It returns the length of `out`, or a negative number and has then changed nothing.
+int64_t map_place(Map *map, const int64_t *request, int64_t length) {
+    int64_t service = request[0], flags = request[1], count = request[2], width = flags & HAS_ONLY_HOSTS ? 1 : 3;
+    const int64_t *given = request + 3, *removed = given + count * width, *end = request + length;
+    const Adjacency *by_service = map->placement->by_service;
+    if (service < 0 || service >= map->service_slots || removed > end) return BAD_REQUEST;
+    const int64_t *before = by_service->items + by_service->starts[service], had = by_service->counts[service];
+    if (5 + 2 * had + 6 * count > map->out_length) return OUT_IS_TOO_SHORT;
+    int64_t lacking = count - map->blank_count;
+    for (int64_t at = 0; at < count && lacking > 0; at++)
+        lacking -= map_find(map, service, given[at * width], width == 1 ? 0 : given[at * width + 1]) != BLANK;
+    if (lacking > 0) return NO_BLANK_SLOT;
+
+    int64_t *lists = map->out + 5 + had, last_rank = 0;
+    List left = {map->out + 5, 0}, joined = {lists, 0}, readied = {lists + count, 0};
+    List named = {lists + 2 * count, 0}, slots = {lists + 3 * count, 0};
+    for (int64_t at = 0; at < had; at++) {
+        if (map->ranks[before[at]] > last_rank) last_rank = map->ranks[before[at]];
+        if (!(flags & IS_UPDATE)) mark_unseen(map, &left, before[at]);
+    }
+    for (; removed < end && left.count < had; removed++) mark_unseen(map, &left, map_find_live(map, service, *removed));
+
+    for (int64_t at = 0; at < count; at++, given += width) {
+        int64_t host = given[0], id = width == 1 ? 0 : given[1], more = width == 1 ? 1 : given[2];
+        int64_t slot = map_find(map, service, host, id);
+        if (slot == BLANK) add(&named, slot = map_name(map, service, host, id, more / 2 - 1));
+        if (map->ranks[slot] == BLANK) {
+            if (flags & IS_UPDATE && left.count < had) mark_unseen(map, &left, map_find_live(map, service, id));
+            add(&joined, slot);
+            map->retired_at[slot] = 0;
+            map->ranks[slot] = (int32_t)++last_rank;
+        } else if (map->ready[slot] != (more & 1)) {
+            add(&readied, slot);
+        }
+        if (!(flags & IS_UPDATE)) map->ranks[slot] = (int32_t)at;
+        map->ready[slot] = more & 1;
+        add(&slots, slot);
+    }
+
+    int64_t unseen = left.count;
+    left.count = 0;
+    for (int64_t at = 0; at < unseen; at++)
+        if (map->ranks[(uint32_t)left.items[at]] == UNSEEN) add(&left, left.items[at]);
+    if (left.count > 1 && !(flags & IS_UPDATE)) qsort(left.items, (size_t)left.count, sizeof *left.items, compare);
+    for (int64_t at = 0; at < left.count; at++) {
+        int64_t slot = left.items[at] = (uint32_t)left.items[at];
+        map->ranks[slot] = BLANK;
+        map->retired_at[slot] = ++map->retirements;
+    }
+
+    int64_t *out_end = append(append(append(append(left.items + left.count, joined), readied), named), slots);
+    int64_t moved = left.count + joined.count, outcome = DONE;
+    if (flags & FOLLOWS) {
+        append(out_end, (List){left.items, moved + readied.count});
+        outcome = placement_follow(map->placement, (uint64_t *)out_end, moved, moved + readied.count);
+    }
+    memcpy(map->out, (int64_t[]){left.count, joined.count, readied.count, named.count, outcome}, 5 * sizeof outcome);
+    return out_end - map->out;
+}

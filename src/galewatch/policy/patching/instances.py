@@ -1,0 +1,169 @@
+"""Gives a service the instances that a patch lists.
+
+`native/map.c` compares them with those that it has, and numbers them. All that has text is done here: ids,
+versions and aliases.
+"""
+
+import sys
+from collections.abc import Sequence
+
+from galewatch.native.map import HAS_ONLY_HOSTS, IS_UPDATE
+from galewatch.policy.catalog import BLANK, Naming
+from galewatch.policy.inventory import Instance, Service, Update
+from galewatch.policy.topology import Census, Move, Topology, Touched, recounted
+
+
+def place_service(
+    topology: Topology, slot: int, service: Service, flags: int, touched: Touched, is_move: bool
+) -> None:
+    """`is_move` says that the service is in the inventory both before and after the patch."""
+    hosts, instances = topology.targets["host"], service.instances
+    if instances is not None:
+        request = [slot, flags, len(instances), *_in_full(topology, slot, instances)]
+    elif service.gone or topology.slots.dictated:
+        gone = set(service.gone)
+        entries = [Instance("", host, ready=host not in gone) for host in service.hosts]
+        request = [slot, flags, len(entries), *_in_full(topology, slot, entries)]
+    else:
+        request = [slot, flags | HAS_ONLY_HOSTS, len(service.hosts), *map(hosts.__getitem__, service.hosts)]
+    _place(topology, request, instances or (), touched, is_move)
+    if instances is None:
+        topology.listed.discard(slot)
+    else:
+        topology.listed.add(slot)
+
+
+def place_update(topology: Topology, slot: int, update: Update, flags: int, touched: Touched) -> None:
+    instances, catalog = update.instances, topology.catalog
+    request = [slot, flags | IS_UPDATE, len(instances), *_in_full(topology, slot, instances)]
+    left, joined = _place(topology, [*request, *map(hash, update.remove)], instances, touched, True)
+    if left and (aliases := topology.aliases.of_services.held.get(update.service)):
+        # The service's list of instances may have yet to follow the patch.
+        known = *topology.instances["service"].list_of(slot), *joined
+        hosts = {
+            catalog.hosts[catalog.instance_hosts[each]] for each in known if topology.ranks[each] != BLANK
+        }
+        staying = {alias: host for alias, host in aliases.items() if host in hosts}
+        give_aliases(topology, update.service, staying, touched)
+
+
+def _in_full(topology: Topology, service: int, instances: Sequence[Instance]) -> list[int]:
+    """Returns three numbers for each instance, as `map_place` takes them."""
+    hosts, numbers = topology.targets["host"], list[int]()
+    for instance in instances:
+        numbers += hosts[instance.host], hash(instance.id), instance.ready
+    if dictated := topology.slots.dictated:
+        for at, instance in enumerate(instances):
+            wanted = dictated.pop(("instance", (service, hosts[instance.host], instance.id)), BLANK)
+            numbers[3 * at + 2] += 2 * (wanted + 1)
+    return numbers
+
+
+def _place(
+    topology: Topology, request: list[int], listed: Sequence[Instance], touched: Touched, is_move: bool
+) -> tuple[list[int], list[int]]:
+    """Returns the instances that left, and those that joined."""
+    service, catalog = request[0], topology.catalog
+    census = None if topology.is_brief else topology.census(service)
+    left, joined, readied, named, given = topology.slots.instances.place(request)
+    ids, changed = catalog.instance_ids, readied
+    if listed:
+        if reversioned := _describe(topology, listed, given, joined, touched):
+            changed = list(dict.fromkeys(readied + reversioned))
+    else:
+        for slot in joined:
+            topology.instance_versions[slot] = None
+    if not (left or joined or changed):
+        return left, joined
+    for slot in named:
+        touched.named.append(Naming("instance", slot, (service, catalog.instance_hosts[slot], ids[slot])))
+    if listed or (left and ids[left[0]]):
+        _rename(topology, catalog.services[service], left, joined, touched)
+    touched.left["instance"] += left
+    touched.joined["instance"] += joined
+    if readied:
+        touched.readiness += readied
+    if census is None:
+        topology.censuses[service] = None
+    else:
+        topology.censuses[service] = now = _recount(topology, census, left, joined, changed, readied, touched)
+        if now != census:
+            touched.old_census[service] = census
+        if is_move and (left or joined):
+            touched.moves.append(Move(catalog.services[service], left, joined))
+    return left, joined
+
+
+def _describe(
+    topology: Topology, listed: Sequence[Instance], slots: list[int], joined: list[int], touched: Touched
+) -> list[int]:
+    """Sets the ids, versions and aliases of listed instances. Returns those that have a new version."""
+    catalog, versions, held = topology.catalog, topology.instance_versions, topology.aliases.of_services.held
+    ids, newcomers, reversioned = catalog.instance_ids, set(joined), []
+    for slot, instance in zip(slots, listed, strict=False):
+        if slot in newcomers and not ids[slot]:
+            catalog.assign_id(slot, instance.id)
+        if versions[slot] != instance.version:
+            if slot not in newcomers:
+                touched.reversioned[slot] = versions[slot]
+                reversioned.append(slot)
+            versions[slot] = instance.version and sys.intern(instance.version)
+        if instance.aliases or slot in held:
+            give_aliases(topology, slot, dict.fromkeys(instance.aliases, instance.host), touched)
+    return reversioned
+
+
+def _rename(topology: Topology, service: str, left: list[int], joined: list[int], touched: Touched) -> None:
+    """Takes their aliases from the instances that left, and notes the ids whose meaning has changed."""
+    ids, held = topology.catalog.instance_ids, topology.aliases.of_services.held
+    for slot in left:
+        if slot in held:
+            give_aliases(topology, slot, {}, touched)
+    for slot in left + joined:
+        if id_ := ids[slot]:
+            touched.renamed[service, id_] = None
+
+
+def _recount(
+    topology: Topology,
+    census: Census,
+    left: list[int],
+    joined: list[int],
+    changed: list[int],
+    readied: list[int],
+    touched: Touched,
+) -> Census:
+    """An instance that has changed counts as one that went and one that came."""
+    versions, ready = topology.instance_versions, topology.readiness
+    changes = [(versions[slot], 1, ready[slot]) for slot in joined + changed]
+    for slot in left:
+        changes.append((versions[slot], -1, ready[slot]))
+    flipped = set(readied)
+    for slot in changed:
+        changes.append((touched.reversioned.get(slot, versions[slot]), -1, ready[slot] ^ (slot in flipped)))
+    return recounted(census, changes)
+
+
+def give_aliases(topology: Topology, owner: str | int, aliases: dict[str, str], touched: Touched) -> None:
+    """The owner is a service's id, or an instance's slot."""
+    owners, service_of = topology.aliases.of_services, topology.service_owning
+    before = [(alias, owners.owner_of.get(alias)) for alias in (*owners.held.get(owner, ()), *aliases)]
+    service = service_of(owner)
+    for alias, old in before if owners.give(owner, aliases) else ():
+        touched.renamed[service, alias] = None
+        if isinstance(old, int):
+            touched.old_aliases.setdefault(old, {})[alias] = None
+        if old is not None and old != owner and (loser := service_of(old)) != service:
+            touched.renamed[loser, alias] = None
+            touched.lost_aliases.append((loser, alias))
+
+
+def list_targets(topology: Topology, touched: Touched) -> None:
+    """Fills in `Touched.targets`."""
+    catalog, targets = topology.catalog, touched.targets
+    targets |= touched.described
+    for service in touched.rollouts:
+        targets["service", catalog.services[service]] = None
+    for slot in () if touched.is_first else touched.instances():
+        targets["service", catalog.services[catalog.instance_services[slot]]] = None
+        targets["host", catalog.hosts[catalog.instance_hosts[slot]]] = None
