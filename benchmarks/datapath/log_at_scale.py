@@ -146,7 +146,10 @@ async def main(options, folder):
     for role, count in ("gateway", GATEWAYS), ("worker", WORKERS), ("executor", EXECUTORS):
         roles += [(role, outsiders[number % 5].name) for number in range(round(count * options.scale))]
     async with cluster:
-        leader, basis = await cluster.settled(), await cluster.allow_joining()
+        leader = await cluster.settled()
+        if not options.unjoined:
+            await cluster.allow_joining()
+        basis = await cluster.basis()
         names = sorted(cluster.names, key=lambda name: name != leader)
         members, start = [psutil.Process(cluster.running[name].pid) for name in names], time.monotonic() + 8
         for thread in members[0].threads():
@@ -179,6 +182,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--storm", action="store_true", help="twice the events, and 120 actions a second a scale"
     )
+    parser.add_argument("--unjoined", action="store_true", help="as in the middle of an upgrade")
     parser.add_argument("--report-gap-s", type=float, help="between one worker's reports")
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--settings", type=json.loads, default={}, help="""such as '{"round_s": 0.01}'""")

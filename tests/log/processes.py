@@ -133,7 +133,7 @@ class Processes:
         return await eventually(leader)
 
     async def allow_joining(self):
-        """Stands in for gates of this release, and waits until the log joins records. Returns a basis."""
+        """Stands in for gates of this release, and waits until the log joins records."""
         client = self.client()
 
         async def is_allowed():
@@ -143,7 +143,9 @@ class Processes:
 
         await eventually(is_allowed)
         await eventually(partial(client.append, Kind.RECORD, record("report", 0), resend=True))
-        head = await eventually(client.barrier)
+
+    async def basis(self):
+        head = await eventually(self.client().barrier)
         return Basis(head.latest.generation, head.index)
 
 

@@ -231,7 +231,8 @@ def test_real_members_join_records_and_readers_get_them_one_by_one(tmp_path):
     async def scene():
         async with Processes(tmp_path) as cluster:
             leader, client = await cluster.settled(), cluster.client()
-            basis = await cluster.allow_joining()
+            await cluster.allow_joining()
+            basis = await cluster.basis()
 
             async def write_and_read_back(numbers):
                 payloads = [record("change", number) for number in numbers]
