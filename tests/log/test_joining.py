@@ -1,12 +1,16 @@
 """Routine records share an entry, and each keeps its own position, index and answer."""
 
 import asyncio
+import contextlib
+import itertools
 import random
+import signal
 
 import msgspec
 import pytest
 
-from galewatch.errors import InvalidInput
+from galewatch.cluster.config import LocalMachine, Port
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.log import api, messages
 from galewatch.log.entries import Appended, BatchStored, Entry, FrameBatch, Kind
 from galewatch.log.joiner import RecordJoiner
@@ -18,7 +22,9 @@ from galewatch.log.segment import Segment, Span, mend
 from galewatch.log.settings import LogSettings
 from galewatch.log.storage.tail import Tail
 from galewatch.recovery.remains import Remains
+from galewatch.wire.rpc import Link
 from tests.log.processes import Processes, eventually
+from tests.log.serving.test_routing import Loop
 from tests.log.stage import Stage, matching_marks, record
 
 
@@ -227,15 +233,47 @@ def test_a_client_joins_only_like_records_and_answers_each():
     assert isinstance(answers[2], Outdated) and isinstance(answers[4], Outdated)
 
 
-def test_real_members_join_records_and_readers_get_them_one_by_one(tmp_path):
+def test_a_member_passes_a_lone_record_on_at_once_and_joins_those_that_follow_closely():
+    sent = []
+
+    async def send(write, _):
+        count = len(joined.unpack(write.payload).payloads) if write.kind is Kind.RECORDS else 1
+        sent.append((round(asyncio.get_running_loop().time(), 4), count))
+        return Appended(count, [BatchStored(1, count)])
+
+    async def scene():
+        joiner = RecordJoiner(send, gap_s=0.005)
+        for gap_s in 0.001, 0.001, 0.001, 0.1, 0.1:
+            joiner.add(api.Write(Kind.RECORD, b"x", []), b"report", True)
+            await asyncio.sleep(gap_s)
+
+    with asyncio.Runner(loop_factory=Loop) as runner:
+        runner.run(scene())
+    assert sent == [(0, 1), (0.005, 3), (0.103, 1)]
+
+
+def test_records_that_are_given_up_before_they_leave_are_answered():
+    async def scene():
+        joiner = RecordJoiner(None)
+        answer = joiner.add(api.Write(Kind.RECORD, b"x", []), b"report", True)
+        joiner.give_up()
+        with pytest.raises(Unavailable):
+            await answer
+
+    asyncio.run(scene())
+
+
+def test_real_members_join_records_whichever_of_them_fails(tmp_path):
     async def scene():
         async with Processes(tmp_path) as cluster:
-            leader, client = await cluster.settled(), cluster.client()
+            client, numbers = cluster.client(), itertools.count()
+            if await cluster.settled() == "n1":  # That is the member of the client's zone.
+                await eventually(lambda: gives_way(client))
             await cluster.allow_joining()
             basis = await cluster.basis()
 
-            async def write_and_read_back(numbers):
-                payloads = [record("change", number) for number in numbers]
+            async def write_and_read_back(record_type, basis):
+                payloads = [record(record_type, next(numbers)) for _ in range(50)]
                 writes = [
                     client.append(Kind.RECORD, payload, resend=True, basis=basis) for payload in payloads
                 ]
@@ -245,10 +283,28 @@ def test_real_members_join_records_and_readers_get_them_one_by_one(tmp_path):
                     assert entry in await client.entries_at(answer.verdicts[0].first, 1)
                 return True
 
-            await eventually(lambda: write_and_read_back(range(50)))
+            async def write_both_ways():
+                await eventually(lambda: write_and_read_back("change", basis))
+                await eventually(lambda: write_and_read_back("report", None))
+
+            await write_both_ways()
+            link = Link(LocalMachine.load(tmp_path, "outside"), cluster.cluster.machines[0], Port.LOG)
+            with contextlib.closing(link):
+                report = api.Write(Kind.RECORD, record("report", -1), [])
+                answer = await eventually(lambda: link.call(api.THROUGH_ZONE, report, 30))
+                assert (await client.entries(answer.index, wait_s=30))[0].payload == report.payload
+                with pytest.raises(InvalidInput):
+                    await link.call(api.THROUGH_ZONE, api.Write(Kind.RECORD, record("hold", 0), []), 30)
+            leader = await cluster.settled()
+            cluster.running["n1"].send_signal(signal.SIGSTOP)
+            await write_both_ways()
             cluster.stop(leader)
-            await eventually(lambda: write_and_read_back(range(50, 100)))
+            await write_both_ways()
             folders = [Remains.read(cluster.data(name).parent) for name in cluster.running]
             assert any(entry.count == 50 for folder in folders for entry in folder.unsealed.values())
+
+    async def gives_way(client):
+        await client.hand_over("n1")
+        return True
 
     asyncio.run(scene())

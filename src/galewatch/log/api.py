@@ -103,6 +103,8 @@ PEER: Topic[Message] = Topic("log.peer", Message)
 ADDRESS: Topic[Machine] = Topic("log.address", Machine)
 """Lets a member that slept through a replacement answer a peer that it has never heard of."""
 LEADER: Method[ForLeader, FromLeader] = Method("log.leader", ForLeader, FromLeader)
+THROUGH_ZONE: Method[Write, Appended] = Method("log.through_zone", Write, Appended)
+"""Appends a routine record that may be sent again, joined with others. See `server/zone_writes.py`."""
 READ: Method[ReadLog, list[Entry] | None] = Method("log.read", ReadLog, list[Entry] | None)
 """None means "I have none of that, but I am out of touch, so another member might"."""
 VIEW: Method[None, LeaderView] = Method("log.view", None, LeaderView)

@@ -36,6 +36,8 @@ _POSITIONS_MAX = 1_000_000
 _ANSWER_S = 1.0
 _SLOW_READ_S = 8.0
 """A member that is known to be alive gets this long, since it may be reading a slow disk or the archive."""
+_ZONE_SILENT_S = 0.2
+"""A member that has had a record for this long is asked whether it is still there."""
 _SHUN_S = 2.0
 _RETRY_GAP_S = 0.05
 
@@ -52,8 +54,10 @@ class LogClient:
         self._local_machine = local_machine
         self._router = Router(local_machine)
         self._joiner, self._log_takes_joined = RecordJoiner(self._write), False
+        self._direct_until = 0.0
+        """Until then records go straight to the leader, since the way through the zone has failed."""
         self._shunned_until: dict[str, float] = {}
-        self._lookouts: dict[str, LivenessProbe] = {}
+        self._probes: dict[str, LivenessProbe] = {}
         self._barriers: list[tuple[float, asyncio.Future[Head]]] = []
         self._barrier_task: asyncio.Task[None] | None = None
 
@@ -74,15 +78,26 @@ class LogClient:
         Without, it is sent again only if it certainly was not. With a `basis`, it may raise `Outdated`.
         """
         write = api.Write(kind, payload, list(batches), basis, is_modest, is_hurried, is_eager)
-        # Only gateways' records have a basis, and only gateways write many at once.
-        may_wait = self._log_takes_joined and kind is Kind.RECORD and basis and not is_hurried
+        may_wait = self._log_takes_joined and kind is Kind.RECORD and not is_hurried
         if may_wait and can_join(record_type := orders.record_type(payload), basis):
-            return await self._joiner.add(write, record_type, resend)
+            if basis:  # Only gateways' records have one, and only gateways write many at once.
+                return await self._joiner.add(write, record_type, resend)
+            if resend and not self._local_machine.machine.holds_log and _now() >= self._direct_until:
+                return await self._write_through_zone(write)
         return await self._write(write, resend)
 
-    async def _write(self, write: api.Write, resend: bool) -> Appended:
+    async def _write_through_zone(self, write: api.Write) -> Appended:
+        name, began_at = self._nearest_first()[0], _now()
         try:
-            reply = await self._router.call(write, resend, _now() + api.PATIENCE_S)
+            call = self._router.link(name, "writes").start(api.THROUGH_ZONE, write, api.PATIENCE_S)
+            return await self._liveness_of(name).watch(call, _ZONE_SILENT_S)
+        except Unavailable:
+            self._direct_until = _now() + _SHUN_S
+        return await self._write(write, True, _now() - began_at)
+
+    async def _write(self, write: api.Write, resend: bool, waited_s: float = 0.0) -> Appended:
+        try:
+            reply = await self._router.call(write, resend, _now() + api.PATIENCE_S, waited_s)
         except Unavailable:
             self._log_takes_joined = False  # The log may have been restored from before it did.
             raise
@@ -213,7 +228,7 @@ class LogClient:
     def close(self) -> None:
         if self._barrier_task is not None:
             self._barrier_task.cancel()
-        self._joiner.close()
+        self._joiner.give_up()
         self._router.close()
 
     async def _run_barriers(self) -> None:
@@ -265,12 +280,15 @@ class LogClient:
         return None
 
     async def _read_from(self, name: str, read: api.ReadLog) -> list[Entry] | None:
-        if name not in self._lookouts:
-            self._lookouts[name] = LivenessProbe(partial(self._ask, name, api.STATUS, _POLL_S))
         link = self._router.link(name, "reads")
-        return await self._lookouts[name].watch(
+        return await self._liveness_of(name).watch(
             link.start(api.READ, read, read.wait_s + _SLOW_READ_S), read.wait_s + _RETRY_GAP_S
         )
+
+    def _liveness_of(self, name: str) -> LivenessProbe:
+        if name not in self._probes:
+            self._probes[name] = LivenessProbe(partial(self._ask, name, api.STATUS, _POLL_S))
+        return self._probes[name]
 
     async def _ask(self, name: str, method: Method[None, T], timeout_s: float = _ANSWER_S) -> T:
         try:

@@ -116,9 +116,12 @@ class Router:
         for link in self._links.values():
             link.close()
 
-    async def call(self, request: api.Request, resend: bool, deadline: float) -> api.FromLeader:
+    async def call(
+        self, request: api.Request, resend: bool, deadline: float, waited_s: float = 0.0
+    ) -> api.FromLeader:
+        """`waited_s` is how long the request has already gone unanswered on another way to the leader."""
         loop = asyncio.get_running_loop()
-        flight, obstacle = _Flight(request, resend, loop.time()), None
+        flight, obstacle = _Flight(request, resend, loop.time() - waited_s), None
         self._flights[flight] = None
         flight.timer = loop.call_at(
             min(flight.started_at + _SILENT_S, deadline), self._on_slow, flight, deadline

@@ -36,6 +36,7 @@ from galewatch.log.server.history import SegmentReader
 from galewatch.log.server.start_check import StartCheck
 from galewatch.log.server.thread import DiskThread
 from galewatch.log.server.wakeup_batcher import WakeupBatcher
+from galewatch.log.server.zone_writes import ZoneWrites
 from galewatch.log.settings import LogSettings
 from galewatch.log.storage.disk import DiskFull, Folder
 from galewatch.log.storage.store import Job
@@ -120,6 +121,7 @@ class _Process:
             local_machine, self._member, disk, settings, self._propose_archive, None if root == data else root
         )
         self._start_check = StartCheck(local_machine, self._member, self._archiver)
+        self._zone_writes = ZoneWrites(self._member, self._on_leader)
         self._history = SegmentReader(self._member, disk, self._archiver, self._read_from_peer)
 
     async def run(self) -> None:
@@ -128,6 +130,7 @@ class _Process:
         server.on_notice(api.PEER, self._on_peer)
         server.on_notice(api.ADDRESS, self._on_address)
         server.on(api.LEADER, self._on_leader)
+        server.on(api.THROUGH_ZONE, self._zone_writes.on_write)
         server.on(api.READ, self._on_read)
         server.on_question(api.VIEW, self._on_view)
         server.on_question(api.STATUS, self._on_status)
@@ -230,6 +233,7 @@ class _Process:
         pulse.vital()
         while True:
             rest_s = self._member.tick()
+            self._zone_writes.tick()
             self._stir()
             now = self._loop.time()
             while self._longest_wait_s(now) > api.PATIENCE_S and not self._is_committing:
