@@ -131,7 +131,7 @@ class Stage:
     """Messages and disk work take no time, and no write waits for a round, unless a test says so."""
 
     def __init__(self, size=5, **settings):
-        small = {"segment_entries": 50, "reserve_bytes": 64 << 10, "margin_bytes": 64 << 10}
+        small = {"segment_entries": 50, "tail_s": 0, "reserve_bytes": 64 << 10, "margin_bytes": 64 << 10}
         self.settings = LogSettings(**small | {"rounds_saved_max": 1 << 30} | settings)
         self.names = list("abcde"[:size])
         self.now = 0.0

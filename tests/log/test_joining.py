@@ -120,7 +120,7 @@ def test_nothing_is_joined_while_a_member_runs_the_release_before():
 
     def as_the_release_before(to, message):
         if isinstance(message, messages.HeartbeatReply) and message.sender == "e":
-            stage.members[to].receive(msgspec.structs.replace(message, reads_joined=False))
+            stage.members[to].receive(msgspec.structs.replace(message, is_after_0_9=False))
             return True
         return False
 

@@ -42,6 +42,7 @@ def test_joined_records_keep_their_places_and_answers():
     assert {outcome.seed: outcome.failure for outcome in outcomes if outcome.failure} == {}
     marks = sum((Counter(outcome.marks) for outcome in outcomes), Counter())
     assert marks["log: records were joined"] and marks["log: uncommitted entries were overwritten"]
+    assert marks["log: entries came from the follower that the leader named"]
 
 
 def test_retention_deletes_what_is_old_and_no_more():

@@ -72,6 +72,8 @@ class Heartbeat(_Message, frozen=True):
     round: int
     heard: bool
     """The leader has lately heard from the receiver too."""
+    source: str | None = None
+    """The follower from which the receiver should take committed entries. See `relay_plan.py`."""
 
 
 class HeartbeatReply(_Message, frozen=True):
@@ -89,8 +91,8 @@ class HeartbeatReply(_Message, frozen=True):
     slow_disk: bool = False
     monotonic: float | None = None
     """Releases before 0.9.0 do not send it."""
-    reads_joined: bool = False
-    """The sender can read a `Kind.RECORDS` entry. Release 0.9.0 cannot, and does not send this."""
+    is_after_0_9: bool = False
+    """The sender's release reads `Kind.RECORDS` entries, and heeds a heartbeat's `source`."""
 
 
 class Append(_Message, frozen=True):
@@ -123,7 +125,7 @@ class AppendRejected(_Message, frozen=True, tag="Rejected"):
 
 
 class RequestRelay(_Message, frozen=True, tag="Follow"):
-    """Asks a peer to relay what commits after `commit`, because the sender cannot hear the leader."""
+    """Asks a peer to relay what commits after `commit`, because the leader is out of reach or has said so."""
 
     commit: int
 

@@ -27,6 +27,10 @@ class LogSettings:
     """The leader is busy until it has let nothing in for this long. It then spares the slower followers."""
     hedge_s: float = 0.015
     """If nothing commits for this long, those followers are needed after all."""
+    hedge_bytes_per_s: int = 50 << 20
+    """The wait is longer by the time that the uncommitted entries take at this rate."""
+    relay_bytes_per_s: int = 8 << 20
+    """While more than this commits, those followers take entries from the quick ones. See `relay_plan.py`."""
     heartbeat_s: float = 0.05
     busy_heartbeat_s: float = 0.1
     """While the leader is busy, every follower hears appends too."""
@@ -72,6 +76,9 @@ class LogSettings:
     uncommitted_bytes_max: int = 64 << 20
     unsynced_bytes_max: int = 192 << 20
     producers_max: int = 65_536
+    tail_s: float = 2.5
+    tail_bytes_max: int = 256 << 20
+    """Sealed segments stay in memory for that long, within this bound, for followers and readers that lag."""
 
     reserve_bytes: int = 16 << 20
     """Kept back for a stop, and for the entries that were ahead of it when the disk filled."""

@@ -30,6 +30,12 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Rejoin, "_admit", "log: members in doubt voted", lambda rejoin, *_: rejoin._votes_in_doubt),
     (Relay, "on_relayed", "log: entries came through a peer", lambda _, sender, advanced, __: advanced),
     (
+        Relay,
+        "on_relayed",
+        "log: entries came from the follower that the leader named",
+        lambda relay, sender, advanced, _: advanced and relay._is_assigned and relay._state.talks_with_leader,
+    ),
+    (
         WriteBatcher,
         "open",
         "log: writes shared a round",

@@ -1,6 +1,7 @@
-"""The log alone, once it may join records, under clients that write many at a time."""
+"""The log alone, as a large cluster runs it: records come many at a time, and followers relay entries."""
 
 import asyncio
+import dataclasses
 
 import msgspec
 
@@ -11,7 +12,7 @@ from galewatch.log.ledger.orders import Tagged as Record
 from galewatch.log.ledger.orders import pack_record
 from galewatch.log.requests import Declined
 from galewatch_lab.simulation.log_stage import LogStage
-from galewatch_lab.simulation.timeline import Broken
+from galewatch_lab.simulation.timeline import Broken, Timeline
 
 
 class _Report(Record, frozen=True, tag="report"):
@@ -23,6 +24,14 @@ class _Patch(Record, frozen=True, tag="change"):
 
 
 class JoiningStage(LogStage):
+    def __init__(self, timeline: Timeline) -> None:
+        super().__init__(timeline)
+        self.settings = dataclasses.replace(
+            self.settings,
+            relay_bytes_per_s=timeline.rng.choice([0, 20_000]),
+            tail_s=timeline.rng.choice([0, 1]),
+        )
+
     async def open(self) -> None:
         await super().open()
         self._clients += [self.spawn(self._confirm_under_new_rules()), self.spawn(self._write_in_bursts())]

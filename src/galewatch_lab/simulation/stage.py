@@ -56,6 +56,7 @@ class Stage(abc.ABC):
             segment_entries=rng.choice([8, 24, 64, 400]),
             message_bytes=rng.choice([2048, 1 << 20]),
             window_bytes=rng.choice([16 << 10, 16 << 20]),
+            tail_s=0,
             scrub_s=0.1,
             piece_bytes=rng.choice([2048, 1 << 20]),
             reserve_bytes=64 << 10,

@@ -59,6 +59,11 @@ class LeaderAdmission:
         self._last_large_index = 0
         self._last_large_at = self._gap_until = state.now
 
+    @property
+    def committed_bytes_per_s(self) -> float:
+        self._forget_old_commits()
+        return self._committed_bytes / _MEASURED_S
+
     def takes_all(self, size: int) -> bool:
         """Whether writes of this weight in all would be admitted at once, so that they need not be added."""
         store = self._state.store

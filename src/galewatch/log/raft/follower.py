@@ -1,4 +1,4 @@
-"""Taking entries from the leader, or committed ones from any peer when the leader is out of earshot.
+"""Taking entries from the leader, or committed ones from a peer when the leader is out of reach or says so.
 
 Invariants:
 - The log equals that of this term's leader up to `_matched`. Only that much is acknowledged or committed.
@@ -96,8 +96,17 @@ class Relay:
         self._state = state
         self._waiting: dict[str, int] = {}
         self._source: str | None = None
+        self._is_assigned = False
+        """Whether the leader has named that source."""
         self._asked_at = -math.inf
         self._snapshot_sent_at = -math.inf
+
+    def on_heartbeat(self, source: str | None) -> None:
+        """Follows the source that the leader names. A question or its answer may have been lost."""
+        state, was_assigned, self._is_assigned = self._state, self._is_assigned, source is not None
+        is_new = source != self._source or not was_assigned
+        if source is not None and (is_new or state.now - self._asked_at >= state.settings.election_s):
+            self._ask(source)
 
     def tick(self) -> None:
         state = self._state
@@ -113,7 +122,11 @@ class Relay:
     def on_relayed(self, sender: str, advanced: bool, behind_s: float) -> None:
         """A peer's word is only as new as its own. Otherwise two that are cut off keep each other ready."""
         self._state.answered_at = max(self._state.answered_at, self._state.now - behind_s)
-        if advanced and sender == self._source and not self._state.talks_with_leader:
+        if self._state.talks_with_leader:  # The leader may have sent those entries first, as for an order.
+            wants_more = self._is_assigned and not self._state.store.backlogged
+        else:
+            wants_more = advanced
+        if wants_more and sender == self._source:
             self._ask(sender)
 
     def on_follow(self, follow: RequestRelay) -> None:

@@ -370,8 +370,10 @@ class Member:
             follower.on_append(message)
         elif isinstance(message, messages.Install):
             follower.on_install(message)
-        elif follower.on_heartbeat(message):
-            self._reply_to_heartbeat(message.sender, message.round)
+        else:
+            if follower.on_heartbeat(message):
+                self._reply_to_heartbeat(message.sender, message.round)
+            self._relay.on_heartbeat(message.source)
         if relayed and not isinstance(message, messages.Heartbeat):
             self._relay.on_relayed(message.sender, self.store.commit_index > commit_index, message.behind_s)
 
@@ -385,8 +387,8 @@ class Member:
         whole = fit and self.ready and self.census.whole
         heading = state.name, state.term, answered, state.clock.time()
         about_itself = stuck, fit, whole, short, reaches_room, self.store.slow(state.now)
-        reads_joined = True
-        state.send(to, messages.HeartbeatReply(*heading, *about_itself, state.now, reads_joined))
+        is_after_0_9 = True
+        state.send(to, messages.HeartbeatReply(*heading, *about_itself, state.now, is_after_0_9))
 
     def _settle_role(self) -> None:
         state = self.state

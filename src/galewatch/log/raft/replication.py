@@ -22,12 +22,14 @@ class ReplicationStream:
         self.stalled = False
         self.slow_disk = False
         self.fit = False
-        self.reads_joined = False
+        self.is_after_0_9 = False
+        self.source: str | None = None
+        """The follower that supplies this one with committed entries, if the leader does not."""
         self.whole = False
         self.short_of_room = False
         self.reaches_room = False
         self._state = state
-        self._to = to
+        self.to = to
         self.sent = self._window_start = state.store.tail.last.index
         self._probing = False
         self._snapshot_sent_at = -math.inf
@@ -56,7 +58,9 @@ class ReplicationStream:
     def send_heartbeat(self, number: int) -> None:
         state = self._state
         self.told_commit = state.store.commit_index
-        state.send(self._to, Heartbeat(state.name, state.term, self.told_commit, number, self.answers))
+        state.send(
+            self.to, Heartbeat(state.name, state.term, self.told_commit, number, self.answers, self.source)
+        )
 
     def on_accepted(self, accepted: AppendAccepted) -> None:
         self.durable = max(self.durable, accepted.durable)
@@ -86,13 +90,13 @@ class ReplicationStream:
         state = self._state
         if state.now - self._snapshot_sent_at >= state.settings.snapshot_resend_s:
             self._snapshot_sent_at = state.now
-            state.send(self._to, Install(state.name, state.term, state.store.snapshot))
+            state.send(self.to, Install(state.name, state.term, state.store.snapshot))
 
     def _send(self, through: int) -> None:
         state, tail = self._state, self._state.store.tail
         entries = tail.take(self.sent, through, state.settings.message_bytes)
         state.send(
-            self._to,
+            self.to,
             Append(state.name, state.term, tail.end_at(self.sent), entries, state.store.commit_index),
         )
         self.sent = entries[-1].index if entries else self.sent

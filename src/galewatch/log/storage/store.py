@@ -237,7 +237,7 @@ class Store:
         self.durable_index = job.last_index
         for sealed in job.sealed:
             self.sealed_segments.add(sealed)
-            self.tail.forget_before(sealed.first_index)
+            self.tail.forget_old_segments(before=sealed.first_index)
         if job.expired:
             self.sealed_segments.expire(job.expired)
 

@@ -1,4 +1,4 @@
-"""The end of the log, in memory: the open segments and the last sealed one.
+"""The end of the log, in memory: the open segments, the last sealed one, and any others of the last seconds.
 
 Raft works on this alone, so it never waits for a read. A follower that needs something older gets a snapshot,
 and copies the sealed segments in the background.
@@ -126,6 +126,18 @@ class Tail:
         del self._entries[kept:], self._indexes[kept:], self._weights[kept:]
         self._changes = [change for change in self._changes if change[0] <= index]
         self.segment_starts = [start for start in self.segment_starts if start <= index + 1]
+
+    def forget_old_segments(self, before: int) -> None:
+        """Forgets the segments before that index, except for the recent ones of a very busy log."""
+        settings, last = self._settings, self.last
+
+        def is_recent(start: int) -> bool:
+            is_young = last.steady - self.at(start).steady < settings.tail_s
+            return is_young and self.weight_between(start - 1, last.index) <= settings.tail_bytes_max
+
+        self.forget_before(
+            next((start for start in self.segment_starts if start < before and is_recent(start)), before)
+        )
 
     def forget_before(self, segment_start: int) -> None:
         if count := self._slot(segment_start - 1):
