@@ -38,7 +38,8 @@ ACTIONS_PER_S, STORM_ACTIONS_PER_S, STORM_BURST = 6, 120, 2
 REPORT_BYTES, MARK_BYTES, STEP_BYTES = 1200, 1000, 270
 EVENT_BYTES, BATCH_EVENTS, PATCH_BYTES = 6, 3000, 250
 ROUND_S, QUIET_REPORT_GAP_S, HEAD_GAP_S = 0.04, 0.2, 0.2
-PROCESSES = 4
+ROLES = "gateway", "worker", "executor", "gate", "feeder"
+PROCESSES, OUTSIDERS = 4, 35
 NOISE = random.randbytes(8 << 20)
 
 
@@ -124,12 +125,17 @@ class Load:
 
 
 def run(folder, roles, *arguments):
+    os.nice(10)  # The members share these cores, and on machines of their own they would not wait for one.
     return uvloop.run(Load(*arguments).run(folder, roles))
 
 
-def main_threads_cpu_s(process):
-    return next(
-        thread.user_time + thread.system_time for thread in process.threads() if thread.id == process.pid
+def usage(process):
+    """Returns its CPU seconds, those of its main thread, and the megabytes that it has sent and written."""
+    main = next(thread for thread in process.threads() if thread.id == process.pid)
+    return (
+        sum(process.cpu_times()[:2]),
+        main.user_time + main.system_time,
+        process.io_counters().write_chars / 1e6,
     )
 
 
@@ -138,13 +144,16 @@ async def main(options, folder):
     leaders_core, *other_cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, other_cores)
     cluster = Processes(folder, **options.settings)
-    outsiders = [free_machine(f"w{zone}", zone, holds_log=False) for zone in range(5)]
+    outsiders = [free_machine(f"w{number}", number % 5, holds_log=False) for number in range(OUTSIDERS)]
     machines = cluster.cluster.machines + outsiders
     cluster.configure(msgspec.structs.replace(cluster.cluster, tls=True, machines=machines))
     prepare_certificates(folder, cluster.cluster)
     roles = [(role, name) for role in ("gate", "feeder") for name in cluster.names]
     for role, count in ("gateway", GATEWAYS), ("worker", WORKERS), ("executor", EXECUTORS):
-        roles += [(role, outsiders[number % 5].name) for number in range(round(count * options.scale))]
+        roles += [
+            (role, outsiders[number % OUTSIDERS].name) for number in range(round(count * options.scale))
+        ]
+    roles = [(role, machine) for role, machine in roles if role in options.roles]
     async with cluster:
         leader = await cluster.settled()
         if not options.unjoined:
@@ -159,18 +168,17 @@ async def main(options, folder):
             shares = [roles[number::PROCESSES] for number in range(PROCESSES)]
             running = [pool.submit(run, folder, share, options, basis, start) for share in shares]
             await asyncio.sleep(start - time.monotonic())
-            before = np.array(
-                [(sum(member.cpu_times()[:2]), main_threads_cpu_s(member)) for member in members]
-            )
+            before = np.array(list(map(usage, members)))
             waits_s, lags_s = map(np.concatenate, zip(*[share.result() for share in running], strict=True))
-        after = np.array([(sum(member.cpu_times()[:2]), main_threads_cpu_s(member)) for member in members])
-        cores, main_threads = ((after - before) / options.seconds).round(2).T
+        after = np.array(list(map(usage, members)))
+        cores, main_threads, output = ((after - before) / options.seconds).round(2).T
         stored = sum(path.stat().st_size for path in cluster.data(leader).glob("0*"))
         p50, p99 = 1000 * np.percentile(waits_s, [50, 99], method="nearest")
         print(
             f"{len(waits_s) / options.seconds:.0f} writes/s, {stored / options.seconds / 1e6:.0f} MB/s, "
             f"{np.isinf(waits_s).sum()} refused, p50 {p50:.0f} ms, p99 {p99:.0f} ms, "
             f"read after {1000 * np.median(lags_s):.0f} ms, cores {cores}, main threads {main_threads}, "
+            f"MB/s out {output.round()}, "
             f"the leader {'stayed' if await cluster.settled() == leader else 'changed'}, "
             f"{max(member.memory_info().rss for member in members) >> 20} MB, load {os.getloadavg()[0]:.0f}"
         )
@@ -182,6 +190,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--storm", action="store_true", help="twice the events, and 120 actions a second a scale"
     )
+    parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="play only these")
     parser.add_argument("--unjoined", action="store_true", help="as in the middle of an upgrade")
     parser.add_argument("--report-gap-s", type=float, help="between one worker's reports")
     parser.add_argument("--seconds", type=float, default=5)

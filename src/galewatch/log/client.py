@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+import zlib
 from collections.abc import Sequence
 from functools import partial
 from typing import TypeVar
@@ -54,6 +55,8 @@ class LogClient:
         self._local_machine = local_machine
         self._router = Router(local_machine)
         self._joiner, self._log_takes_joined = RecordJoiner(self._write), False
+        self._share = zlib.crc32(local_machine.machine.name.encode())
+        """It spreads the machines of the leader's zone over the followers."""
         self._direct_until = 0.0
         """Until then records go straight to the leader, since the way through the zone has failed."""
         self._shunned_until: dict[str, float] = {}
@@ -87,7 +90,9 @@ class LogClient:
         return await self._write(write, resend)
 
     async def _write_through_zone(self, write: api.Write) -> Appended:
-        name, began_at = self._nearest_first()[0], _now()
+        names, began_at = self._nearest_first(), _now()
+        if (name := names[0]) == self._router.leader and len(names) > 1:
+            name = names[1 + self._share % (len(names) - 1)]
         try:
             call = self._router.link(name, "writes").start(api.THROUGH_ZONE, write, api.PATIENCE_S)
             return await self._liveness_of(name).watch(call, _ZONE_SILENT_S)

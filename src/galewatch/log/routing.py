@@ -79,6 +79,11 @@ class Router:
         self._answered_at = -math.inf
         """When the leader last gave an answer that needed a majority."""
 
+    @property
+    def leader(self) -> str | None:
+        """The member that led when this process last needed to know."""
+        return self._route.leader if self._route else None
+
     def link(self, name: str, lane: str) -> Link:
         """Each lane is its own connection, so that a small question never queues behind a large entry."""
         if (name, lane) not in self._links:

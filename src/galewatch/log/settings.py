@@ -17,7 +17,7 @@ class LogSettings:
     """Writes are let in, and a round ends, this often under a steady load. See `write_batcher.py`."""
     hurried_gap_s: float = 0.004
     """Writes that cannot wait for a round are let in at most this often, on average."""
-    zone_gap_s: float = 0.005
+    zone_gap_s: float = 0.01
     """A member passes its zone's routine records on to the leader at most this often."""
     eager_gap_s: float = 0.05
     """Eager writes start rounds while they are this far apart, on average."""

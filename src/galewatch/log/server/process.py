@@ -509,6 +509,7 @@ class _Process:
 
 async def _pass_on(link: Link, request: api.Request) -> api.FromLeader:
     try:
-        return await link.call(api.LEADER, api.ForLeader(request, pass_on=False), api.patience_s(request))
+        call = api.ForLeader(request, pass_on=False)
+        return await link.start(api.LEADER, call, api.patience_s(request), may_wait=True)
     except NotSent as error:
         return api.FromLeader(Declined(str(error)))

@@ -1,8 +1,8 @@
 """Takes the routine records of a zone's other machines, and passes them on to the leader joined.
 
 A large cluster has hundreds of workers and executors, and in a storm each writes once a round. Their calls
-would fill the leader's thread, so each member answers those of its own zone. A record may be sent again, so
-whenever this way fails, its writer turns to the leader itself.
+would fill the leader's thread, so each follower answers those of its own zone, and a share of those of the
+leader's. A record may be sent again, so whenever this way fails, its writer turns to the leader itself.
 """
 
 from collections.abc import Awaitable, Callable
@@ -28,17 +28,17 @@ class ZoneWrites:
             record_type := orders.record_type(write.payload), write.basis
         ):
             raise InvalidInput("only a routine record may go to the leader by way of its zone's member")
-        if not self._reaches_leader:
-            raise Unavailable(f"{self._member.state.name} is out of touch with the log's leader")
+        if not self._follows_leader:
+            raise Unavailable(f"{self._member.state.name} leads the log, or is out of touch with its leader")
         return self._joiner.add(write, record_type, resend=True)
 
     def tick(self) -> None:
-        if not self._reaches_leader:
+        if not self._follows_leader:
             self._joiner.give_up()
 
     @property
-    def _reaches_leader(self) -> bool:
-        return self._member.leads or self._member.state.talks_with_leader
+    def _follows_leader(self) -> bool:
+        return not self._member.leads and self._member.state.talks_with_leader
 
     async def _pass_on(self, write: api.Write, _: bool) -> Appended:
         reply = await self._ask_leader(api.ForLeader(write, pass_on=True))
