@@ -78,7 +78,10 @@ class Producer:
 class Processes:
     def __init__(self, folder, size=5, archive=None, **settings):
         self.folder = folder
-        self.settings = settings
+        # A test that makes segments small wants them read from their files, however young they are.
+        self.settings = (
+            {"tail_s": 0} if settings.keys() & {"segment_entries", "segment_bytes"} else {}
+        ) | settings
         self.names = [f"n{number + 1}" for number in range(size)]
         machines = [free_machine(name, zone) for zone, name in enumerate(self.names)]
         machines.append(free_machine("outside", 0, holds_log=False))
