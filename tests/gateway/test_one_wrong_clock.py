@@ -89,7 +89,7 @@ def test_2202_a_querys_answers_count_against_the_version_that_was_running(slow_s
             )
             backend.gates = SimpleNamespace(ask_any=mock.AsyncMock(return_value={}))
             queries = promql.PromqlPoller(backend, client.app[INTAKE])
-            monkeypatch.setattr(promql, "queries_of", lambda _: {"error_rate": query})
+            monkeypatch.setattr(promql, "queries_of", lambda *_: {"error_rate": query})
             for _ in range(int(SLOW_S / SCRAPE_S) + 5):
                 web.wait(SCRAPE_S)
                 if web.proposed:

@@ -13,6 +13,8 @@ from yarl import URL
 from galewatch.actuators.http import HttpResponse
 from galewatch.errors import Unavailable
 from galewatch.evidence.answers import ANSWERED, Answered
+from galewatch.gate.records import Setting
+from galewatch.gate.state.controls import Controls
 from galewatch.gateway.api import promql
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.scrape_dates import NOW, TAG, Measurement, Query
@@ -62,7 +64,9 @@ class Cluster:
         return SimpleNamespace(
             local_machine=SimpleNamespace(machine=machine, folder=machine.name),
             settings=SimpleNamespace(
-                policy=POLICY, machines=MEMBERS, controls=SimpleNamespace(setting={"prometheus": "set"}.get)
+                policy=POLICY,
+                machines=MEMBERS,
+                controls=Controls(settings={"prometheus": Setting("prometheus", "set")}),
             ),
             log=SimpleNamespace(status=status, clock=SimpleNamespace(time=lambda: START + self.now)),
             gates=SimpleNamespace(ask_any=latest),

@@ -12,6 +12,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate.state.controls import Controls
 from galewatch.gateway.api import telemetry
+from galewatch.gateway.backend.site_tables import SiteTables
 from galewatch.gateway.backend.ups import Ups
 from galewatch.gateway.http import bodies
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors
@@ -31,6 +32,7 @@ async def gateway():
     app[BACKEND].settings.configure_mock(policy=POLICY, controls=Controls())
     app[BACKEND].names.configure_mock(directory=Directory(), index=SeriesIndex(Catalog(), {}))
     app[BACKEND].log.clock = time
+    app[BACKEND].sites = SiteTables()
     app[BACKEND].names.load_directory = mock.AsyncMock()
     app[BACKEND].siblings.ups, app[INTAKE].pace.gateways = Ups(), 2
     app[bodies.UPLOADS] = Transfers(1 << 20)

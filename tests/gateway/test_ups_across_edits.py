@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from galewatch.gate.state.controls import Controls
 from galewatch.gateway.api.telemetry import reader_of
+from galewatch.gateway.backend.site_tables import SiteTables
 from galewatch.gateway.backend.ups import Ups
 from galewatch.ingest.series import SeriesReader
 from galewatch.policy.inventory import Tenant
@@ -21,6 +22,7 @@ TARGET = "job=burnin instance=h7:8080"
 class Gateway:
     def __init__(self):
         self.settings = SimpleNamespace(policy=POLICY, controls=Controls())
+        self.sites = SiteTables()
         self.names = SimpleNamespace(directory=new_reader()._directory)
         self.siblings, self.local_machine = SimpleNamespace(ups=Ups()), SimpleNamespace(number=0)
 

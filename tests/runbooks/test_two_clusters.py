@@ -22,6 +22,7 @@ from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.scrape_dates import AllEnded, Measurement, Query
 from galewatch.ingest.series import SeriesReader
+from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.rounds import ends_round
 from galewatch.policy.promql_text import limited
@@ -54,7 +55,7 @@ class TwoClusters(Site):
         """Each series is its labels and its value. Each request goes to a gateway that has just started."""
         for _ in range(times):
             self.wait(5)
-            reader = SeriesReader(self.policy_in_force, Directory(), match=self.match)
+            reader = SeriesReader(self.policy_in_force, Directory(), routes=SiteRoutes({"": self.match}))
             for collected in self._decoded(reader, signal, series):
                 self.send_rows(collected.rows(self.series, Directory()))
 
@@ -197,7 +198,7 @@ def test_a_fact_is_the_same_before_and_after_its_cluster_is_named():
     site = Gateway("signals: {burn_in: {of: host, role: fact}}\nconditions: {}")
     kinships = set()
     for match in (), ("cluster=prod",):
-        site.reader = SeriesReader(site.world.policy, Directory(), match=match)
+        site.reader = SeriesReader(site.world.policy, Directory(), routes=SiteRoutes({"": match}))
         site.sample("remote_write", "burn_in", 1, cluster="prod")
         kinships |= {fact.kinship for fact in site.observations.facts[site.series("burn_in")]}
     assert len(kinships) == 1
@@ -218,7 +219,9 @@ def test_clusters_and_sums_are_judged_alike_in_any_layout_and_across_restarts(se
     rng, rig, hosts = random.Random(seed), Rig(LAYOUTS.encode()), [f"h{number}" for number in range(6)]
     for step in range(40):
         rig.wait(5)
-        reader = SeriesReader(rig.gate.world.policy, Directory(), match=("cluster=prod",) * (step > 25))
+        reader = SeriesReader(
+            rig.gate.world.policy, Directory(), routes=SiteRoutes({"": ("cluster=prod",) * (step > 25)})
+        )
         clusters = ["prod"] * 12 + ["staging"] * (step <= 25)
         measured = []
         for number, host in enumerate(hosts):
@@ -302,7 +305,7 @@ class Summing(TwoClusters):
                 measured = measure(self._ask, query, now - self._shift)
             for measurement in measured:
                 measurement.ts += self._shift
-            reader = SeriesReader(self.policy_in_force, Directory(), match=self.match)
+            reader = SeriesReader(self.policy_in_force, Directory(), routes=SiteRoutes({"": self.match}))
             self.send_rows(decode_answer("errors", measured, reader, now).rows(self.series, Directory()))
 
 

@@ -22,6 +22,7 @@ from galewatch.ingest.remote_write import SOURCE, collect_samples
 from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import NAME, PLACED, SeriesReader
 from galewatch.ingest.site_match import Match
+from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.native.protobuf import Points
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.inventory import Inventory
@@ -42,7 +43,14 @@ class Backtest(Rehearsal):
     ) -> None:
         super().__init__(policy, inventory, start, reasoner)
         self._directory = directory_of(self._gate.world.topology)
-        self._reader, self._rules = SeriesReader(policy, self._directory, match=match), RuleDetector()
+        self._reader, self._rules = (
+            SeriesReader(
+                policy,
+                self._directory,
+                routes=SiteRoutes(dict.fromkeys(self._gate.world.topology.sites.names, ()) | {"": match}),
+            ),
+            RuleDetector(),
+        )
         self._askers = defaultdict[Query, list[str]](list)
         for name, query in Query.all_of(policy, match).items():
             self._askers[query].append(name)

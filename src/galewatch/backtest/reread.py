@@ -12,6 +12,7 @@ from itertools import compress, pairwise
 import numpy as np
 from msgspec.structs import replace
 
+from galewatch.evidence.answers import site_spoken_for
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Frame, Rows
 from galewatch.evidence.frames.index import ALERTS, QUERIES, SeriesIndex
@@ -20,6 +21,7 @@ from galewatch.evidence.frames.label_table import Sent
 from galewatch.evidence.frames.variants import GAP, MARKS, Origin, origin_of, scoped
 from galewatch.ingest import remote_write
 from galewatch.ingest.collector import AS_TOTAL, Collector
+from galewatch.ingest.directories import Directories
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.otlp import SEVERITY
 from galewatch.ingest.queries import DIGEST, EVERY, labels_of
@@ -27,6 +29,7 @@ from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import NAME, SAMPLED, SeriesReader, traits_of, without_name
 from galewatch.ingest.site_match import Match
+from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.log.entries import Entry
 from galewatch.native.library import Integers
 from galewatch.policy.schema import Policy, Signal
@@ -35,7 +38,7 @@ from galewatch.policy.world import World
 
 
 def directory_of(topology: Topology) -> Directory:
-    directory = Directory()
+    directory = Directories(topology.sites.names[1:])
     directory.update(
         {host: topology.host_aliases(host) for host in topology.targets["host"]},
         {service: topology.service_aliases(service) for service in topology},
@@ -90,8 +93,16 @@ class Rereader:
     ) -> None:
         """`world` is the cluster's, and `index` numbers series under `policy`."""
         self._catalog, self._directory, self._policy, self._index = world.catalog, directory, policy, index
+        self._has_named_sites = world.topology.sites.has_named
         self._queries = Query.all_of(policy)
-        self._reader, self._rules = SeriesReader(policy, directory, match=match), RuleDetector()
+        self._reader, self._rules = (
+            SeriesReader(
+                policy,
+                directory,
+                routes=SiteRoutes(dict.fromkeys(world.topology.sites.names, ()) | {"": match}),
+            ),
+            RuleDetector(),
+        )
         self.notices: dict[str, str] = {}
         """What a gateway would page for, by key."""
         self.doubts: dict[str, str] = {}
@@ -244,11 +255,24 @@ class Rereader:
         renamed = [replace(event, signal=self._renamed[event.signal]) for event in chosen]
         return replace(self._index.rows(renamed, source, variants), kinships=stored.kinships[rows])
 
+    def _site_at(self, stored: _Stored, row: int) -> str:
+        """Returns the site at which a gateway placed a row, which its labels alone may not show."""
+        if not self._has_named_sites:
+            return ""
+        detail = stored.frame.details.get(row)
+        key = detail.key if detail and detail.key else self._catalog.keys_of(stored.series[row : row + 1])[0]
+        if not (name := next(filter(None, key[1:] if key else ()), "")):
+            return site_spoken_for(detail.instance if detail else None)
+        return name.partition("/")[0] if name.startswith("(") else self._directory.locate(name)[0].site
+
     def _read(self, stored: _Stored, records: dict[int, tuple[str, Sent]], source: str) -> Rows:
         collector, series, kept = Collector(source, self._reader), [], []
+        sites = {row: self._reader.site(self._site_at(stored, row)) for row in records}
         for row, (name, sent) in records.items():
             if name == "up":
-                self._reader.hear_up(without_name(sent.labels), stored.ts.item(row), stored.value.item(row))
+                self._reader.hear_up(
+                    without_name(sent.labels), stored.ts.item(row), stored.value.item(row), sites[row].name
+                )
         for row, (name, sent) in records.items():
             detail, labels = stored.frame.details.get(row), dict(sent.labels)
             text, known = detail.text if detail else None, sent.known & provenance.OF_LABELS
@@ -261,7 +285,7 @@ class Rereader:
             if (
                 origin == Origin.PLAIN
                 and SEVERITY not in of_point
-                and self._reader.matching(name, labels, None)
+                and self._reader.matching(name, labels, None, sites[row])
             ):
                 labels.pop(SEVERITY, None)
             # Releases up to 0.7.0 stored no provenance, but Prometheus's totals are known by their names.
@@ -269,7 +293,9 @@ class Rereader:
                 source == remote_write.SOURCE and remote_write.is_total(name)
             )
             at = stored.ts.item(row) if origin in (Origin.SCRAPE, Origin.RULE) else None
-            one = collector.read(name, labels, origin, text, bool(is_total), of_point, scope, known, ts=at)
+            one = collector.read(
+                name, labels, origin, text, bool(is_total), of_point, scope, known, ts=at, site=sites[row]
+            )
             if stored.variants.item(row) & MARKS != GAP or traits_of([one])["flags"] & SAMPLED:
                 series.append(one)
                 kept.append(row)

@@ -30,7 +30,7 @@ class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
     signs_of_life: dict[Target, bytes] = {}
     """Of hosts and tenants, which have the same slots in every slice. See `silence.signs_of_life`."""
     arrivals: dict[str, Arrivals] = {}
-    """By each condition that has `silent_for_s`."""
+    """By `entry_at` of a condition that has `silent_for_s`, and a site."""
 
 
 def is_due(policy: Policy, before: float, time: float) -> bool:
@@ -56,5 +56,8 @@ def merged(views: Sequence[FleetView]) -> FleetView:
             of: np.maximum.reduce([np.frombuffer(one.signs_of_life[of], "<f8") for one in views]).tobytes()
             for of in first.signs_of_life
         },
-        {name: max(one.arrivals[name] for one in views) for name in first.arrivals},
+        {
+            entry: max(view.arrivals.get(entry, Arrivals()) for view in views)
+            for entry in sorted({entry for view in views for entry in view.arrivals})
+        },
     )

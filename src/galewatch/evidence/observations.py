@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from galewatch.evidence import fleet, sums
 from galewatch.evidence.changes import Changes, Watcher
 from galewatch.evidence.clusters import Clusters
-from galewatch.evidence.conditions import arrivals, edits, labels, signal_changes
+from galewatch.evidence.conditions import edits, labels, signal_changes
 from galewatch.evidence.conditions.conditions import ConditionReading, State
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys import backlog
@@ -49,6 +49,7 @@ from galewatch.native.fold import CHANGED, KEEP_LABELS, LATECOMER, REVISED, SCRA
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY, lengthened
 from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.sites.names import split_entry
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
@@ -129,7 +130,7 @@ class Observations(Readings):
         changed = self._book.review(self.time, self._is_in_touch)
         changed.update(self.tables.expire(self.time))
         for name, table in self.tables.of_silence.items() if is_surveyed else ():
-            since = arrivals.silent_since(self._surveyor.arrivals(name), table, self.time, self.stands_alone)
+            since = self._surveyor.silent_since(name, self.tables, self.time)
             series = self.world.series[self.world.policy.conditions[name].signal]
             changed.update(series[table.take_silence(since, self.time, position)].tolist())
         if changed:
@@ -319,7 +320,9 @@ class Observations(Readings):
             self.clusters.forget(old.series[signal].tolist())
         queried = {name for name, one in world.policy.signals.items() if one.query}
         self.tables = edits.carry_tables(self.tables, world, position, self.time)
-        self.answers = {name: answered for name, answered in self.answers.items() if name in queried}
+        self.answers = {
+            entry: answered for entry, answered in self.answers.items() if split_entry(entry)[0] in queried
+        }
         self.world, self.histories = world, Histories(world, self.rations)
         kept = (one for one in self.facts.items() if old.signal_of(one[0]) not in gone)
         self._equip(FactBook(world, self._exporters, kept))

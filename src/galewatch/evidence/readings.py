@@ -23,6 +23,7 @@ from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY
+from galewatch.policy.sites.names import entry_at
 
 FEW_SERIES = 4
 """For so many a loop is quicker than calls into NumPy."""
@@ -51,11 +52,14 @@ class Readings:
         ]
         return found or [(series, condition)]
 
-    def _as_member(self, condition: str, it: ConditionReading) -> ConditionReading:
+    def _as_member(self, series: int, condition: str, it: ConditionReading) -> ConditionReading:
         """`any` leaves out a member that has never reported, as RAID does on a host that has none. While the
         member's query fails, nobody knows whether it has anything to report."""
-        answered = self.answers.get(self.world.policy.conditions[condition].signal)
-        if answered and answered.failing_since and it.heard == -math.inf and it.state is CLEAR:
+        if not (self.answers and it.heard == -math.inf and it.state is CLEAR):
+            return it
+        world, signal = self.world, self.world.policy.conditions[condition].signal
+        site = world.topology.sites.name_at(world.policy.signals[signal].of, self.tables.slots.item(series))
+        if (answered := self.answers.get(entry_at(signal, site))) and answered.failing_since:
             return replace(it, state=UNKNOWN, since=answered.failing_since, began=answered.failing_since)
         return it
 
@@ -64,7 +68,7 @@ class Readings:
         if condition in self.tables.unions:
             members = self.members(series, condition)
             return unions.together(
-                [self._as_member(name, self.reading(its, name, time)) for its, name in members]
+                [self._as_member(its, name, self.reading(its, name, time)) for its, name in members]
             )
         table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
         return reading_of(table.read(slot, self.time if time is None else time))
@@ -81,7 +85,7 @@ class Readings:
             return [
                 unions.pods_together(
                     [
-                        [self._as_member(name, pod) for pod in self.pods(its, name, time)]
+                        [self._as_member(its, name, pod) for pod in self.pods(its, name, time)]
                         for its, name in self.members(one, condition)
                     ]
                 )

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
-from galewatch.evidence.answers import FAILED, Answered
+from galewatch.evidence.answers import FAILED, Answered, site_spoken_for
 from galewatch.evidence.changes import Changes
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.deploys import Deploys
@@ -25,6 +25,7 @@ from galewatch.evidence.readings import Readings
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY, Key, needed_names
 from galewatch.policy.schema import Subject
+from galewatch.policy.sites.names import entry_at
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
@@ -83,28 +84,36 @@ class Statements:
             self._waiting.add(needed_names(key, declared.of), event, self._book.holding.get(key[0], ()))
         elif origin_of(variant) == Origin.ALERT and math.isnan(value):
             # A rule that cannot be evaluated has no series, and so no subject. All its alerts are unknown.
-            self._changes.change_all(key[0], lambda table: table.unjudge_alerts(time, position), position)
+            slots = world.topology.sites.slots_at(
+                declared.of, site_spoken_for(samples.stray_instances.get(position))
+            )
+            self._changes.change_all(
+                key[0], lambda table: table.unjudge_alerts(slots, time, position), position
+            )
         elif declared.query and not any(key[1:]):  # This is the end of an answer. See `ingest/queries.py`.
-            self._end_answer(key[0], event)
+            self._end_answer(key[0], site_spoken_for(samples.stray_instances.get(position)), event)
         return None
 
-    def _end_answer(self, signal: str, end: Early) -> None:
+    def _end_answer(self, signal: str, site: str, end: Early) -> None:
         observations, position, spared_from = self._observations, end.position, end.sent_ts
-        was = now = observations.answers.get(signal, Answered())
+        was = now = observations.answers.get(entry := entry_at(signal, site), Answered())
         if not math.isnan(end.value):
             now = (
                 Answered(was.ts, was.failing_since or position)
                 if end.value == FAILED
                 else Answered(end.sent_ts)
             )
-            observations.answers = dict(sorted((observations.answers | {signal: now}).items()))
+            answers = observations.answers | {entry: now}  # A capture may still be encoding the old ones.
+            observations.answers = answers if entry in observations.answers else dict(sorted(answers.items()))
             spared_from = math.inf
         numbers, changed = self._world.series[signal], set[int]()
+        slots = self._world.topology.sites.slots_at(self._world.policy.signals[signal].of, site)
         members = {name for one in self._world.policy.conditions.values() for name in one.any}
         for name, table in observations.tables.by_signal[signal].items():
-            changed.update(numbers[table.end_unanswered(spared_from, end.time, position)].tolist())
+            changed.update(numbers[table.end_unanswered(slots, spared_from, end.time, position)].tolist())
             if name in members and was.failing_since != now.failing_since:  # See `Readings._as_member`.
-                present = numbers[self._world.present[numbers]].tolist()
+                own = numbers[slots]
+                present = own[self._world.present[own]].tolist()
                 changed.update(one for one in present if math.isnan(observations.newest(one)))
         self._changes.note_all(changed, position)
 

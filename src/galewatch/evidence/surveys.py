@@ -1,20 +1,23 @@
 """A fold's part in the surveys of the whole fleet: what it adds to them, and the view that it goes by."""
 
+import math
 from collections.abc import Mapping
 
 import msgspec
 import numpy as np
 
 from galewatch.evidence.conditions import silence
-from galewatch.evidence.conditions.arrivals import Arrivals
+from galewatch.evidence.conditions.arrivals import Arrivals, is_small_fleet, silent_since
 from galewatch.evidence.conditions.signal_changes import silence_carried_on
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.observed import COMMON
+from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import lengthened
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.schema import Policy
+from galewatch.policy.sites.names import UNNAMED, entry_at, split_entry
 from galewatch.policy.topology import Touched
 
 
@@ -47,14 +50,32 @@ class FleetSurveyor:
             },
             {signal: sum(one.native.further for one in its.values()) for signal, its in by_signal},
             {} if self._stands_alone else silence.signs_of_life(tables),
-            {
-                name: self.arrivals(name).until(table.last_arrival(), table.rule.silent_for_s)
-                for name, table in tables.of_silence.items()
-            },
+            self._arrivals_now(tables),
         )
 
-    def arrivals(self, condition: str) -> Arrivals:
-        return self._view.arrivals.get(condition) or Arrivals()
+    def _arrivals_now(self, tables: Tables) -> dict[str, Arrivals]:
+        """A named site gets its clock when its first value arrives."""
+        clocks, names = dict(self._view.arrivals), tables.world.topology.sites.names
+        for name, table in tables.of_silence.items():
+            newest = table.last_arrivals(_sites_by_slot(name, tables), len(names)).tolist()
+            for site, ts in zip(names, newest, strict=True):
+                if ts or site == UNNAMED:
+                    clocks[entry_at(name, site)] = self._arrivals(name, site).until(
+                        ts, table.rule.silent_for_s
+                    )
+        return dict(sorted(clocks.items()))
+
+    def _arrivals(self, condition: str, site: str) -> Arrivals:
+        return self._view.arrivals.get(entry_at(condition, site)) or Arrivals()
+
+    def silent_since(self, condition: str, tables: Tables, time: float) -> Floats:
+        """By slot: a subject that was last heard no later than this fires. Each goes by its site's clock."""
+        sites, table = tables.world.topology.sites, tables.of_silence[condition]
+        is_small = self._stands_alone and not sites.has_named and is_small_fleet(table)
+        by_site = [
+            silent_since(self._arrivals(condition, site), table, time, is_small) for site in sites.names
+        ]
+        return np.array(by_site).take(_sites_by_slot(condition, tables))
 
     def go_by(self, view: FleetView, tables: Tables) -> None:
         surveyed = {} if self._stands_alone else view.signs_of_life or {"host": b"", "tenant": b""}
@@ -62,7 +83,11 @@ class FleetSurveyor:
         self._rations.resize(view.counts)
         for name, table in tables.of_silence.items():
             table.announce()
-            table.quiet_since = self.arrivals(name).ago(table.rule.silent_for_s / 2)
+            # Quiet only makes a subject unwell for a brake, so the site whose clock is furthest on will do.
+            clocks = (clock for entry, clock in view.arrivals.items() if split_entry(entry)[0] == name)
+            table.quiet_since = max(
+                (clock.ago(table.rule.silent_for_s / 2) for clock in clocks), default=-math.inf
+            )
         for signal, its in tables.by_signal.items():
             is_full = view.further_rows.get(signal, 0) >= len(its) * self._rations.most(COMMON, "variants")
             for table in its.values():
@@ -75,7 +100,13 @@ class FleetSurveyor:
             name: name if name in self._view.arrivals else silence_carried_on(name, old, new)
             for name in tables.of_silence
         }
-        arrivals = {name: self.arrivals(was) for name, was in earlier.items() if was}
+        clocks = [(*split_entry(entry), clock) for entry, clock in self._view.arrivals.items()]
+        arrivals = {name: Arrivals() for name, was in earlier.items() if was} | {
+            entry_at(name, site): clock
+            for name, was in earlier.items()
+            for old_name, site, clock in clocks
+            if old_name == was
+        }
         self._view = msgspec.structs.replace(self._view, arrivals=arrivals)
 
     def follow(self, touched: Touched) -> None:
@@ -85,3 +116,10 @@ class FleetSurveyor:
 
     def save(self) -> FleetView:
         return msgspec.structs.replace(self._view, signs_of_life=self.signs.save())
+
+
+def _sites_by_slot(condition: str, tables: Tables) -> Integers:
+    """Returns the number of the site of each slot of a condition's table."""
+    policy, size = tables.world.policy, len(tables.of_silence[condition].first)
+    sites = tables.world.topology.sites.by_slot(policy.signals[policy.conditions[condition].signal].of)
+    return lengthened(sites, size, 0)[:size]

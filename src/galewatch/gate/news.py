@@ -32,7 +32,7 @@ class SilenceNews(msgspec.Struct, frozen=True):
     """The lists are sorted."""
 
     by_signal: dict[str, tuple[int, int]]
-    """How many series have fallen silent, and how many were ever heard."""
+    """By `entry_at` of a signal and a site: how many series have fallen silent, and were ever heard."""
     while_firing: list[Loss]
     crowded: list[tuple[str, str]]
     """The signal and subject of each series whose labels keep its bad samples from making a run."""
@@ -126,7 +126,10 @@ def _merged_hosts(parts: list[HostsHeard]) -> HostsHeard:
 
 def _merged_silence(parts: list[SilenceNews]) -> SilenceNews:
     return SilenceNews(
-        {signal: _sums([one.by_signal[signal] for one in parts]) for signal in parts[0].by_signal},
+        {
+            entry: _sums([part.by_signal.get(entry, (0, 0)) for part in parts])
+            for entry in dict.fromkeys(entry for part in parts for entry in part.by_signal)
+        },
         sorted(set(chain.from_iterable(one.while_firing for one in parts))),
         sorted(set(chain.from_iterable(one.crowded for one in parts))),
         sorted(set(chain.from_iterable(one.outlived for one in parts))),

@@ -52,14 +52,14 @@ def _parse(body: bytes) -> _Notification:
         return parse_json(_notification, prune(body))
 
 
-def decode_alerts(body: bytes, reader: SeriesReader) -> Collected:
+def decode_alerts(body: bytes, reader: SeriesReader, *, site: str | None = None) -> Collected:
     check_size(len(body), ALERTS_BYTES_MAX)
     try:
         notification = _parse(body)
     except ValueError as error:
         raise InvalidInput(f"the body is not an Alertmanager notification: {error}") from None
 
-    collector = Collector(ALERTS, reader)
+    collector = Collector(ALERTS, reader, site)
     for number, raw in enumerate(notification.alerts, 1):
         try:
             alert = parse_json(_alert, bytes(raw))

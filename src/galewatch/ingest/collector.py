@@ -38,6 +38,7 @@ from galewatch.ingest.series import (
     traits_of,
     wrong,
 )
+from galewatch.ingest.site_reading import SiteReading
 from galewatch.native.library import Floats, Integers
 
 AS_TOTAL = ":total"
@@ -99,7 +100,7 @@ class Collected:
         strangers = {(copy.signal, None, None, copy.tenant) for copy in ruled_out}
         unmatched = zip(rows.unmatched, rows.unmatched_instances, strict=True)
         if not all(
-            stay := [key not in strangers and not directory.is_leaving(name) for key, name in unmatched]
+            stay := [key not in strangers and not directory.has_left(key[1], name) for key, name in unmatched]
         ):
             keys, instances = compress(rows.unmatched, stay), compress(rows.unmatched_instances, stay)
             rows = msgspec.structs.replace(rows, unmatched=list(keys), unmatched_instances=list(instances))
@@ -112,8 +113,9 @@ class Collected:
 class Collector:
     """Gathers one request's events: all at once with `collect`, or with `add` and `collect_added`."""
 
-    def __init__(self, source: str, reader: SeriesReader) -> None:
-        self._source, self._reader = source, reader
+    def __init__(self, source: str, reader: SeriesReader, addressed: str | None = None) -> None:
+        """`addressed` is the site that the request names."""
+        self._source, self._reader, self.addressed = source, reader, addressed
         self.notices: dict[str, str] = {}
         self._added: list[tuple[Series, float, float]] = []
         self._packed: dict[bytes, bytes] = {b"": b""}
@@ -133,6 +135,7 @@ class Collector:
         known: int = 0,
         signals: list[str] | None = None,
         ts: float | None = None,
+        site: SiteReading | None = None,
     ) -> Series:
         """Only a rate reads a running total. One that rests at 11 would be over 10 for ever."""
         # Counting characters reads none of them.
@@ -143,13 +146,16 @@ class Collector:
             self._unusual_bytes += length
         known |= provenance.TOTAL if is_total else 0
         reader, is_noticed = self._reader, False
+        site = site or reader.site_for(labels, self.addressed)
         if signals is None:
-            signals = reader.readers_of(name, labels, origin, text, known)
+            signals = reader.readers_of(name, labels, origin, text, known, site)
             may_be_unfit = known & (provenance.TOTAL | provenance.DELTA) or origin == Origin.ALERT
-            if is_noticed := bool(may_be_unfit) and signals != reader.matching(name, labels, text):
+            if is_noticed := bool(may_be_unfit) and signals != reader.matching(name, labels, text, site):
                 self._notice_unfit(name, is_total)
                 name += AS_TOTAL if is_total and not signals else ""
-        series = reader.read(name, labels, origin, text, not is_noticed, of_point, scope, known, signals, ts)
+        series = reader.read(
+            name, labels, origin, text, not is_noticed, of_point, scope, known, signals, ts, site
+        )
         self._copies += len(series.copies)
         limits.check_rows(self._copies)
         for one in series, *series.copies:
@@ -285,16 +291,18 @@ class Collector:
         )
 
     def _notice_disputes(self, series: list[Series], traits: Traits) -> None:
-        by_target_and_signal: dict[tuple[int, str], Dispute] = {}
+        by_site: dict[str, dict[tuple[int, str], Dispute]] = {}
         for row in np.flatnonzero(traits["flags"] & DISPUTED).tolist():
             if dispute := series[row].dispute:
                 # What is not scraped may never come again, so it cannot wait for its target's `up`.
                 is_scraped = origin_of(traits["variant"].item(row)) in (Origin.SCRAPE, Origin.RULE)
+                by_target_and_signal = by_site.setdefault(dispute.site, {})
                 by_target_and_signal[dispute.target if is_scraped else 0, series[row].signal] = dispute
-        lasting = self._reader.subject_resolver.lasting(target for target, _ in by_target_and_signal)
-        for (target, signal), dispute in by_target_and_signal.items():
-            if target in lasting:
-                self.notices.update([dispute.notice(signal)])
+        for site, disputes in by_site.items():
+            lasting = self._reader.site(site).resolver.lasting(target for target, _ in disputes)
+            for (target, signal), dispute in disputes.items():
+                if target in lasting:
+                    self.notices.update([dispute.notice(signal)])
 
     def reject(self, name: str, cause: str, count: int = 1) -> None:
         if not self._first_rejection:

@@ -17,15 +17,26 @@ LEAVING_S, LEAVING_MAX = 3600.0, 100_000
 _NONE: Mapping[str, str] = {}
 
 
-def buckets_of(names: Iterable[str]) -> set[int]:
-    """None is 0, so that bucket never changes."""
-    return {hash(name) % BUCKETS or 1 for name in names}
+class NameChanges:
+    """When each name last changed its meaning, so that answers about the others can be kept."""
+
+    def __init__(self) -> None:
+        self.version = 0
+        self.changed_at: NDArray[np.int64] = np.zeros(BUCKETS, np.int64)
+        """For each bucket of names, the version in which one of them last changed."""
+
+    def note(self, buckets: set[int]) -> None:
+        # In this order, a reader on another thread never keeps an old answer under the new version.
+        self.changed_at[list(buckets)] = self.version + 1
+        self.version += 1
 
 
 class Directory:
-    """It notes when each name last changed its meaning, so that answers about the others can be kept."""
+    """Of one site, in that site's own names."""
 
-    def __init__(self) -> None:
+    def __init__(self, site: str = "", changes: NameChanges | None = None) -> None:
+        """All sites' directories share their `changes`."""
+        self.site, self._salt, self.changes = site, hash(site), changes or NameChanges()
         self.hosts: dict[str, Sequence[str]] = {}
         self.host_called: dict[str, str] = {}
         self.services: dict[str, dict[str, str]] = {}
@@ -36,9 +47,24 @@ class Directory:
         """For each name of an instance, its service. An id, unlike an alias, may be in several."""
         self.leavers = Leavers([])
         self._left_at = OrderedDict[str, float]()
-        self.version = 0
-        self.changed_at: NDArray[np.int64] = np.zeros(BUCKETS, np.int64)
-        """For each bucket of names, the version in which one of them last changed."""
+
+    def at(self, site: str) -> "Directory":
+        """Returns a site's directory. That of a site which it does not know is empty."""
+        return self if site == self.site else Directory(site, self.changes)
+
+    @property
+    def service_count(self) -> int:
+        """At all sites."""
+        return len(self.services)
+
+    def locate(self, whole_id: str) -> tuple["Directory", str]:
+        """Returns the directory of an id's site, and the name that it has there."""
+        return self, whole_id
+
+    def buckets_of(self, names: Iterable[str]) -> set[int]:
+        """None is 0, so that bucket never changes."""
+        salt = self._salt
+        return {(hash(name) ^ salt) % BUCKETS or 1 for name in names}
 
     def fill(self, services: Iterable[tuple[str, dict[str, str], dict[str, str]]]) -> None:
         """As `update`, for a directory that has no services and no readers yet. It keeps the dictionaries."""
@@ -87,9 +113,7 @@ class Directory:
             self._note_changes(name for one in changed if one for name in one.names)
 
     def _note_changes(self, changed: Iterable[str]) -> None:
-        # In this order, a reader on another thread never keeps an old answer under the new version.
-        self.changed_at[list(buckets_of(changed))] = self.version + 1
-        self.version += 1
+        self.changes.note(self.buckets_of(changed))
 
     def host(self, name: str) -> str:
         """The id for a name that may be an alias, and may have a port. An unknown one only loses its port."""
@@ -128,6 +152,10 @@ class Directory:
         """Whether a service listed it until lately, as an id or an alias."""
         left_at = self._left_at.get(instance or "")
         return left_at is not None and time.monotonic() - left_at < LEAVING_S
+
+    def has_left(self, service: str | None, instance: str | None) -> bool:
+        """As `is_leaving`, at the site of a service with this whole id. What is recalled has no site."""
+        return self.is_leaving(instance) or self.locate(service or "")[0].is_leaving(instance)
 
     def _update_host(self, host: str, aliases: Sequence[str] | None) -> Iterable[str]:
         before = self.hosts.get(host, ())

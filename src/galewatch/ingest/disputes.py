@@ -21,6 +21,7 @@ from galewatch.ingest.subjects import LabelReader, Subjects
 from galewatch.policy.aliases import without_port
 from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, spelt
 from galewatch.policy.schema import Labels, Subject
+from galewatch.policy.sites.names import at_site, key_at
 
 NODE_EXPORTER_PORT = ":9100"
 TARGETS_MAX = 500_000
@@ -44,12 +45,14 @@ class Dispute(NamedTuple):
     labels: str
     """The two that disagree, for a person."""
     rivals: Rivals
+    site: str
 
     def notice(self, signal: str) -> tuple[str, str]:
         """The key and the text of the page."""
-        return f"disputed {signal}", (
-            f"The labels {self.labels} disagree about the {self.of} that a series of {signal[:100]!r} is"
-            " about, so it leads to no action. Send `up`, which shows the labels that a scraper added."
+        return key_at(f"disputed {signal}", self.site), (
+            f"The labels {self.labels}{at_site(self.site)} disagree about the {self.of} that a series of"
+            f" {signal[:100]!r} is about, so it leads to no action."
+            " Send `up`, which shows the labels that a scraper added."
             " Or drop the wrong label, in the sender or the query, or leave it out of the policy's `labels`"
         )
 
@@ -90,7 +93,7 @@ class SubjectResolver:
             return None
         shown = " and ".join(f"{key}={reading.labels[key][:100]!r}" for key in rivals)
         about: Subject = "tenant" if of == "tenant" else "host"
-        return Dispute(target_of(reading.labels), about, shown, rivals)
+        return Dispute(target_of(reading.labels), about, shown, rivals, self._directory.site)
 
     def rival_readings(
         self, of: Subject, subjects: Subjects, labels: dict[str, str], of_point: tuple[str, ...]

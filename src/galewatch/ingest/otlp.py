@@ -76,9 +76,9 @@ Describe = Callable[[Integers], Iterator[Description]]
 """Describes the points that have these numbers."""
 
 
-def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Collected:
+def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool, site: str | None = None) -> Collected:
     """Gauges and sums keep their names. A histogram or summary becomes `NAME_count` and `NAME_sum`."""
-    collector, scrape = Collector("otlp", reader), Origin.SCRAPE
+    collector, scrape = Collector("otlp", reader, site), Origin.SCRAPE
     suffixed = lru_cache(len(_SUFFIXES))(lambda name, suffix: name + _SUFFIXES[suffix])  # It may be long.
 
     def read(rows: Integers) -> Iterator[Series]:
@@ -109,7 +109,7 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
         is_level = (kinds == _GAUGE) | (only_rises == points["is_delta"])
         ts, value = points["ts"], np.where(is_sum, points["sum"], points["value"])
         keys = points["key"] ^ (8 * points["is_delta"] + 2 * suffixes + is_level)
-        series, traits = reader.look_up(keys, ts, np.where(points["has_ended"], np.nan, value), read)
+        series, traits = reader.look_up(keys, ts, np.where(points["has_ended"], np.nan, value), read, site)
 
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)
     starts = np.where(points["is_delta"] | ~is_level, points["start"], 0)
@@ -224,9 +224,11 @@ def _scope(scope: InstrumentationScope) -> bytes:
     )
 
 
-def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float) -> Collected:
+def decode_logs(
+    body: bytes, reader: SeriesReader, *, as_json: bool, now: float, site: str | None = None
+) -> Collected:
     """A record's signal is its event name, or `log`. A numeric body is its value, and any other its text."""
-    collector = Collector("otlp", reader)
+    collector = Collector("otlp", reader, site)
     check_size(len(body), OTLP_BYTES_MAX)
     check_structure(body, as_json)
     with _refusing(LogsData):
@@ -275,7 +277,8 @@ def _add_record(
         return
     name = record.event_name or own.get("event.name") or shared.get("event.name") or "log"
     declared, labels = reader.declared(name), shared | own
-    roles = {declared[one].role for one in reader.matching(name, labels, None)} if declared else ()
+    site = reader.site_for(labels, collector.addressed)
+    roles = {declared[one].role for one in reader.matching(name, labels, None, site)} if declared else ()
     # A series' severity changes with its value, and must not make it another series.
     if record.severity_text and not roles:
         labels.setdefault(SEVERITY, record.severity_text)
@@ -287,7 +290,9 @@ def _add_record(
         value, text = None, str(content).removesuffix(".0")  # A build number.
     # A record is no copy of a scrape, and comes when it likes.
     known = 0 if ts else provenance.UNDATED
-    series = collector.read(name, labels, Origin.PLAIN, text, False, _news(shared, own), scope, known)
+    series = collector.read(
+        name, labels, Origin.PLAIN, text, False, _news(shared, own), scope, known, site=site
+    )
     if "deploy" in roles and not text:
         collector.notices.setdefault(*no_version(series.service or ""))
     collector.add(series, ts or now, value)

@@ -1,8 +1,8 @@
 """Prometheus's answer to an instant query, as a signal's samples.
 
 Each answer is one batch: a sample for each element, dated by `scrape_dates.py`, and then one event with no
-subject, which says how the query went. At that event the fold ends every series of the signal that the answer
-lacks. So whoever asks needs to remember nothing, and another machine can ask next.
+subject, which says how the query went. At that event the fold ends every series of the signal at that site
+that the answer lacks. So whoever asks needs to remember nothing, and another machine can ask next.
 """
 
 from collections.abc import Iterator, Sequence
@@ -84,20 +84,24 @@ def decode_answer(
     asked_at: float,
     failure: str = "",
     query: Query | None = None,
+    site: str = "",
 ) -> Collected:
-    collector = Collector(QUERIES, reader)
+    """Every element is of the `site` that was asked, whatever its labels."""
+    collector, asked_site = Collector(QUERIES, reader), reader.site(site)
 
     def read(rows: Integers) -> Iterator[Series]:
         for row in rows.tolist():
-            yield collector.read(signal, measured[row].labels, Origin.PLAIN, signals=[signal])
+            yield collector.read(
+                signal, measured[row].labels, Origin.PLAIN, signals=[signal], site=asked_site
+            )
 
     values = np.array([*(one.value for one in measured), FAILED if failure else ANSWERED])
     times = np.array([*(one.ts for one in measured), asked_at], np.float64)
     keys = np.array([hash((QUERIES, signal, *one.labels.items())) for one in measured], np.int64)
-    series, traits = reader.look_up(keys, times[:-1], values[:-1], read)
+    series, traits = reader.look_up(keys, times[:-1], values[:-1], read, site)
     traits["kinship"] |= provenance.of_spans(np.array([one.span_s for one in measured]))
     outcome = f"The query failed: {failure}" if failure else f"The answer has {len(measured):,} series"
     asked = labels_of(query) if query else {}
-    series.append(collector.read(signal, asked, Origin.PLAIN, outcome, signals=[signal]))
+    series.append(collector.read(signal, asked, Origin.PLAIN, outcome, signals=[signal], site=asked_site))
     traits = np.concatenate([traits, traits_of(series[-1:])])
     return collector.collect(series, traits, times, values, traits["variant"].copy())

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.frames.variants import Origin
 from galewatch.ingest.series import SAMPLED, UP, Traits
 from galewatch.native.library import Floats, Integers
+from galewatch.policy.sites.names import entry_at
 
 KEYS_MAX = 200_000
 TIMES_KEPT = 4
@@ -51,10 +52,10 @@ class RuleDetector:
         self._shared = _Timeline()
         """Of a metric's samples that several targets had at once."""
 
-    def hear_up(self, labels: dict[str, str], ts: float) -> None:
+    def hear_up(self, labels: dict[str, str], ts: float, site: str = "") -> None:
         """Of a sample that came to another gateway."""
-        if all(target := (labels.get("job"), labels.get("instance"))):
-            self._scrapes.note(hash(target), round(min(max(ts, 0), 1e12) * 1000))
+        if (job := labels.get("job")) and (address := labels.get("instance")):
+            self._scrapes.note(hash((entry_at(job, site), address)), round(min(max(ts, 0), 1e12) * 1000))
 
     def mark(self, variants: Integers, traits: Traits, ts: Floats) -> None:
         """Changes the origin in the variants of those rows that are rules."""

@@ -77,14 +77,15 @@ def decode_remote_write(
     snappy: bool = True,
     agent: str = "",
     proto: str = VERSION_1,
+    site: str | None = None,
 ) -> Collected:
     """`snappy` is false once the body has been decompressed as its Content-Encoding says.
 
-    `agent` is the request's User-Agent.
+    `agent` is the request's User-Agent, and `site` the one that it names.
     """
     if proto not in MESSAGES:
         raise Unsupported(f"the message {proto[:100]!r} is unknown")
-    collector = Collector(SOURCE, reader)
+    collector = Collector(SOURCE, reader, site)
     try:
         if snappy:
             check_size(cramjam.snappy.decompress_raw_len(body), REMOTE_WRITE_BYTES_MAX)
@@ -126,7 +127,7 @@ def collect_samples(
             origin = Origin.RULE if ":" in name else Origin.SCRAPE
             yield collector.read(name, labels, origin, None, is_total(name), ts=ts)
 
-    series, traits = reader.look_up(points["key"], points["ts"], points["value"], read)
+    series, traits = reader.look_up(points["key"], points["ts"], points["value"], read, collector.addressed)
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)
     if rules:
         rules.mark(variants, traits, points["ts"])

@@ -29,9 +29,11 @@ from galewatch.evidence.frames.targets import SCRAPED_SUBJECTS, TargetNumbers, u
 from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped, variant
 from galewatch.evidence.sums import BASIS_LABELS
 from galewatch.ingest import limits, site_match
-from galewatch.ingest.directory import Directory, buckets_of
-from galewatch.ingest.disputes import Dispute, SubjectResolver
-from galewatch.ingest.subjects import NOBODY, LabelReader, Named, Subjects, first
+from galewatch.ingest.directory import Directory
+from galewatch.ingest.disputes import Dispute
+from galewatch.ingest.site_reading import SiteReading
+from galewatch.ingest.site_routes import SiteRoutes
+from galewatch.ingest.subjects import NOBODY, LabelReader, Named, first
 from galewatch.native.events import NAMES, HashTable, greatest_at
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import lengthened
@@ -39,6 +41,7 @@ from galewatch.policy.items import always_labelled_signals
 from galewatch.policy.label_names import Scrapers
 from galewatch.policy.readers import Readers, calm_values
 from galewatch.policy.schema import Policy, Signal
+from galewatch.policy.sites.names import UNNAMED, entry_at, prefix_of
 
 PLACED_BYTES_MAX = 256 << 20
 UNPLACED_BYTES_MAX = 32 << 20
@@ -139,6 +142,7 @@ class Series(Event, gc=False):
     dispute: Dispute | None = None
     labels_of_up: dict[str, str] | None = None
     """As they came, if this is a target's `up`."""
+    site_of_up: str = UNNAMED
     copies: tuple["Series", ...] = ()
     """The same series, for each further signal that reads it."""
     packed: bytes = b""
@@ -218,11 +222,13 @@ class _Record(NamedTuple):
     known: int
     version: int
     ts: float | None
+    site: SiteReading
 
 
 _Meaning = tuple[Series, set[int], _Fields]
 """With the buckets of the names that it rests on."""
 
+_ONE_SITE = SiteRoutes({})
 _UNSEEN = Series(0, "")
 _traits = attrgetter("traits")
 
@@ -253,13 +259,17 @@ def _fields_of(
     record: _Record, labels: Mapping[str, str], reader: Signal | None, targets: TargetNumbers
 ) -> _Fields:
     """Those that do not depend on whether it is placed."""
-    job, _ = target = labels.get("job"), labels.get("instance")
+    site, job = record.site.name, labels.get("job")
+    job, _ = target = job and entry_at(job, site), labels.get("instance")
     is_scraped = record.origin in (Origin.SCRAPE, Origin.RULE) and (not reader or reader.role == "sample")
-    hashes = hash(target) if all(target) else 0, hash(record.name), hash(job) if job and is_scraped else 0
+    metric = entry_at(record.name, site)
+    hashes = hash(target) if all(target) else 0, hash(metric), hash(job) if job and is_scraped else 0
     is_up = record.name == "up" and record.origin != Origin.ALERT
     needs_target = is_up or (reader and (reader.role == "fact" or reader.of in SCRAPED_SUBJECTS))
     stored_target = targets.of(labels, is_up, record.origin == Origin.ALERT) if needs_target else 0
-    return _Fields(0, record.version, *hashes, stored_target=stored_target, flags=UP * is_up)
+    return _Fields(
+        0, record.version, *hashes, stored_target=record.site.own_target(stored_target), flags=UP * is_up
+    )
 
 
 def _with_name(labels: dict[str, str], name: str, signal: str) -> dict[str, str]:
@@ -283,18 +293,13 @@ class SeriesReader:
         policy: Policy,
         directory: Directory,
         intervals_s: Mapping[str, float] = {},
-        match: site_match.Match = (),
+        routes: SiteRoutes = _ONE_SITE,
     ) -> None:
-        """`intervals_s` says how often Prometheus scrapes each job."""
-        self._match = match
+        """`intervals_s` says how often Prometheus scrapes each job, by `entry_at` the job's site."""
+        self._routes, self._sites = routes, dict[str, SiteReading]()
         self._policy, self._intervals = policy, provenance.Intervals(intervals_s)
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
-        self._subjects, self.subject_resolver = (
-            Subjects(policy.labels, directory),
-            SubjectResolver(policy.labels, directory),
-        )
-        self._uninformed, self._facts = SubjectResolver(policy.labels, directory), rules_of(policy)
-        """A subject resolver that hears no `up`, and the rules of each fact."""
+        self._facts = rules_of(policy)
         self._scrapers, self._readers = Scrapers(policy.labels), Readers(policy.signals)
         self._calm = calm_values(policy.signals, policy.conditions)
         self._always_labelled = always_labelled_signals(policy)
@@ -308,10 +313,12 @@ class SeriesReader:
         policy: Policy,
         directory: Directory,
         intervals_s: Mapping[str, float],
-        match: site_match.Match = (),
+        routes: SiteRoutes = _ONE_SITE,
     ) -> bool:
         """Takes up a newer policy and intervals. False if only a new reader can."""
-        if directory is not self._directory or match != self._match:
+        if directory is not self._directory or (
+            routes is not self._routes and routes.matches != self._routes.matches
+        ):
             return False
         if policy is not self._policy and not self._reads_alike(policy):
             return False
@@ -323,8 +330,19 @@ class SeriesReader:
 
     def inherit(self, earlier: "SeriesReader") -> None:
         """Keeps what the reader that it replaces had learnt of scrape targets."""
-        if (earlier._names, earlier._match) == (self._names, self._match):
-            self.subject_resolver.inherit(earlier.subject_resolver)
+        for name, site in list(earlier._sites.items()) if earlier._names == self._names else ():
+            if self._routes.matches.get(name) == site.match:
+                self.site(name).resolver.inherit(site.resolver)
+
+    def site(self, name: str) -> SiteReading:
+        if (site := self._sites.get(name)) is None:
+            site = SiteReading(name, self._routes.matches.get(name), self._names, self._directory.at(name))
+            site = self._sites.setdefault(name, site)
+        return site
+
+    def site_for(self, labels: Mapping[str, str], addressed: str | None = None) -> SiteReading:
+        """Of a pushed series. `addressed` is the site that its request names."""
+        return self.site(self._routes.site_for(labels, addressed))
 
     def _reads_alike(self, policy: Policy) -> bool:
         if self._always_labelled != always_labelled_signals(policy):
@@ -337,9 +355,9 @@ class SeriesReader:
     def unknown_after_s(self) -> float:
         return self._policy.unknown_after_s
 
-    def hear_up(self, labels: dict[str, str], ts: float, value: float) -> None:
+    def hear_up(self, labels: dict[str, str], ts: float, value: float, site: str = UNNAMED) -> None:
         """`labels` are without the metric's name. A sample with no value is a stale marker."""
-        if self.subject_resolver.hear_up(labels, ts, math.isnan(value)):
+        if self.site(site).resolver.hear_up(labels, ts, math.isnan(value)):
             self._forget()
 
     def kinships(self, traits: Traits) -> Integers:
@@ -353,10 +371,16 @@ class SeriesReader:
         return {one: self._signals[one] for one in self._readers.by_metric.get(metric, ())}
 
     def readers_of(
-        self, name: str, labels: Mapping[str, str], origin: Origin, text: str | None, known: int
+        self,
+        name: str,
+        labels: Mapping[str, str],
+        origin: Origin,
+        text: str | None,
+        known: int,
+        site: SiteReading | None = None,
     ) -> list[str]:
         """The signals that read one series."""
-        matching = self.matching(name, labels, text)
+        matching = self.matching(name, labels, text, site)
         is_counter = origin != Origin.ALERT and not known & provenance.DELTA
         return [
             one
@@ -364,14 +388,13 @@ class SeriesReader:
             if (is_counter if self._signals[one].rate_s else not known & provenance.TOTAL)
         ]
 
-    def matching(self, name: str, labels: Mapping[str, str], text: str | None) -> list[str]:
+    def matching(
+        self, name: str, labels: Mapping[str, str], text: str | None, site: SiteReading | None = None
+    ) -> list[str]:
         """The signals that ask for one series, whether or not it is of the sort that they can read."""
-        if self._is_foreign(labels):
+        if (site or self.site_for(labels)).is_foreign(labels):
             return []
         return self._readers.of(self._names.signals.get(name, name), labels, text)
-
-    def _is_foreign(self, labels: Mapping[str, str]) -> bool:
-        return bool(self._match) and site_match.is_foreign(self._match, labels)
 
     def takes_undated(self, name: str, value: float | None) -> bool:
         """Whether a record with no time may be dated at its arrival, so that a resent copy would seem new.
@@ -387,14 +410,19 @@ class SeriesReader:
         )
 
     def look_up(
-        self, keys: Integers, ts: Floats, value: Floats, read: Callable[[Integers], Iterable[Series]]
+        self,
+        keys: Integers,
+        ts: Floats,
+        value: Floats,
+        read: Callable[[Integers], Iterable[Series]],
+        addressed: str | None = None,
     ) -> tuple[list[Series], Traits]:
         """Each row's series, by a hash of its name and labels. `read` gives those of rows that need it."""
-        kept = self._kept
+        kept, keys = self._kept, keys ^ hash(addressed) if addressed else keys
         series, traits = self._look_up(keys, ts, read)
         for row in (ups := np.flatnonzero(traits["flags"] & UP).tolist()):
             if labels := series[row].labels_of_up:
-                self.hear_up(labels, ts.item(row), value.item(row))
+                self.hear_up(labels, ts.item(row), value.item(row), series[row].site_of_up)
         # A scrape's `up` comes after its other series, and may have changed what they mean.
         if ups:
             is_open = (traits["version"] == _NEVER) | (kept is not self._kept)
@@ -408,7 +436,7 @@ class SeriesReader:
         self, keys: Integers, ts: Floats, read: Callable[[Integers], Iterable[Series]]
     ) -> tuple[NDArray[np.object_], Traits]:
         series, traits = (kept := self._kept).get(keys)
-        is_stale = greatest_at(self._directory.changed_at, traits["buckets"]) > traits["version"]
+        is_stale = greatest_at(self._directory.changes.changed_at, traits["buckets"]) > traits["version"]
         until = traits["labelled_until"]
         is_stale |= (ts > until) | ((ts + 2 * LABELLED_FOR_S < until) & (until < math.inf))
         if len(rows := np.flatnonzero(is_stale)):
@@ -433,26 +461,36 @@ class SeriesReader:
         known: int = 0,
         signals: Sequence[str] | None = None,
         ts: float | None = None,
+        site: SiteReading | None = None,
     ) -> Series:
         """It takes over `labels`. `of_point` are those that an OTLP point has put over its resource's.
 
         `known` is what the caller knows of its `provenance`, and `signals` those that read it.
-        `ts` is when it was scraped.
+        `ts` is when it was scraped. By default its `site` is the one that its labels name.
         """
         if not name or len(labels) > limits.LABELS_MAX:
             return wrong(name, f"has over {limits.LABELS_MAX} labels" if name else "has no name")
-        is_foreign = not signals and self._is_foreign(labels)
+        site = site or self.site_for(labels)
+        is_foreign = not (signals or site.takes_up(labels))
         labels_of_up = without_name(labels) if name == "up" and not is_foreign else None
         if signals is None:
-            signals = self.readers_of(name, labels, origin, text, known)
+            signals = self.readers_of(name, labels, origin, text, known, site)
         record = _Record(
-            name, origin, text, of_point, scope, known, self._directory.version if keep else _NEVER, ts
+            name,
+            origin,
+            text,
+            of_point,
+            scope,
+            known,
+            self._directory.changes.version if keep else _NEVER,
+            ts,
+            site,
         )
         if not signals:
             series, buckets, fields = self._unplaced(
                 record, labels, self._names.signals.get(name, name), None
             )
-            if is_foreign:  # Another cluster's `up` says nothing of this one's exporters.
+            if is_foreign:
                 fields.flags, fields.stored_target = fields.flags & ~UP, 0
         else:
             # The signal that goes first is a sampled one if any is, since decoders ask that of it alone.
@@ -475,22 +513,24 @@ class SeriesReader:
         if len(buckets) > NAMES_MAX:
             buckets, fields.version = set(), _NEVER
         series.traits, series.labels_of_up = fields.packed(buckets), labels_of_up
+        series.site_of_up = site.name
         return series
 
     def _read_as(self, signal: str, record: _Record, sent: dict[str, str]) -> list[_Meaning]:
         """For one of the signals that read it. A fact that names two subjects has a meaning for each."""
         declared, of_point, version = self._signals[signal], record.of_point, record.version
+        site, buckets_of = record.site, record.site.directory.buckets_of
         is_counted = bool(declared.query) and not BASIS_LABELS.isdisjoint(sent)
         naming = {key: sent[key] for key in sent if key not in BASIS_LABELS} if is_counted else dict(sent)
-        candidates = self._candidates(declared, naming, of_point) if declared.role == "fact" else {}
-        named, reading = NOBODY, self._subjects.reading(naming, of_point)
+        candidates = self._candidates(declared, naming, of_point, site) if declared.role == "fact" else {}
+        named, reading = NOBODY, site.subjects.reading(naming, of_point)
         reading.ts = record.ts
-        dispute = self.subject_resolver.judge(declared.of, reading, of_point)
+        dispute = site.resolver.judge(declared.of, reading, of_point)
         flags, version = RESTS_ON_UP * reading.rests_on_up, version if reading.lasts else _NEVER
         if dispute:
             flags, version = flags | DISPUTED, _NEVER
         else:
-            named, reading = self._subjects.read(declared.of, reading, of_point)
+            named, reading = site.subjects.read(declared.of, reading, of_point)
         subjects = [(named, reading, flags)] if any(named) else []
         for other, its_reading in candidates.items():
             if other != named:
@@ -500,6 +540,8 @@ class SeriesReader:
             # These were found not to be its subject, and the gate would take them for it.
             series.service, series.host, series.tenant = None if dispute else series.service, None, None
             series.instance = reading.pod_name() if declared.of == "instance" and not dispute else None
+            if site.name and not series.service:
+                series.instance = prefix_of(site.name)
             series.dispute, fields.version = dispute, version
             fields.flags |= flags
             return [(series, buckets_of(reading.consulted), fields)]
@@ -512,14 +554,14 @@ class SeriesReader:
         return meanings
 
     def _candidates(
-        self, declared: Signal, labels: dict[str, str], of_point: tuple[str, ...]
+        self, declared: Signal, labels: dict[str, str], of_point: tuple[str, ...], site: SiteReading
     ) -> dict[Named, LabelReader]:
         """The subjects that a fact may be about, if only an `up` can tell which. A gateway that has heard
         none stores the fact for all of them. So its end must reach them all, whatever this one knows."""
         candidates: dict[Named, LabelReader] = {}
-        for reading in self._uninformed.rival_readings(declared.of, self._subjects, labels, of_point):
-            named, read = self._subjects.read(declared.of, reading, of_point)
-            if any(named) and (declared.of == "tenant" or named[1] in self._directory.hosts):
+        for reading in site.uninformed.rival_readings(declared.of, site.subjects, labels, of_point):
+            named, read = site.subjects.read(declared.of, reading, of_point)
+            if any(named) and (declared.of == "tenant" or named[1] in site.directory.hosts):
                 candidates.setdefault(named, read)
         return candidates
 
@@ -530,9 +572,9 @@ class SeriesReader:
     def _placed(
         self, signal: str, record: _Record, sent: dict[str, str], named: Named, reading: LabelReader
     ) -> tuple[Series, _Fields]:
-        declared, (name, origin, text, of_point, scope, known, _, _) = self._signals[signal], record
+        declared, (name, origin, text, of_point, scope, known, _, _, site) = self._signals[signal], record
         fields = _fields_of(record, sent, declared, self._targets)
-        fields.cluster = site_match.mark_under(self._match, cluster_behind(sent))
+        fields.cluster = site_match.mark_under(site.match, cluster_behind(sent))
         if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
             fields.flags |= 0 if is_match else NO_MATCH
@@ -548,9 +590,9 @@ class SeriesReader:
                 declared, reading, origin, own_name, own_scope
             )
             if origin != Origin.ALERT and (declared.of == "host" or declared.role == "fact"):
-                fields.stored_target = fields.stored_target or unscraped(address)
+                fields.stored_target = fields.stored_target or site.own_target(unscraped(address))
             fields.kinship |= known & provenance.SCRAPE if declared.role == "sample" else 0
-        service, host, tenant, instance = named
+        service, host, tenant = (self._routes.whole_id(own, site.name) for own in named[:3])
         series = Series(
             0,
             intern(signal),
@@ -560,7 +602,7 @@ class SeriesReader:
             None,
             text,
             None,
-            instance,
+            named[3],
         )
         fields.flags |= PLACED | SAMPLED if declared.role == "sample" else PLACED
         fields.size = limits.bytes_in((*named, text))
@@ -594,17 +636,23 @@ class SeriesReader:
     ) -> _Meaning:
         """The policy cannot place this event, so each sample keeps what a person or a later policy needs."""
         names, fields = self._names, _fields_of(record, labels, reader, self._targets)
-        service, host, tenant = (first(one, labels) for one in (names.service, names.host, names.tenant))
+        service, host, tenant = (
+            self._routes.whole_id(first(keys, labels), record.site.name)
+            for keys in (names.service, names.host, names.tenant)
+        )
         labels = _with_name(labels, record.name, signal)
         fields.variant = int(record.origin)
         fields.kinship = record.known | provenance.of_otlp(labels, record.of_point, record.scope)
         fields.size = limits.bytes_in((signal, record.text, *labels, *labels.values()))
         fields.flags |= UNREAD if signal in self._signals and not reader else 0
-        return Series(0, signal, service, host, tenant, None, record.text, labels or None), set(), fields
+        # With no subject, it has only this to say which site it is of. See `evidence/answers.py`.
+        spoken_for = None if service or host or tenant else prefix_of(record.site.name) or None
+        series = Series(0, signal, service, host, tenant, None, record.text, labels or None, spoken_for)
+        return series, set(), fields
 
     def _keep(self, kept: _Kept, keys: Integers, fresh: list[Series], traits: Traits, stale: Traits) -> None:
         """Once full, it keeps what it has for a while. Else a fleet that is too large would get no hits."""
-        rooms = 1 + len(self._directory.services) // SERVICES_PER_ROOM
+        rooms = 1 + self._directory.service_count // SERVICES_PER_ROOM
         placed_room, kept_before = rooms * PLACED_BYTES_MAX, stale["version"] != _NEVER
         kept.drop(keys)
         for placed, room in (PLACED, placed_room), (0, UNPLACED_BYTES_MAX):

@@ -1,4 +1,4 @@
-"""The `match` setting, which says which series are this site's own where several clusters share a store."""
+"""The `match` setting, which says which series are a site's own where several clusters share a store."""
 
 from collections.abc import Mapping
 from functools import lru_cache
@@ -51,6 +51,17 @@ def is_foreign(match: Match, labels: Mapping[str, str]) -> bool:
         if value and not matcher.match({matcher.label: value}):
             return True
     return False
+
+
+def fits(match: Match, labels: Mapping[str, str]) -> bool:
+    """Whether a series names the site that has this match. One with none of the match's labels does not."""
+    has_label = False
+    for matcher in compiled(match).each:
+        value = cluster_of(labels) if matcher.label in CLUSTER_LABELS else labels.get(matcher.label, "")
+        if not matcher.match({matcher.label: value}):
+            return False
+        has_label |= bool(value)
+    return has_label
 
 
 def mark_under(match: Match, cluster: str) -> int:

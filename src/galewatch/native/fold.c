@@ -591,11 +591,11 @@ static int take_for_all_alerts(struct table *t, int64_t slot, struct sample s) {
 }
 
 // The same for a rule that does not say of which subject. Writes the slots that changed, and returns how many.
-int64_t unjudge_alerts(struct table *t, double time, int64_t position, int64_t *out) {
+int64_t unjudge_alerts(struct table *t, const int64_t *slots, int64_t count, double time, int64_t position, int64_t *out) {
     const struct sample s = {.position = position, .sent_ts = time, .ts = time, .time = time, .value = NAN};
     int64_t changed = 0;
-    for (int64_t slot = 0; slot < t->slots; slot++)
-        if (take_for_all_alerts(t, slot, s)) out[changed++] = slot;
+    for (int64_t at = 0; at < count && slots[at] < t->slots; at++)
+        if (take_for_all_alerts(t, slots[at], s)) out[changed++] = slots[at];
     return changed;
 }
 
@@ -756,13 +756,13 @@ __attribute__((noinline)) static int take_sign_of_life(struct table *t, int64_t 
     return row && take_routine(t, row, &sign) ? END : take(t, slot, row, sign, 0);
 }
 
-// Gives a bad sample to each row that has had none since a time. That sample's position is where the silence
+// Gives a bad sample to each row that has had none since its slot's time. That sample's position is where the silence
 // began, on which the gate and the replicas agree. Writes the slots that changed, and returns how many.
-int64_t take_silence(struct table *t, double since, double time, int64_t position, int64_t *out) {
+int64_t take_silence(struct table *t, const double *since, double time, int64_t position, int64_t *out) {
     int64_t changed = 0;
     for (int64_t slot = 0; slot < t->slots; slot++) {
         struct row *row = row_at(t, t->first[slot]);
-        if (!row || row->heard > since) continue;
+        if (!row || row->heard > since[slot]) continue;
         const struct sample s = {.position = row->position[DEPTH - 1] + 1, .sent_ts = time, .ts = time, .time = time};
         file(t, row, &s, 1);
         if (settle(t, row, position)) out[changed++] = slot;

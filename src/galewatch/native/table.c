@@ -454,10 +454,12 @@ int64_t refresh(struct table *t, const int64_t *slots, int64_t count, int64_t po
 }
 
 // At the end of a query's answer, ends every row that it lacked, as a stale marker would. A row that has a sample
-// from `ts` on is spared too: up to 0.8.0, that alone showed it to be in the answer.
-int64_t end_unanswered(struct table *t, double ts, double time, int64_t position, int64_t *out) {
+// from `ts` on is spared too: up to 0.8.0, that alone showed it to be in the answer. The `slots` rise.
+int64_t end_unanswered(
+    struct table *t, const int64_t *slots, int64_t count, double ts, double time, int64_t position, int64_t *out) {
     int64_t changed = 0;
-    for (int64_t slot = 0; slot < t->slots && !t->rule.silent_for_s; slot++) {
+    for (int64_t at = 0; at < count && slots[at] < t->slots && !t->rule.silent_for_s; at++) {
+        const int64_t slot = slots[at];
         bool has_changed = false;
         FOR_ROWS(row, t, slot) {
             const bool is_answered = row->flags & ANSWERED || row->sent_ts[DEPTH - 1] >= ts;

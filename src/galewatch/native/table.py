@@ -157,9 +157,9 @@ _read_parted_rows = _writing("read_parted_rows", c_int64)
 _read_next_change = _of_table("read_next_change", c_int64, c_double, c_void_p)
 _read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
 _file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_double, c_int64)
-_unjudge_alerts = _of_table("unjudge_alerts", c_double, c_int64, c_void_p)
-_end_unanswered = _of_table("end_unanswered", c_double, c_double, c_int64, c_void_p)
-_take_silence = _of_table("take_silence", c_double, c_double, c_int64, c_void_p)
+_unjudge_alerts = _of_table("unjudge_alerts", c_void_p, c_int64, c_double, c_int64, c_void_p)
+_end_unanswered = _of_table("end_unanswered", c_void_p, c_int64, c_double, c_double, c_int64, c_void_p)
+_take_silence = _of_table("take_silence", c_void_p, c_double, c_int64, c_void_p)
 _read_health = _of_slots("read_health", c_double, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
@@ -433,10 +433,13 @@ class ConditionTable:
     def health(self, slots: Integers, time: float) -> Integers:
         return self._column(_read_health, slots, np.int64, time)
 
-    def last_arrival(self) -> float:
-        """Of any value, if it reads silence. 0 if none has come."""
-        rows = self.rows[: self.native.used]
-        return float(rows["heard"].max(where=rows["value"][:, -1] == 0, initial=0))
+    def last_arrivals(self, sites: Integers, site_count: int) -> Floats:
+        """By site, if it reads silence: when any value last came, or 0. `sites` has each slot's."""
+        slots, newest = np.flatnonzero(self.first), np.zeros(site_count)
+        heard, is_value = self.rows["heard"], self.rows["value"][:, -1] == 0
+        rows = self.first.take(slots)
+        np.maximum.at(newest, sites.take(slots), np.where(is_value[rows], heard[rows], 0))
+        return newest
 
     def lost(self, time: float) -> Integers:
         slots, rows = np.flatnonzero(self.owing), self.rows[: self.native.used]
@@ -542,20 +545,23 @@ class ConditionTable:
 
     # Changes. Each returns the slots whose readings may have changed.
 
-    def unjudge_alerts(self, time: float, position: int) -> Integers:
-        """Gives every alert a notification with no value. The result lasts until the next call."""
+    def unjudge_alerts(self, slots: Integers, time: float, position: int) -> Integers:
+        """Gives these slots' alerts a notification with no value. The result lasts until the next call."""
         self.announce()
-        return self.changed[: _unjudge_alerts(self.address, time, position, self._changed_at)]
+        given = address(slots, np.int64, len(slots)), len(slots)
+        return self.changed[: _unjudge_alerts(self.address, *given, time, position, self._changed_at)]
 
-    def end_unanswered(self, ts: float, time: float, position: int) -> Integers:
-        """Ends every row that has no sample of a query's answer. The result lasts until the next call."""
+    def end_unanswered(self, slots: Integers, ts: float, time: float, position: int) -> Integers:
+        """Ends these slots' rows that have no sample of a query's answer. The result lasts likewise."""
         self.announce()
-        return self.changed[: _end_unanswered(self.address, ts, time, position, self._changed_at)]
+        given = address(slots, np.int64, len(slots)), len(slots)
+        return self.changed[: _end_unanswered(self.address, *given, ts, time, position, self._changed_at)]
 
-    def take_silence(self, since: float, time: float, position: int) -> Integers:
-        """Makes each row fire that has had no value since a time. The result lasts until the next call."""
+    def take_silence(self, since: Floats, time: float, position: int) -> Integers:
+        """Makes each row fire that has had no value since its slot's time. The result lasts likewise."""
         self.announce()
-        return self.changed[: _take_silence(self.address, since, time, position, self._changed_at)]
+        given = address(since, np.float64, len(self.first))
+        return self.changed[: _take_silence(self.address, given, time, position, self._changed_at)]
 
     def set_debt(self, row: np.void, owes: bool) -> None:
         """Of one of `rows_of`. Whatever this says, a row owes while it fires, and not while it is clear."""

@@ -1,4 +1,6 @@
-"""The clock of a condition with `silent_for_s`, which runs only while the fleet's values keep arriving.
+"""The clock of a condition with `silent_for_s`, which runs only while its site's values keep arriving.
+
+Each site has its own, or the other sites' heartbeats would make one site's outage look like dead hosts.
 
 Such a condition has an ordinary table with one row for each subject. Every value is filed there as a healthy
 sample, dated at its arrival. After each survey, a row that has been quiet for too long is given a bad one.
@@ -51,11 +53,14 @@ class Arrivals(msgspec.Struct, frozen=True, array_like=True, order=True):
         return -math.inf
 
 
-def silent_since(arrivals: Arrivals, table: ConditionTable, time: float, stands_alone: bool) -> float:
+def is_small_fleet(table: ConditionTable) -> bool:
+    return bool((table.first != 0).sum() < OWN_CLOCK_SUBJECTS_MIN)
+
+
+def silent_since(arrivals: Arrivals, table: ConditionTable, time: float, goes_by_log_time: bool) -> float:
     """A subject that was last heard no later than this fires."""
     silent_for_s = table.rule.silent_for_s
     if not table.gives_hints:
         return arrivals.ago(silent_for_s)
     silent_for_s -= min(LEAD_SHARE * silent_for_s, LEAD_S_MAX)
-    is_small_fleet = stands_alone and (table.first != 0).sum() < OWN_CLOCK_SUBJECTS_MIN
-    return time - silent_for_s if is_small_fleet else arrivals.ago(silent_for_s)
+    return time - silent_for_s if goes_by_log_time else arrivals.ago(silent_for_s)

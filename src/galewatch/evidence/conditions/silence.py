@@ -9,7 +9,9 @@ from numpy.typing import NDArray
 from galewatch.evidence.conditions.conditions import FIRING, ConditionReading, reading_of
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import lengthened
 from galewatch.policy.schema import Subject, Target
+from galewatch.policy.sites.names import UNNAMED, entry_at
 from galewatch.policy.topology import Touched
 
 STRANGERS_MIN = 6
@@ -38,20 +40,32 @@ def hosts_heard(tables: Tables, time: float) -> tuple[NDArray[np.bool_], NDArray
 
 
 def silent_series(tables: Tables, time: float) -> dict[str, tuple[int, int]]:
-    """For each signal that a condition reads: how many of its series are silent, and how many have ever
-    reported. Alerts do not count."""
-    return {signal: (len(silent), heard) for signal, silent, heard in silent_slots(tables, time)}
+    """By `entry_at` of each signal that a condition reads, and each site: how many series are silent, and how
+    many have ever reported. Alerts do not count. A named site from which none has reported is left out."""
+    sites, counts = tables.world.topology.sites, {}
+    for signal, silent, is_heard in silent_slots(tables, time):
+        if not sites.has_named:
+            counts[signal] = len(silent), int(np.count_nonzero(is_heard))
+            continue
+        by_slot = lengthened(sites.by_slot(tables.world.policy.signals[signal].of), len(is_heard), 0)
+        silent_at, heard_at = (
+            np.bincount(by_slot.take(slots), minlength=len(sites.names)).tolist()
+            for slots in (silent, np.flatnonzero(is_heard))
+        )
+        for site, silent_count, heard_count in zip(sites.names, silent_at, heard_at, strict=True):
+            if heard_count or site == UNNAMED:
+                counts[entry_at(signal, site)] = silent_count, heard_count
+    return counts
 
 
-def silent_slots(tables: Tables, time: float) -> Iterator[tuple[str, Integers, int]]:
-    """As `silent_series`, with the slots of the silent subjects in place of their number."""
+def silent_slots(tables: Tables, time: float) -> Iterator[tuple[str, Integers, NDArray[np.bool_]]]:
+    """Yields each signal that a condition reads, its silent slots, and which slots have ever reported."""
     policy = tables.world.policy
     for signal in dict.fromkeys(condition.signal for condition in policy.conditions.values()):
         table = tables.any_of(signal)
         newest = table.sampled(np.arange(len(table.first)))
         is_heard = newest > -math.inf
-        silent = np.flatnonzero(is_heard & (newest + policy.unknown_after_s < time))
-        yield signal, silent, int(np.count_nonzero(is_heard))
+        yield signal, np.flatnonzero(is_heard & (newest + policy.unknown_after_s < time)), is_heard
 
 
 def lost_firing(tables: Tables, time: float) -> list[int]:

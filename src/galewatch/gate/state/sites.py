@@ -102,8 +102,12 @@ def check_site(new: Site, sites: Collection[Site]) -> None:
     for other in others:
         if new.inventory and new.match == other.match and _source(new.inventory) == _source(other.inventory):
             raise same_source(other.name)
-        if new.prometheus and _store(new.prometheus) == _store(other.prometheus):
+        if share_a_store(new, other):
             _check_sharing(new, other)
+
+
+def share_a_store(site: Site, other: Site) -> bool:
+    return bool(site.prometheus) and _store(site.prometheus) == _store(other.prometheus)
 
 
 def same_source(other: str) -> InvalidInput:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from functools import partial
 from itertools import repeat
 from typing import cast
 
@@ -14,12 +15,14 @@ from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
 from galewatch.errors import MAY_BE_FORGOTTEN, Expired, InvalidInput, Refusal, Unavailable
-from galewatch.evidence.event import Event
-from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.event import Event, parse_lines
+from galewatch.evidence.frames.frame import Frame, Rows
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.provenance import count_copies
 from galewatch.gate.records import FORMAT, Report, unpack_patch, unpack_record
 from galewatch.gateway.api.scan import count_whole, read_labels
+from galewatch.gateway.api.site_parameter import named_site
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import media_type_of
 from galewatch.gateway.http.http import (
@@ -65,7 +68,9 @@ async def post_events(request: web.Request) -> web.Response:
     intake.crowding.admit(producer, began := time.monotonic())
     body = await read_body(request, BODY_BYTES_MAX)
     intake.crowding.arrived(producer, began, arrived_at := time.monotonic())
-    bits, digest = NUMBER_BITS.get(media_type_of(request)), xxhash.xxh3_64_intdigest(body) if producer else 0
+    bits, site = NUMBER_BITS.get(media_type_of(request)), await named_site(request)
+    seed = xxhash.xxh3_64_intdigest(site.encode()) if site else 0
+    digest = xxhash.xxh3_64_intdigest(body, seed) if producer else 0
 
     async def store(columns: Columns | None) -> BatchStored:
         authorize(request, "send")  # Again, by the copy that the basis speaks of.
@@ -81,7 +86,7 @@ async def post_events(request: web.Request) -> web.Response:
                         index, _tagged(backend, basis.generation), backend.settings.controls.inherited_series
                     )
                     if columns
-                    else index.rows_of_lines(body)
+                    else _rows_of_lines(backend, index, body, site)
                 )
         except InvalidInput as error:
             if columns and not is_current:  # Another machine may have given out a number that is news here.
@@ -130,6 +135,14 @@ async def post_events(request: web.Request) -> web.Response:
     return json_response({"first": stored.first, "count": columns.count if columns else stored.count})
 
 
+def _rows_of_lines(backend: Backend, index: SeriesIndex, body: bytes, site: str | None) -> Rows:
+    """While no site has a name, every name is a whole id already, and the lines need not be decoded."""
+    if not (backend.configured and backend.settings.controls.sites):
+        return index.rows_of_lines(body)
+    backend.sites.routes.give_whole_ids(events := parse_lines(body), site)
+    return index.rows(events)
+
+
 class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     signal: str
     service: str | None = None
@@ -147,10 +160,15 @@ async def post_series(request: web.Request) -> web.Response:
     if bits not in NUMBER_BITS.values():
         raise InvalidInput("bits: give 32 or 64")
     await current_names(request, numbers=True)
+    site = await named_site(request) or ""
     # Nothing waits once the body has come, so only one request at a time holds the names that it decodes to.
     names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
     signal_for = backend.names.index.routing.signal_for
-    keys = [(signal_for(name.signal), name.service, name.host, name.tenant) for name in names]
+    whole_id = partial(backend.sites.routes.whole_id, site=site)
+    keys = [
+        (signal_for(name.signal), whole_id(name.service), whole_id(name.host), whole_id(name.tenant))
+        for name in names
+    ]
     instances = [name.instance for name in names]
     tagged, inherited = _tagged(backend, backend.basis.generation), backend.settings.controls.inherited_series
     numbers = numbers_of(keys, backend.names.index, bits, tagged, instances, inherited)

@@ -97,20 +97,21 @@ OPERATIONS = {
             Body(Event, LINES, BODY_BYTES_MAX),
             *(Body(Any, media, BODY_BYTES_MAX) for media in (COLUMNS, WIDE_COLUMNS)),
         ),
-        query=_NUMBERED,
+        query=_NUMBERED | _SITE,
     ),
     "POST /v1/series": Operation(
         "send",
         "Number series, for sending columns",
         (Body(list[events.SeriesName], JSON, BODY_BYTES_MAX),),
         Body(list[int]),
-        {"bits": ("integer", "64 for columns.v2. The default, 32, gets 409 for a number that was reused.")},
+        {"bits": ("integer", "64 for columns.v2. The default, 32, gets 409 for a number that was reused.")}
+        | _SITE,
     ),
-    "POST /api/v1/write": Operation("send", "Prometheus remote write", _REMOTE_WRITE, None),
-    "POST /v1/metrics": Operation("send", "OTLP metrics", _OTLP),
-    "POST /v1/logs": Operation("send", "OTLP logs", _OTLP),
+    "POST /api/v1/write": Operation("send", "Prometheus remote write", _REMOTE_WRITE, None, _SITE),
+    "POST /v1/metrics": Operation("send", "OTLP metrics", _OTLP, query=_SITE),
+    "POST /v1/logs": Operation("send", "OTLP logs", _OTLP, query=_SITE),
     "POST /v1/alerts": Operation(
-        "send", "Alertmanager's webhook", (Body(bytes_max=limits.ALERTS_BYTES_MAX),)
+        "send", "Alertmanager's webhook", (Body(bytes_max=limits.ALERTS_BYTES_MAX),), query=_SITE
     ),
     "GET /v1/status": Operation(None, "This machine's own view, even without a quorum", gives=Body(Status)),
     "GET /v1/ready": Operation(None, "200 if this machine is ready, and otherwise 503"),
@@ -258,7 +259,7 @@ _TAKE_ANY_QUERY = frozenset(
     {"/api/v1/write", "/v1/metrics", "/v1/logs", "/v1/alerts", "/metrics", "/", "/console/{file}"}
 )
 """Other people's programs call these, and add parameters of their own. Prometheus would drop its samples at a
-400. None of these routes has a parameter, so ignoring one never changes what a request means."""
+400. The only parameter that any of these routes takes is `site`."""
 
 
 @web.middleware

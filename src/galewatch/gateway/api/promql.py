@@ -1,7 +1,7 @@
-"""Sends the policy's PromQL queries to the `prometheus` setting, and stores the answers.
+"""Sends the policy's PromQL queries to each site's `prometheus`, and stores the answers.
 
-One member asks for all, so that Prometheus gets each query once: the one whose answer is the last in the log.
-When no answer has come for too long, the others try too, one after another and the log's leader first.
+A site has five machines that may ask. One asks for all, so that Prometheus gets each query once: the one
+whose answer is the last in the log. When no answer has come for too long, the others try too, in turn.
 Only liveness rests on that. If several ask, the fold still counts each scrape once.
 """
 
@@ -11,7 +11,7 @@ import logging
 import math
 from functools import partial
 from itertools import chain
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from yarl import URL
 
@@ -19,24 +19,29 @@ from galewatch.actuators import credentials
 from galewatch.actuators.http import Caller, NoAnswer
 from galewatch.actuators.prometheus import ask_together, in_pieces, send_query
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.evidence.answers import LATEST, Answered
+from galewatch.evidence.answers import LATEST, Answered, Answers
+from galewatch.gate.api import ClusterSettings
+from galewatch.gate.state.sites import Site, machines_for, share_a_store
 from galewatch.gateway.api.telemetry import reader_of, store
 from galewatch.gateway.backend.backend import REFRESH_EVERY_S, Backend, next_beat
 from galewatch.gateway.intake.intake import Intake
-from galewatch.ingest import site_match
 from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, decode_answer, elements_of
 from galewatch.ingest.scrape_dates import NOW, STAMP, TAG, WHAT_TIME, AllEnded, Element, Measurement, Query
+from galewatch.policy.sites.names import UNNAMED, at_site, entry_at, in_words, key_at
 
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 10.0
 RETRY_S = 15.0
-"""While a query fails for all, members other than the leader try it no more often than this."""
+"""While a query fails for all, machines other than the first try it no more often than this."""
 SETTLED_S = 5.0
 """Remote write holds a sample back for this long. So pieces, which must agree, ask about a moment as old."""
+ENTRY_S = 20e-6
+"""Fetching the latest answers costs about so much for each, so fetches are at least that far apart."""
 SENDER = -1
 """For the intake's shares, in which all queries count as one sender."""
+_NEVER_ANSWERED = Answered()
 
 
 class QueryTurn:
@@ -57,7 +62,7 @@ class QueryTurn:
             self.last_ts, self.answered_at = last_ts, now
 
     def is_due(self, query: Query, rank: int, now: float) -> bool:
-        """The leader's `rank` is 0."""
+        """The `rank` of the site's first machine is 0."""
         is_own = self.last_ts in self.own_ts
         rest_s = query.every_s if is_own or not rank else max(query.every_s, RETRY_S)
         if now - self.asked_at < rest_s - REFRESH_EVERY_S / 2:
@@ -88,12 +93,44 @@ class SlowScrapes:
         return gap_s if gap_s >= query.unknown_after_s else 0.0
 
 
+class LatestAnswers:
+    """Asks a gate how every query has lately gone. Callers that come together share one question."""
+
+    def __init__(self, backend: Backend) -> None:
+        self._backend, self._asking = backend, asyncio.Lock()
+        self._answers: Answers = {}
+        self._begun = self._ended = 0
+        """The numbers of the last question that was begun, and of the last that was answered."""
+
+    async def now(self) -> Answers:
+        """What it returns is as new as the log was when it was called."""
+        begun = self._begun
+        async with self._asking:
+            if self._ended <= begun:
+                await asyncio.sleep(ENTRY_S * max(0, len(self._answers) - 100))
+                self._begun += 1
+                self._answers = await self._backend.gates.ask_any(LATEST, await self._backend.head_index())
+                self._ended = self._begun
+            return self._answers
+
+
+class Duty(NamedTuple):
+    """A site whose queries this machine may have to send."""
+
+    site: str
+    machines: list[str]
+    queries: dict[str, Query]
+
+
 class PromqlPoller:
     def __init__(self, backend: Backend, intake: Intake) -> None:
-        self._backend, self._intake = backend, intake
+        self._backend, self._intake, self._latest = backend, intake, LatestAnswers(backend)
         self._caller = Caller(timeout_s=PATIENCE_S, bytes_max=ANSWER_BYTES_MAX)
-        self._signals: dict[str, tuple[QueryTurn, SlowScrapes]] = {}
+        self._duties: list[Duty] = []
+        self._duties_rest_on: object = None
+        self._turns: dict[str, tuple[QueryTurn, SlowScrapes]] = {}
         self._asking: dict[str, asyncio.Task[None]] = {}
+        """These two have the keys of `Answers`."""
 
     async def run(self) -> NoReturn:
         await self._backend.until_ready()
@@ -105,76 +142,126 @@ class PromqlPoller:
                 await next_beat(REFRESH_EVERY_S)
         raise AssertionError("the queries have stopped")
 
-    async def _start_due(self, tasks: asyncio.TaskGroup) -> None:
-        backend, queries, clock = self._backend, queries_of(self._backend), asyncio.get_running_loop().time
-        self._asking = {name: task for name, task in self._asking.items() if not task.done()}
-        self._signals = {
-            name: self._signals.get(name) or (QueryTurn(clock()), SlowScrapes()) for name in queries
-        }
-        if not (queries and backend.local_machine.machine.holds_log):
+    def _follow_settings(self, settings: ClusterSettings, now: float) -> None:
+        controls, own = settings.controls, self._backend.local_machine.machine
+        rests_on = settings.policy, settings.machines, controls.site(UNNAMED), controls.sites
+        if rests_on == self._duties_rest_on:
             return
-        leader, own = (await backend.log.status()).leader, backend.local_machine.machine.name
-        members = {own, *(one.name for one in backend.settings.machines if one.holds_log)}
-        rank = sorted(members, key=lambda name: (name != leader, name)).index(own)
-        answers = await backend.gates.ask_any(LATEST, await backend.head_index())
-        for name, (turn, slow) in self._signals.items():
-            turn.see(answers.get(name, Answered()).ts, clock())
-            if name not in self._asking and turn.is_due(queries[name], rank, clock()):
-                turn.asked_at = clock()
-                self._asking[name] = tasks.create_task(self._take_turn(name, queries[name], turn, slow))
+        self._duties_rest_on, self._duties = rests_on, []
+        machines = settings.machines + [own] * (own.holds_log and own not in settings.machines)
+        for site in queried_sites(settings):
+            if own.name in (order := machines_for(site.name, machines)):
+                self._duties.append(Duty(site.name, order, queries_of(self._backend, site.name)))
+        keys = (entry_at(name, duty.site) for duty in self._duties for name in duty.queries)
+        self._turns = {key: self._turns.get(key) or (QueryTurn(now), SlowScrapes()) for key in keys}
 
-    async def _take_turn(self, name: str, query: Query, turn: QueryTurn, slow: SlowScrapes) -> None:
+    async def _start_due(self, tasks: asyncio.TaskGroup) -> None:
+        backend, clock = self._backend, asyncio.get_running_loop().time
+        self._asking = {key: task for key, task in self._asking.items() if not task.done()}
+        self._follow_settings(backend.settings, clock())
+        if not self._turns:
+            return
+        own = backend.local_machine.machine
+        leader = (await backend.log.status()).leader if own.holds_log else None
+        answers, now = await self._latest.now(), clock()
+        for site, machines, queries in self._duties:
+            # The log's leader is known to be up, so it goes first at the site that the members read.
+            rank = (machines if site else sorted(machines, key=lambda name: name != leader)).index(own.name)
+            for name, query in queries.items():
+                turn, slow = self._turns[key := entry_at(name, site)]
+                turn.see(answers.get(key, _NEVER_ANSWERED).ts, now)
+                if key not in self._asking and turn.is_due(query, rank, now):
+                    turn.asked_at = now
+                    self._asking[key] = tasks.create_task(self._take_turn(name, query, turn, slow, site))
+
+    async def _take_turn(
+        self, name: str, query: Query, turn: QueryTurn, slow: SlowScrapes, site: str
+    ) -> None:
         try:
-            failure = await self._ask_and_store(name, query, turn, slow)
+            failure = await self._ask_and_store(name, query, turn, slow, site)
         except (Unavailable, InvalidInput) as error:
             failure = f"its answers cannot be stored: {error}"
         if failure and not turn.failure:
-            log.warning("the query of %s fails: %s", name, failure)
+            log.warning("the query of %s%s fails: %s", name, at_site(site), failure)
         turn.failure = failure
         if failure and asyncio.get_running_loop().time() - turn.answered_at >= query.unknown_after_s:
-            summary = f"The query of {name} is failing, so it supports no action or undo: {failure}"
+            summary = f"The query of {name}{at_site(site)} is failing, so it supports no action or undo"
             with contextlib.suppress(Unavailable, InvalidInput):  # The next failure tries again.
-                await self._backend.warn(f"query {name}", summary)
+                await self._backend.warn(key_at(f"query {name}", site), f"{summary}: {failure}")
 
-    async def _ask_and_store(self, name: str, query: Query, turn: QueryTurn, slow: SlowScrapes) -> str:
+    async def _ask_and_store(
+        self, name: str, query: Query, turn: QueryTurn, slow: SlowScrapes, site: str = UNNAMED
+    ) -> str:
         """Returns why the query failed, or "" if it did not."""
         backend, ts, follows, failure = self._backend, self._backend.log.clock.time(), turn.last_ts, ""
+        asked, notice = backend.settings.controls.site(site), ""
         try:
-            measured = await ask(backend, self._caller, query, PATIENCE_S)
+            answered = await ask(backend, self._caller, query, PATIENCE_S, site)
             await backend.catch_up()
             await backend.names.load_directory()
+            measured, notice = _without_shared(backend, asked, answered)
             redated = await asyncio.to_thread(turn.backdated.redated, query, measured, ts, follows)
             collected = await asyncio.to_thread(
-                decode_answer, name, redated, reader_of(backend), ts, "", query
+                decode_answer, name, redated, reader_of(backend), ts, "", query, site
             )
             if gap_s := await asyncio.to_thread(slow.gap_s, query, measured, ts):
-                collected.notices[f"query {name}"] = (
-                    f"The query of {name} reads series whose scrapes are {gap_s:.0f} s apart, so they fall"
+                notice = (
+                    f"reads series whose scrapes are {gap_s:.0f} s apart, so they fall"
                     " silent in between. Raise the policy's `unknown_after_s`, or scrape them more often"
                 )
         except AllEnded as error:
-            collected = decode_answer(name, [], reader_of(backend), ts, "", query)
-            collected.notices[f"query {name}"] = f"The query of {name} gives no readings: {error}"
+            collected = decode_answer(name, [], reader_of(backend), ts, "", query, site)
+            notice = f"gives no readings: {error}"
         except (InvalidInput, NoAnswer, TimeoutError) as error:
             failure = str(error) or f"Prometheus gave no answer within {PATIENCE_S:g} s"
             slow.gap_s(query, [], ts)  # An outage of Prometheus is no scrape interval.
-            collected = decode_answer(name, [], reader_of(backend), ts, failure, query)
-        answers = await backend.gates.ask_any(LATEST, await backend.head_index())
-        if queries_of(backend).get(name) != query or answers.get(name, Answered()).ts != follows:
-            return ""  # Meanwhile the query was edited, or another member has answered.
+            collected = decode_answer(name, [], reader_of(backend), ts, failure, query, site)
+        if notice:
+            collected.notices[key_at(f"query {name}", site)] = f"The query of {name}{at_site(site)} {notice}"
+        if (await self._latest.now()).get(entry_at(name, site), _NEVER_ANSWERED).ts != follows:
+            return ""  # Another machine has answered meanwhile.
+        is_moved = backend.settings.controls.site(site).prometheus != asked.prometheus
+        if is_moved or queries_of(backend, site).get(name) != query:
+            return ""
         if not failure:
             turn.own_ts = (follows, ts) if follows in turn.own_ts else (ts,)
         await store(backend, self._intake, SENDER, collected)
         return failure
 
 
-def queries_of(backend: Backend) -> dict[str, Query]:
-    settings = backend.settings
-    return Query.all_of(settings.policy, site_match.parsed(settings.controls.setting(site_match.SETTING)))
+def queried_sites(settings: ClusterSettings) -> list[Site]:
+    """If no site has a `prometheus`, the queries fail at the site with no name, and a person is paged."""
+    sites = settings.controls.all_sites
+    return [site for site in sites if site.prometheus] or sites[:1]
 
 
-async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float) -> list[Measurement]:
-    if (setting := backend.settings.controls.setting("prometheus")) is None:
+def queries_of(backend: Backend, site: str = UNNAMED) -> dict[str, Query]:
+    return Query.all_of(backend.settings.policy, backend.settings.controls.site(site).match)
+
+
+def _without_shared(
+    backend: Backend, asked: Site, answered: list[Measurement]
+) -> tuple[list[Measurement], str]:
+    """Leaves out the elements that also fit another site of the same store, and words that for a page."""
+    controls = backend.settings.controls
+    if not (controls.sites and asked.match):
+        return answered, ""
+    own, rivals, fitting = [], set[str](), backend.sites.routes.fitting
+    for element in answered:
+        others = (controls.site(name) for name in fitting(element.labels) if name != asked.name)
+        if sharing := {other.name for other in others if share_a_store(asked, other)}:
+            rivals |= sharing
+        else:
+            own.append(element)
+    if not rivals:
+        return own, ""
+    return own, f"gives series that also fit the `match` of {in_words(min(rivals))}, and those are left out"
+
+
+async def ask(
+    backend: Backend, caller: Caller, query: Query, patience_s: float, site: str = UNNAMED
+) -> list[Measurement]:
+    if (setting := backend.settings.controls.site(site).prometheus) is None:
         raise InvalidInput("no server is set. Run `galewatch settings set prometheus URL`")
     base, ts = credentials.resolve(backend.local_machine.folder, setting), backend.log.clock.time()
     async with asyncio.timeout(patience_s):

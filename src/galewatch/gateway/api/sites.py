@@ -14,7 +14,7 @@ from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.site_parameter import named_site
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response
-from galewatch.policy.sites.names import key_at
+from galewatch.policy.sites.names import entry_at
 
 State = Literal["ok", "unset", "source_unread", "query_failing"]
 
@@ -62,7 +62,7 @@ async def read_sites(backend: Backend) -> list[SiteView]:
         failing = [
             signal
             for signal in (queried if site.prometheus else ())
-            if answered.get(key_at(signal, site.name), answers.Answered()).failing_since
+            if answered.get(entry_at(signal, site.name), answers.Answered()).failing_since
         ]
         views.append(
             SiteView(

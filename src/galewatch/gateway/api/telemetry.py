@@ -21,6 +21,7 @@ from opentelemetry.proto.collector.logs.v1.logs_service_pb2 import ExportLogsSer
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
 from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gateway.api.site_parameter import named_site
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.backend.ups import SharedUp
 from galewatch.gateway.http.bodies import encoding_of, media_type_of, read_body
@@ -34,7 +35,6 @@ from galewatch.gateway.http.http import (
 )
 from galewatch.gateway.intake.fast_clocks import warn_if_ahead
 from galewatch.gateway.intake.intake import Intake
-from galewatch.ingest import site_match
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
@@ -136,29 +136,23 @@ async def _otlp(
 
 
 def reader_of(backend: Backend) -> SeriesReader:
-    controls = backend.settings.controls
-    match = site_match.parsed(controls.setting(site_match.SETTING))
-    known = (
-        backend.settings.policy,
-        backend.names.directory,
-        (controls.sources[""].scrape_intervals_s if "" in controls.sources else {}),
-        match,
-    )
+    sites = backend.sites
+    known = backend.settings.policy, backend.names.directory, sites.intervals_s, sites.routes
     if not (earlier := _readers.get(backend)) or not earlier.follow(*known):
         _readers[backend] = SeriesReader(*known)
         if earlier:
             _readers[backend].inherit(earlier)
         backend.siblings.ups.start_over(backend.local_machine.number)
     for up in backend.siblings.ups.take(backend.local_machine.number):
-        _readers[backend].hear_up(up.labels, up.ts, up.value)
-        _rules.hear_up(up.labels, up.ts)
+        _readers[backend].hear_up(up.labels, up.ts, up.value, up.site)
+        _rules.hear_up(up.labels, up.ts, up.site)
     return _readers[backend]
 
 
 def _ups_in(collected: Collected) -> list[SharedUp]:
     rows = np.flatnonzero(collected.traits["flags"] & UP).tolist()
     return [
-        SharedUp(labels, collected.ts.item(row), collected.value.item(row))
+        SharedUp(labels, collected.ts.item(row), collected.value.item(row), collected.series[row].site_of_up)
         for row in rows
         if (labels := collected.series[row].labels_of_up)
     ]
@@ -168,7 +162,7 @@ async def _take(
     request: web.Request,
     sender: int,
     limit: int,
-    decode: Callable[[bytes, SeriesReader], Collected],
+    decode: Callable[..., Collected],
 ) -> Collected:
     """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
@@ -179,6 +173,7 @@ async def _take(
     except web.HTTPRequestTimeout as error:  # These senders would drop the request after a 408.
         raise Unavailable(error.text) from None
     await current_names(request)
+    decode = partial(decode, site=await named_site(request))
     await backend.names.load_directory()
     reader = reader_of(backend)
     with intake.room_for(sender, len(body)):

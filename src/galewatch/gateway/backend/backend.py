@@ -20,6 +20,7 @@ from galewatch.gateway.backend.polls import DecisionPolls
 from galewatch.gateway.backend.scrapers import ScraperWarnings
 from galewatch.gateway.backend.settings import founding
 from galewatch.gateway.backend.siblings import Siblings
+from galewatch.gateway.backend.site_tables import SiteTables
 from galewatch.gateway.backend.tokens import TokenCopy
 from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.log.client import LogClient
@@ -72,6 +73,7 @@ class Backend:
         self.unmatched = Unmatched()
         self.scrapers = ScraperWarnings()
         self.siblings = Siblings(local_machine, self.supervisor, self.unmatched, self.scrapers)
+        self._sites = SiteTables()
         self._warned_at: dict[str, float] = {}
         self._notifier = Notifier()
 
@@ -84,6 +86,11 @@ class Backend:
         self.check_configured()
         assert self.names.settings
         return self.names.settings
+
+    @property
+    def sites(self) -> SiteTables:
+        self._sites.follow(self.settings.controls)
+        return self._sites
 
     def check_configured(self) -> None:
         """Before the cluster is founded, the gate would refuse a sound order, or apply a patch to nothing."""
@@ -143,13 +150,16 @@ class Backend:
             if not names.cursor.with_aliases:  # Only the catalog then shows which pods have left.
                 listed = compress(pairs, names.index.were_listed(keys, instances))
                 names.directory.note_left(one for is_absent, one in listed if is_absent and one)
-            return [is_absent and not names.directory.is_leaving(one) for is_absent, one in pairs]
+            return [
+                is_absent and not names.directory.has_left(key[1], instance)
+                for key, (is_absent, instance) in zip(keys, pairs, strict=True)
+            ]
 
         patience_s = self.settings.policy.unknown_after_s
         for example in self.unmatched.review(are_unknown, now, patience_s):
             if example.instance:  # The catalog may have forgotten a pod that has just left.
                 await self.names.load_directory()
-            if not self.names.directory.is_leaving(example.instance):
+            if not self.names.directory.has_left(example.service, example.instance):
                 await self.warn(
                     f"unmatched {example.signal}",
                     f"Telemetry has matched nothing in the inventory for over {patience_s:g} s, so it"

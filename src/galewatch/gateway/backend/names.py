@@ -10,7 +10,7 @@ The aliases of a large fleet take much memory and work, so they are kept only fr
 import asyncio
 import gc
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from itertools import compress, pairwise
 
 import msgspec
@@ -24,10 +24,9 @@ from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.index import SeriesIndex, Slots
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
-from galewatch.ingest.directory import Directory
+from galewatch.ingest.directories import Directories
 from galewatch.log.entries import Head, Latest
 from galewatch.policy.catalog import BLANK, STRAY, SUBJECTS, Catalog, Key, Naming
-from galewatch.policy.leavers import Leavers
 from galewatch.policy.schema import Subject
 
 SLOW_S = 60.0
@@ -43,7 +42,7 @@ class Names:
     def __init__(self, gates: GateClient) -> None:
         self._gates = gates
         self.settings: api.ClusterSettings | None = None
-        self.index, self.directory = SeriesIndex(Catalog(), {}), Directory()
+        self.index, self.directory = SeriesIndex(Catalog(), {}), Directories()
         self.cursor, self.generation = api.NewsCursor(), -1
         self.is_stuck = False
         """The leader has found the copy too old, a request has waited for the gates in vain, and none has
@@ -128,20 +127,22 @@ class Names:
             news = await self._gates.ask_any(api.NEWS, wanted, SLOW_S)
             self._last_pull_failed = False
             names, index, directory = news.names, self.index, self.directory
-            numberings = names.numberings
+            numberings, settings = names.numberings, news.settings or self.settings
+            sites = settings.controls.sites if settings else {}
             if names.whole:
-                index, directory = await asyncio.to_thread(_open, names.whole, directory)
+                index, directory = await asyncio.to_thread(_open, names.whole, directory, sites)
             elif any(map(_begins_epoch, numberings)):
                 index, numberings = await asyncio.to_thread(_follow_on_a_copy, index, numberings), []
             if generation == self.generation:
                 _follow(index, numberings)
                 told = names.aliases
+                directory.follow_sites(sites)
                 directory.follow_leavers(told.leavers, names.cursor.numbers_time)
                 directory.update(told.hosts, told.services, told.instances, told.renamed)
                 if index is not self.index and index.catalog.size > api.SMALL_FLEET_SERIES:
                     _freeze_heap()
                 if self.cursor.with_aliases and not names.cursor.with_aliases:
-                    directory = Directory()
+                    directory = Directories()
                 self.index, self.directory, self.cursor = index, directory, names.cursor
                 self.settings, self.is_stuck = news.settings or self.settings, False
         finally:
@@ -224,17 +225,19 @@ def read_whole(packed: bytes) -> api.WholeCatalog:
     return msgspec.msgpack.decode(zstandard.decompress(packed), type=api.WholeCatalog)
 
 
-def _open(packed: bytes, directory: Directory) -> tuple[SeriesIndex, Directory]:
+def _open(
+    packed: bytes, directory: Directories, sites: Collection[str] = ()
+) -> tuple[SeriesIndex, Directories]:
     """The directory is a new one only if the gate has told every alias."""
     whole = read_whole(packed)
     index = SeriesIndex(catalog := whole.catalog, whole.signals, whole.labels)
     index.follow(catalog.version, [], _bits(whole.present))
     if aliases := whole.aliases:
-        directory, hosts = Directory(), compress(catalog.hosts, _bits(aliases.hosts))
+        directory, hosts = Directories(sites), compress(catalog.hosts, _bits(aliases.hosts))
         directory.update({host: tuple(aliases.of_hosts.get(host, ())) for host in hosts}, {})
         directory.fill(_names_by_service(catalog, aliases))
         directory.recall(aliases.renamed_ago_s)
-        directory.leavers = Leavers(aliases.leavers)
+        directory.follow_leavers((((left.service, left.id), left) for left in aliases.leavers), 0)
     return index, directory
 
 

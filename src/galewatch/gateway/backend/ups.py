@@ -23,6 +23,7 @@ class SharedUp(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ts: float
     value: float = 1.0
     """NaN for a stale marker."""
+    site: str = ""
 
 
 class Ups:
@@ -34,7 +35,7 @@ class Ups:
 
     def hear(self, ups: list[SharedUp], source: int) -> None:
         for up in ups:
-            known = self._known.get(key := tuple(up.labels.items()))
+            known = self._known.get(key := (("", up.site), *up.labels.items()))
             is_alike = known is not None and math.isnan(up.value) == math.isnan(known.value)
             if known and is_alike and abs(up.ts - known.ts) < RETOLD_AFTER_S:
                 continue

@@ -79,6 +79,10 @@ class _Configure(msgspec.Struct):
     policy: msgspec.Raw = msgspec.Raw()
 
 
+class _Setting(msgspec.Struct):
+    name: str
+
+
 def latest_after(latest: Latest, entry: Entry) -> Latest:
     if entry.kind is Kind.RECORDS:
         edit = joined.last_patch_index(entry)
@@ -86,11 +90,21 @@ def latest_after(latest: Latest, entry: Entry) -> Latest:
     if (record := type_of(entry)) in (b"change", b"configure"):
         policy = entry.index if record == b"configure" and _holds_policy(entry) else latest.policy
         return msgspec.structs.replace(latest, edit=entry.index, policy=policy)
+    if record == b"setting" and _sets_a_site(entry):  # Like a policy, it changes what telemetry is about.
+        latest = msgspec.structs.replace(latest, edit=entry.index, policy=entry.index)
     if bears_on_tokens(entry):
         return msgspec.structs.replace(latest, tokens=entry.index)
     if record in restraints.TYPES:
         return msgspec.structs.replace(latest, restraints=restraints.after(latest.restraints, entry))
     return latest
+
+
+def _sets_a_site(entry: Entry) -> bool:
+    try:
+        setting = msgspec.msgpack.decode(memoryview(entry.payload)[len(FORMAT) :], type=_Setting)
+    except msgspec.DecodeError:
+        return False
+    return setting.name.startswith("site.")
 
 
 def _holds_policy(entry: Entry) -> bool:

@@ -20,8 +20,18 @@ def site_of(whole_id: str, named_sites: Container[str]) -> str:
 
 
 def key_at(key: str, site: str) -> str:
-    """Returns the key of a page, a queue or a count that each site has for itself."""
+    """Returns the key of a page or a queue that each site has for itself."""
     return f"{key} {site}" if site else key
+
+
+def entry_at(name: str, site: str) -> str:
+    """Returns the key of a site's own entry for a signal or a condition, whose name may hold anything."""
+    return f"{name}\0{site}" if site else name
+
+
+def split_entry(key: str) -> tuple[str, str]:
+    name, _, site = key.partition("\0")
+    return name, site
 
 
 def in_words(site: str) -> str:

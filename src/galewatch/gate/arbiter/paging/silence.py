@@ -7,18 +7,25 @@ from galewatch.gate.arbiter import series_pages
 from galewatch.gate.news import SilenceNews
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.policy.sites.names import at_site, key_at, split_entry
 
 BLIND_SHARE = 0.1
-"""A person is paged when more than this share of a signal's series that ever reported have gone silent."""
+"""A person is paged when more than this share of a signal's series at one site have gone silent."""
 
 
 def page_for_silence(pages: Pages, controls: Controls, silence: SilenceNews, losses: Iterable[Loss]) -> None:
     """Replaces all such pages. `losses` are those of `silence.while_firing` that no rollback explains."""
     requests = {}
-    for signal, (silent, heard) in silence.by_signal.items():
+    # Shards meet the sites in different orders.
+    for entry in sorted(silence.by_signal, key=lambda entry: entry if split_entry(entry)[1] else ""):
+        (signal, site), (silent, heard) = split_entry(entry), silence.by_signal[entry]
         if silent > BLIND_SHARE * heard:
-            summary = f"{silent} of {heard} series of {signal} have stopped reporting, and support no action"
-            requests[f"silence {signal}"] = PageRequest(f"blind {signal}", summary, {"signal": signal})
+            summary = (
+                f"{silent} of {heard} series of {signal}{at_site(site)} have stopped reporting,"
+                " and support no action"
+            )
+            details = {"signal": signal} | ({"site": site} if site else {})
+            requests[f"silence {entry}"] = PageRequest(key_at(f"blind {signal}", site), summary, details)
     for loss in sorted(losses):
         summary = series_pages.LOST.format(signal=loss.signal, subject=loss.subject)
         requests[f"silence {loss.signal}\n{loss.subject}"] = PageRequest(
@@ -34,9 +41,9 @@ def page_for_silence(pages: Pages, controls: Controls, silence: SilenceNews, los
             requests[f"silence {topic} {signal}\n{subject}"] = PageRequest(
                 f"{topic} {signal}", text.format(signal=signal, subject=subject), {"target": subject}
             )
-    has_match = controls.setting("match") is not None
     for is_quiet, subject in silence.two_clusters:
-        if not (is_quiet and has_match):  # The agent's own cluster may say nothing until there is a fault.
+        # The site's own cluster may say nothing until there is a fault.
+        if not (is_quiet and controls.site(controls.site_of(subject)).match):
             summary = series_pages.TWO_CLUSTERS.format(subject=subject)
             requests[f"silence two clusters\n{subject}"] = PageRequest(
                 "two_clusters", summary, {"target": subject}

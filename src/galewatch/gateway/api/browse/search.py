@@ -26,6 +26,7 @@ from galewatch.gateway.http.http import (
 )
 from galewatch.ingest.directory import Directory
 from galewatch.log.entries import Head
+from galewatch.policy.sites.names import prefix_of
 
 LIMIT_MAX = 500
 QUERY_MAX = 1024
@@ -107,17 +108,24 @@ async def find(
 
 
 def _called(directory: Directory, name: str) -> list[Match]:
-    """An alert may name a host by its address, or a service by one of its pods."""
-    host, owners = directory.host_called.get(name, name), directory.owners.get(name, ())
-    services = [owners] if isinstance(owners, str) else sorted(owners)
-    found = [Match("host", host, f"also called {name}")] if host != name else []
-    return found + [Match("service", service, f"has the instance {name}") for service in services]
+    """An alert may name a host by its address, or a service by one of its pods, after its site's prefix."""
+    directory, own_name = directory.locate(name)
+    prefix, owners = prefix_of(directory.site), directory.owners.get(own_name, ())
+    host, services = (
+        directory.host_called.get(own_name),
+        [owners] if isinstance(owners, str) else sorted(owners),
+    )
+    found = [Match("host", prefix + host, f"also called {name}")] if host and host != own_name else []
+    return found + [
+        Match("service", prefix + service, f"has the instance {own_name}") for service in services
+    ]
 
 
 def _noted(match: Match, directory: Directory) -> Match:
     """A name is kept for a while after its subject has left, and its decisions can still be looked up."""
+    directory, name = directory.locate(match.target)
     present = {"host": directory.hosts.keys(), "service": directory.services.keys()}.get(match.of)
-    has_left = present is not None and match.target not in present
+    has_left = present is not None and name not in present
     return Match(match.of, match.target, "has left the inventory") if has_left else match
 
 
