@@ -30,6 +30,10 @@ typedef struct { char *bytes; int64_t size, capacity; } Buffer;
 typedef struct { int32_t budget, places[2]; } Places;
 typedef struct { int32_t sort, slot, unfinished, takes_out[2], budget_count; Places budgets[]; } Share;
 
+static inline bool is_empty_share(const Share *share) {
+    return !share->budget_count && !share->takes_out[1] && share->unfinished == NONE;
+}
+
 // A target that counts for something or has a waiter. All others have no record.
 typedef struct {
     Share *share;

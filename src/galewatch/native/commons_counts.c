@@ -1,7 +1,9 @@
 // Keeps the commons' counts in step with the targets' shares and the fleet's columns.
 
+#define _DEFAULT_SOURCE
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 
 #include "commons.h"
 
@@ -10,11 +12,22 @@ static void *checked(void *memory) {
     return memory;
 }
 
+// A column that is read at random would otherwise miss the TLB on each read. The kernel may decline.
+static void ask_for_huge_pages(const Buffer *buffer) {
+#ifdef MADV_HUGEPAGE
+    enum { PAGE = 4096, BYTES_MIN = 1 << 22 };
+    size_t offset = (uintptr_t)buffer->bytes % PAGE;
+    if (buffer->capacity >= BYTES_MIN)
+        madvise((void *)((uintptr_t)buffer->bytes - offset), (size_t)buffer->capacity + offset, MADV_HUGEPAGE);
+#endif
+}
+
 void *buffer_grow(Buffer *buffer, int64_t index, int64_t size) {
     int64_t needed = (index + 1) * size;
     if (needed > buffer->capacity) {
         buffer->capacity = needed + needed / 4;
         buffer->bytes = checked(realloc(buffer->bytes, (size_t)buffer->capacity));
+        ask_for_huge_pages(buffer);
     }
     memset(buffer->bytes + buffer->size, 0, (size_t)(needed - buffer->size));
     buffer->size = needed;
@@ -197,7 +210,7 @@ void commons_set_share(Commons *commons, const Share *share) {
     rouse_waiters(commons, target);
     count_places(commons, target->share, -1);
     free(target->share), target->share = NULL;
-    if (share->budget_count || share->takes_out[1] || share->unfinished != NONE) {
+    if (!is_empty_share(share)) {
         size_t size = sizeof(Share) + (size_t)share->budget_count * sizeof(Places);
         target->share = memcpy(checked(malloc(size)), share, size);
     }

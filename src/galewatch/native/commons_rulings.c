@@ -249,10 +249,6 @@ static int search_reach(const Commons *commons, const Rule *rule, const Subject 
     int32_t own = 2 * subject->slot, cause = NONE;
     Reach reach = subject->sort == SERVICE ? (Reach){&own, 1} : reach_in(&columns->reaches, subject->slot);
     for (int32_t at = 0; at < reach.count; at++) {
-        __builtin_prefetch(service_at(commons, reach.entries[at] >> 1));
-        if (rule->type == KEEP) __builtin_prefetch(&commons->fleet->serving_hosts[reach.entries[at] >> 1]);
-    }
-    for (int32_t at = 0; at < reach.count; at++) {
         int32_t entry = reach.entries[at], found = why_blocked_by(commons, rule, subject, entry, by_person);
         if (found != NONE && (cause == NONE || found < cause || (found == cause && entry < *witness)))
             cause = found, *witness = entry;
@@ -465,15 +461,41 @@ static void call_ahead(Commons *commons, int64_t called_max) {
 
 // One exchange
 
+// In a large fleet nearly every read by slot misses the cache. Asking for a whole batch's at once overlaps them.
+static void prefetch_columns(const Commons *commons, int64_t sort, int64_t slot) {
+    const Columns *columns = &commons->fleet->sorts[sort];
+    __builtin_prefetch(&columns->traits[slot]), __builtin_prefetch(&columns->names.spans[slot]);
+    __builtin_prefetch((Target **)commons->targets[sort].bytes + slot);
+    if (sort == SERVICE) __builtin_prefetch(service_at(commons, (int32_t)slot));
+    else __builtin_prefetch(&columns->reaches.spans[slot]);
+}
+
+static void prefetch_records(const Commons *commons, int64_t sort, int64_t slot) {
+    __builtin_prefetch(target_at(commons, sort, (int32_t)slot));
+    if (sort != SERVICE) __builtin_prefetch(reach_in(&commons->fleet->sorts[sort].reaches, (int32_t)slot).entries);
+}
+
+static void prefetch_services(const Commons *commons, const AskRow *ask) {
+    if (commons->kinds[ask->kind].sort != HOST) return;
+    Reach reach = reach_in(&commons->fleet->sorts[HOST].reaches, (int32_t)ask->slot);
+    for (int32_t at = 0; at < reach.count; at++) {
+        __builtin_prefetch(service_at(commons, reach.entries[at] >> 1));
+        __builtin_prefetch(&commons->fleet->serving_hosts[reach.entries[at] >> 1]);
+    }
+}
+
+static const Share *next_share(const Share *share) { return (const Share *)(share->budgets + share->budget_count); }
+
+static const AskRow *next_ask(const AskRow *ask) { return (const AskRow *)(ask->another + ask->another_count); }
+
 // A slot may pass from one decider's target to another's, so all that leave a slot go before any that take it.
 static void hear_shares(Commons *commons, const char *rows, int64_t size) {
+    const Share *first = (const Share *)rows, *end = (const Share *)(rows + size), *share;
+    for (share = first; share < end; share = next_share(share)) prefetch_columns(commons, share->sort, share->slot);
+    for (share = first; share < end; share = next_share(share)) prefetch_records(commons, share->sort, share->slot);
     for (int is_empty = 1; is_empty >= 0; is_empty--)
-        for (int64_t at = 0; at < size;) {
-            const Share *share = (const Share *)(rows + at);
-            if (is_empty == !(share->budget_count || share->takes_out[1] || share->unfinished != NONE))
-                commons_set_share(commons, share);
-            at += (int64_t)sizeof(Share) + share->budget_count * (int64_t)sizeof(Places);
-        }
+        for (share = first; share < end; share = next_share(share))
+            if (is_empty == is_empty_share(share)) commons_set_share(commons, share);
 }
 
 static void hear_waiters(Commons *commons, const char *rows, const int64_t *ends, int32_t deciders) {
@@ -491,18 +513,25 @@ static void hear_waiters(Commons *commons, const char *rows, const int64_t *ends
 
 static void hear_asks(Commons *commons, const char *rows, const int64_t *ends, int32_t deciders) {
     commons->asks.size = 0;
+    for (const AskRow *ask = (const AskRow *)rows; (const char *)ask < rows + ends[deciders - 1]; ask = next_ask(ask))
+        prefetch_columns(commons, commons->kinds[ask->kind].sort, ask->slot);
     for (int64_t decider = 0, at = 0; decider < deciders; decider++)
         while (at < ends[decider]) {
             const AskRow *ask = (const AskRow *)(rows + at);
             Rank *rank = APPEND(Rank, commons->asks);
             *rank = rank_of(commons, ask->want == CLAIM ? INT64_MIN : ask->ticket, ask->kind, ask->slot, (int32_t)decider);
             rank->ask = ask;
-            Waiter *waiter = ask->want == NOTE ? NULL : find_waiter(commons, ask->kind, ask->slot);
-            // An ask with the waiter's ticket takes its place in the line. Any other only keeps it from waking.
-            if (waiter) waiter->asked_in = waiter->ticket == rank->ticket ? commons->exchange : -commons->exchange;
-            if (waiter) *bed_of(commons, waiter) = AWAKE;
-            at += (int64_t)sizeof(AskRow) + 8 * ask->another_count;
+            __builtin_prefetch(rank->name), prefetch_records(commons, commons->kinds[ask->kind].sort, ask->slot);
+            at = (const char *)next_ask(ask) - rows;
         }
+    for (int64_t at = 0; at < COUNT(Rank, commons->asks); at++) {
+        const Rank *rank = ITEM(Rank, commons->asks, at);
+        Waiter *waiter = rank->ask->want == NOTE ? NULL : find_waiter(commons, rank->kind, rank->ask->slot);
+        if (!waiter) continue;
+        // An ask with the waiter's ticket takes its place in the line. Any other only keeps it from waking.
+        waiter->asked_in = waiter->ticket == rank->ticket ? commons->exchange : -commons->exchange;
+        *bed_of(commons, waiter) = AWAKE;
+    }
     sort_ranks(&commons->asks);
 }
 
@@ -524,6 +553,7 @@ const Reply *commons_rule(Commons *commons, const char *shares, int64_t shares_s
     int64_t waiting = COUNT(int32_t, commons->line), walked = 0;
     bool has_calls = false;
     for (int64_t at = 0; at < COUNT(Rank, commons->asks); at++) {
+        if (at + 2 < COUNT(Rank, commons->asks)) prefetch_services(commons, ranks[at + 2].ask);
         int64_t place = place_in_line(commons, &ranks[at], waiting);
         walk_line(commons, walked, place);
         walked = place, has_calls |= answer(commons, ranks[at].ask, ranks[at].index);

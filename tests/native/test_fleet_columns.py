@@ -1,0 +1,43 @@
+"""The packed columns hold what a `dict` would, however slots and sizes come and go."""
+
+import random
+
+import pytest
+
+from galewatch.native import slot_index
+from galewatch.native.fleet_columns import Blobs
+from galewatch.native.slot_index import SlotIndex
+
+SLOTS = 300
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_blobs_keep_each_slots_last_value(seed):
+    draw, blobs, expected = random.Random(seed), Blobs(lambda: None), {}
+    blobs.add_slots(SLOTS)
+    for _ in range(5000):
+        slot = draw.randrange(SLOTS)
+        blobs[slot] = expected[slot] = draw.randbytes(
+            draw.choice([0, draw.randrange(40), draw.randrange(2000)])
+        )
+    assert {slot: blobs[slot] for slot in expected} == expected
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_index_finds_each_name_that_it_holds_and_no_other(seed, monkeypatch):
+    monkeypatch.setattr(slot_index, "RECENT_MAX", 5)
+    monkeypatch.setattr(slot_index, "_HASH_MASK", 127)  # Unlike names then share a hash.
+    draw, names, expected = random.Random(seed), Blobs(lambda: None), {}
+    index, every = SlotIndex(names), [f"hôte-{number}" for number in range(SLOTS)]
+    names.add_slots(SLOTS)
+    index.add_slots(SLOTS)
+    for _ in range(2000):
+        if (name := draw.choice(every)) in expected:
+            index.remove(name)
+            del expected[name]
+        else:
+            expected[name] = draw.choice(sorted(set(range(SLOTS)).difference(expected.values())))
+            index.add(name, expected[name])
+        assert all(index.find(name) == expected.get(name) for name in draw.sample(every, 8))
+    assert list(index.items()) == sorted(expected.items(), key=lambda pair: pair[1])
+    assert len(index) == len(expected)
