@@ -1,4 +1,4 @@
-"""Finds a target's slot by its name, with 12 bytes for each target where a `dict` would take over a hundred."""
+"""Finds a target's slot by its name, in 12 bytes for each target where a `dict` takes over a hundred."""
 
 from array import array
 from collections.abc import Iterator, Mapping
