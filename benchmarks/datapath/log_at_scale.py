@@ -39,7 +39,7 @@ REPORT_BYTES, MARK_BYTES, STEP_BYTES = 1200, 1000, 270
 EVENT_BYTES, BATCH_EVENTS, PATCH_BYTES = 6, 3000, 250
 ROUND_S, QUIET_REPORT_GAP_S, HEAD_GAP_S = 0.04, 0.2, 0.2
 ROLES = "gateway", "worker", "executor", "gate", "feeder"
-PROCESSES, OUTSIDERS = 4, 35
+OUTSIDERS = 35
 NOISE = random.randbytes(8 << 20)
 
 
@@ -164,8 +164,8 @@ async def main(options, folder):
         for thread in members[0].threads():
             os.sched_setaffinity(thread.id, [leaders_core])
         print(f"the leader is process {members[0].pid}", flush=True)
-        with ProcessPoolExecutor(PROCESSES, multiprocessing.get_context("spawn")) as pool:
-            shares = [roles[number::PROCESSES] for number in range(PROCESSES)]
+        with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool:
+            shares = [roles[number :: options.processes] for number in range(options.processes)]
             running = [pool.submit(run, folder, share, options, basis, start) for share in shares]
             await asyncio.sleep(start - time.monotonic())
             before = np.array(list(map(usage, members)))
@@ -193,6 +193,7 @@ if __name__ == "__main__":
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="play only these")
     parser.add_argument("--unjoined", action="store_true", help="as in the middle of an upgrade")
     parser.add_argument("--report-gap-s", type=float, help="between one worker's reports")
+    parser.add_argument("--processes", type=int, default=4, help="that play the roles")
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--settings", type=json.loads, default={}, help="""such as '{"round_s": 0.01}'""")
     with tempfile.TemporaryDirectory() as scratch:

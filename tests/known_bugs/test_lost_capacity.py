@@ -1,32 +1,8 @@
-"""The log does not get back the room or the members that it has lost."""
+"""The log does not get back the members that it has lost."""
 
-import asyncio
-from types import SimpleNamespace
-
-from galewatch.gate import records
-from galewatch.gate.client import GateClient
 from galewatch.log.entries import Appended
-from tests.known_bugs.staging import given, with_control
+from tests.known_bugs.staging import with_control
 from tests.log.stage import Stage, machine
-from tests.log.storage.test_full_disks import fill, full_members
-
-
-@with_control("full", 2, 5, "3034: only a stop is paid for from the reserves")
-def test_3034_full_disks_take_the_setting_of_an_archive(full):
-    stage = Stage.running()
-    fill(stage, *stage.names[:full])
-    stage.run(10)
-    given(len(full_members(stage)) == full)
-
-    async def append(kind, payload, **_):
-        request = stage.submit(payload, kind=kind)
-        stage.run(5)
-        return stage.answers.get(request)
-
-    client = SimpleNamespace(_log=SimpleNamespace(append=append))
-    answer = asyncio.run(GateClient.append(client, records.Setting("archive", "/archive", author="ann")))
-    given(isinstance(answer, Appended) or "disks are full" in str(answer))
-    assert isinstance(answer, Appended)
 
 
 @with_control("is_asked", True, False, "3035: only a person replaces a dead member")

@@ -1,10 +1,19 @@
 """A full disk is reported, and a cluster of them still takes a stop."""
 
+import asyncio
+from dataclasses import replace
+from types import SimpleNamespace
+
+import msgspec
 import pytest
 
-from galewatch.log.entries import FrameBatch, Kind
+from galewatch.gate.records import Setting, pack_record
+from galewatch.log.archive.archiver import Archiver
+from galewatch.log.archive_setting import ArchiveChange, change_in
+from galewatch.log.entries import Appended, FrameBatch, Kind
 from galewatch.log.requests import Declined
 from galewatch.log.storage.reserve import RESERVE
+from tests.log.expiring import found_by_the_leader, order, say, seal
 from tests.log.stage import Stage, machine, records
 
 
@@ -81,6 +90,61 @@ def test_five_full_disks_take_a_stop_and_nothing_else(then):
     log = stage.converge()
     assert (log[stop.index - 1].kind, log[stop.index - 1].payload) == (Kind.STOP, b"stop")
     assert b"claim" not in records(log)
+
+
+@pytest.mark.parametrize(("name", "is_taken"), [("archive", True), ("retention_s", True), ("pager", False)])
+def test_five_full_disks_take_the_settings_that_make_room(name, is_taken):
+    stage = halted_by_full_disks()
+    request = stage.submit(pack_record(Setting(name, "3600")))
+    stage.run(1)
+    assert isinstance(stage.answers[request], Appended if is_taken else Declined)
+
+
+def halted_by_full_disks():
+    stage = Stage.running()
+    for _ in range(400):
+        stage.write(bytes(1000))
+    seal(stage)
+    seal(stage)
+    fill(stage, *stage.names)
+    stage.submit(bytes(5000))
+    stage.run(5)
+    assert full_members(stage) == set(stage.names)
+    return stage
+
+
+def test_retention_that_is_set_on_full_disks_makes_room():
+    stage = halted_by_full_disks()
+    say(stage, order(stage, 1))
+    say(stage, asyncio.run(found_by_the_leader(stage)))
+    stage.until(lambda: not full_members(stage))
+    stage.write(b"evidence", [FrameBatch(1)])
+
+
+def test_an_archive_can_be_taken_into_use_long_after_the_last_commit(tmp_path):
+    async def scene():
+        stage = halted_by_full_disks()
+        position = stage.write(pack_record(Setting("archive", str(tmp_path)))).verdicts[0].first
+        stage.write(msgspec.msgpack.encode(ArchiveChange("set", str(tmp_path), position)), kind=Kind.ARCHIVE)
+        stage.run(5)
+        proposed, settings = [], replace(stage.settings, archive_retry_s=0.01)
+        cluster = SimpleNamespace(id="test", archive=None, originals_archives=[])
+        async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
+            running = []
+            for name, member in stage.members.items():
+                here = SimpleNamespace(cluster=cluster, machine=machine(name))
+                running.append(
+                    tasks.create_task(
+                        Archiver(here, member, stage.disks[name], settings, proposed.append).run()
+                    )
+                )
+            while not proposed:
+                await asyncio.sleep(0.01)
+            for task in running:
+                task.cancel()
+        assert change_in(proposed[0]).step == "created"
+
+    asyncio.run(scene())
 
 
 @pytest.mark.parametrize("full", [0, 1])

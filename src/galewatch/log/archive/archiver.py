@@ -220,7 +220,7 @@ class Archiver:
             self._record(ArchiveChange("set", first, 0))
         elif archives.created:
             await self._move_segments(archive)
-        elif archives.current is not None and member.ready and member.census.whole:
+        elif archives.current is not None and member.is_current and member.census.whole:
             # Markers show that the first archive has been used before, so its place must be there.
             if archives.current != first or archives.former or not member.store.sealed_segments.archived:
                 await self._moving.call(archive.create)
@@ -289,8 +289,8 @@ class Archiver:
 
     async def _delete_expired(self, archive: Archive) -> None:
         member, duty = self._member, self._deleting
-        # Until it is ready, its ledger may name an earlier archive or generation.
-        if not (through := member.store.sealed_segments.expired) or not member.ready:
+        # Until it is current, its ledger may name an earlier archive or generation.
+        if not (through := member.store.sealed_segments.expired) or not member.is_current:
             return
         own_from, generation = member.store.ledger.retention.own_from, member.members.generation
         markers = [one for one in expired_among(await duty.call(self._disk.names), through) if one.archived]

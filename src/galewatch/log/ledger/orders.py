@@ -36,6 +36,20 @@ def record_type(payload: bytes) -> bytes | None:
     return payload[at + 6 : at + 6 + (payload[at + 5] & 0x1F)]
 
 
+class _Setting(msgspec.Struct):
+    name: str
+
+
+def setting_named_by(payload: bytes) -> str | None:
+    """Returns the name of the setting that a record changes, or None if it is no such record."""
+    if record_type(payload) != b"setting":
+        return None
+    try:
+        return msgspec.msgpack.decode(payload[len(FORMAT) :], type=_Setting).name
+    except msgspec.DecodeError:
+        return None  # Nothing that a client writes may stop the log.
+
+
 def content_hash(content: object) -> int:
     """Receipts are stored under it, so it must stay the same from one release to the next."""
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(content, order="sorted"))

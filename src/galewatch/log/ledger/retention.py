@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput
 from galewatch.log.entries import Entry, Horizon, Kind, Retention
 from galewatch.log.ledger.attestations import Attested
-from galewatch.log.ledger.orders import FORMAT, type_of
+from galewatch.log.ledger.orders import setting_named_by
 
 SETTING = "retention_s"
 SECONDS_MIN, SECONDS_MAX = 3600, 100 * 365 * 86_400
@@ -35,10 +35,6 @@ class SetRetention(msgspec.Struct, frozen=True, array_like=True, tag="keep"):
 
 class Expire(msgspec.Struct, frozen=True, array_like=True, tag="expire"):
     through: Horizon
-
-
-class _Setting(msgspec.Struct):
-    name: str
 
 
 _STATEMENTS_BEGIN = b"\x93\xa4keep", b"\x92\xa6expire"
@@ -65,9 +61,9 @@ def may_expire(retention: Retention, attested: Attested, end: Horizon, time: flo
 
 
 def after(retention: Retention, attested: Attested, entry: Entry) -> Retention:
+    if entry.holds_record and setting_named_by(entry.payload) == SETTING:
+        return replace(retention, seconds=None, changed_at=entry.first)
     match _said_in(entry):
-        case _Setting(name) if name == SETTING:
-            return replace(retention, seconds=None, changed_at=entry.first)
         case SetRetention(seconds, position) if retention.changed_at <= position < entry.first:
             return replace(retention, seconds=seconds)
         case Expire(end) if may_expire(retention, attested, end, entry.time, entry.steady):
@@ -79,12 +75,10 @@ def in_new_generation(retention: Retention, first: Entry) -> Retention:
     return Retention(None, first.first, retention.horizon, first.index, first.steady + GRACE_S)
 
 
-def _said_in(entry: Entry) -> _Setting | SetRetention | Expire | None:
+def _said_in(entry: Entry) -> SetRetention | Expire | None:
     try:
         if entry.kind is Kind.MARK and entry.payload.startswith(_STATEMENTS_BEGIN):
             return _statements.decode(entry.payload)
-        if type_of(entry) == b"setting":
-            return msgspec.msgpack.decode(entry.payload[len(FORMAT) :], type=_Setting)
     except msgspec.DecodeError:
         pass  # Nothing that a client writes may stop the log.
     return None

@@ -25,6 +25,12 @@ class Follower:
         self._newest_commit = 0
         self._round = 0
 
+    @property
+    def lacks_no_commit(self) -> bool:
+        """Whether it is in touch with the leader, and has all that the leader says has committed."""
+        state = self._state
+        return state.talks_with_leader and 0 < self._newest_commit <= state.store.commit_index
+
     def on_heartbeat(self, heartbeat: Heartbeat) -> bool:
         """Returns whether it asks for a reply."""
         self._learn(heartbeat.commit)

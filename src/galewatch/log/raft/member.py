@@ -123,6 +123,11 @@ class Member:
     def ready(self) -> bool:
         return self._rejoin.done and self.state.keeping_up
 
+    @property
+    def is_current(self) -> bool:
+        """Whether its ledger is up to date. Unlike `ready`, this also holds while full disks halt the log."""
+        return self.ready or (self._rejoin.done and self._role.lacks_no_commit)
+
     def status(self) -> LogStatus:
         state = self.state
         self._read_clock()
