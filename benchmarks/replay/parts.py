@@ -20,13 +20,13 @@ from benchmarks.replay.race import Result
 from benchmarks.replay.stopwatch import Profile, Stopwatch
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api, records
-from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.dealer.transport import shares_of
 from galewatch.gate.gate import Gate
 from galewatch.gate.messages import ToShard
 from galewatch.gate.output import Output
+from galewatch.gate.parts.lockstep import LockstepPart
 from galewatch.gate.parts.shard import ShardPart
 from galewatch.gate.shard.shard import Shard
 from galewatch.gate.transport import Address, LocalCarrier
@@ -35,7 +35,7 @@ from galewatch.log.entries import Entry
 
 Calls = list[tuple[type, str]]
 """Methods, of which none calls another."""
-ARBITERS_CALLS: Calls = [(ArbiterEnd, "tell")]
+ARBITERS_CALLS: Calls = [(LockstepPart, "receive")]
 
 
 def _around(calls: Calls, before: Callable[[], None], after: Callable[[], None]) -> None:

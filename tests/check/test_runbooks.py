@@ -13,7 +13,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.holds import Holds
+from galewatch.gate.arbiter.hold_orders import HoldOrders
+from galewatch.gate.arbiter.hold_table import HoldTable
 from galewatch.policy.parse import parse_policy
 from galewatch_lab.check.judge import judge
 from galewatch_lab.check.policy import DAYS
@@ -105,13 +106,13 @@ def replaced(rule, answer):
 
 def misheard(**changes):
     """The gate takes each hold with these fields changed, if it has them."""
-    obey = Holds.obey
+    obey = HoldOrders.obey
 
     def wrongly(holds, order):
         given = {name: getattr(order, name) for name in changes}
         return obey(holds, replace(order, **{name: changes[name](its) for name, its in given.items() if its}))
 
-    return mock.patch.object(Holds, "obey", wrongly)
+    return mock.patch.object(HoldOrders, "obey", wrongly)
 
 
 def without_a_run(clears):
@@ -195,7 +196,7 @@ BUGS = {
     "holds do not follow labels": (
         "holds",
         "HELD",
-        mock.patch.object(Holds, "_labels_of", cache(Holds._labels_of)),
+        mock.patch.object(HoldTable, "labels_of", cache(HoldTable.labels_of)),
     ),
     "an item is judged by its whole target": (
         "items",

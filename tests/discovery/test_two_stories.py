@@ -9,6 +9,7 @@ import yaml
 from galewatch.discovery.guard import LossGuard
 from galewatch.discovery.source import UNLISTED_S
 from galewatch.gate import records
+from galewatch.gate.view.overview import overview
 from galewatch.policy.parse import default_policy_text
 from galewatch.policy.schema import Condition, Override, Threshold
 from galewatch.policy.source_labels import OTHER_VALUE_PREFIX, is_unsure, other_values
@@ -148,9 +149,10 @@ def test_2383_a_host_that_only_a_removed_target_keeps_ready_widens_no_budget(mon
         return [target(job, f"old{n}:9100", health) for n in range(20) for job, health in jobs]
 
     def limit():
-        return rig.gate.arbiter.commons.holdings.budget("fleet_budget", "box0", False)[1]
+        return next(use.limit for use in overview(rig.gate.view).budgets if use.rule == "fleet_budget")
 
     rig = Followed(monkeypatch, MACHINES + dying(("node", "down"), ("db", "up")))
+    assert rig.request("drain_host", "box0").action  # Only a budget that is in use is shown.
     assert b"share: 0.15" in default_policy_text() and limit() == 6
     rig.read(MACHINES + dying(("node", "down")))
     assert limit() == 3

@@ -14,9 +14,11 @@ from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.rations import COMMON
 from galewatch.gate import checkpoint, records
 from galewatch.gate.api import CaseQuestion
-from galewatch.gate.arbiter.cases import Blocked
-from galewatch.gate.arbiter.commons.asks import Ask
-from galewatch.gate.arbiter.commons.holdings import Holdings
+from galewatch.gate.arbiter.cases import NO_CASE
+from galewatch.gate.arbiter.commons.counting import Commons
+from galewatch.gate.arbiter.commons.proposer import Proposer
+from galewatch.gate.division import decider_of
+from galewatch.gate.exchange import Ask
 from galewatch.gate.gate import Gate
 from galewatch.gate.transport import COMMONS
 from galewatch.log.entries import Entry, FrameBatch, Kind
@@ -52,33 +54,47 @@ def refolded(entries, restarts_after):
 
 def assert_view_is_true(gate):
     """At a round's end, the history's copy must say what the arbiter and the shard hold."""
-    view, arbiter, cases = gate.view, gate.arbiter, gate.arbiter.cases
-    assert (view.targets, view.live) == (arbiter.state.targets, arbiter.targets.live)
+    view, arbiters = gate.view, gate.arbiters
+    cases = {need: case for arbiter in arbiters for need, case in arbiter.cases.by_need.items()}
+    assert view.targets == {
+        key: state for arbiter in arbiters for key, state in arbiter.state.targets.items()
+    }
+    assert view.live == {action: act for arbiter in arbiters for action, act in arbiter.targets.live.items()}
     for name, copied in msgspec.structs.asdict(view.memory).items():
         assert copied == getattr(gate.memory, name)
-    assert view.counts.blocked == sum(isinstance(case.state, Blocked) for case in cases.by_need.values())
-    assert view.blockers == {
-        need: case.state.rule for need, case in cases.by_need.items() if isinstance(case.state, Blocked)
+    held = {name: standing for arbiter in arbiters for name, standing in arbiter._controls.holds.items()}
+    assert held == gate.memory.controls.holds
+    assert view.blockers == {need: case.blocker for need, case in cases.items() if case.blocker is not None}
+    assert view.counts.blocked == len(view.blockers)
+    assert view.budgets == {
+        scope: uses for scope, uses in recount(gate)[0].take_budget_uses().items() if uses
     }
-    recounted = Holdings(
-        arbiter.inventory_summary,
-        arbiter.targets,
-        gate.coordinator.state.silent_hosts,
-        arbiter.commons.queues,
-    )
-    assert view.budgets == {rack: uses for rack, uses in recounted.take_budget_uses().items() if uses}
-    rollbacks = arbiter.slots.open_rollbacks()
-    for need in {*view.questions, *cases.by_need, *gate.shard.watches}:
-        poll = gate.shard.poll(need)
-        is_open, is_parked = cases[need].slot is not None, cases[need].parked
-        question = CaseQuestion(need, is_open, poll.round, poll.mood, is_parked, rollbacks.get(need))
+    rollbacks = {need: plan for arbiter in arbiters for need, plan in arbiter.slots.open_rollbacks().items()}
+    for need in {*view.questions, *cases, *gate.shard.watches}:
+        poll, case = gate.shard.poll(need), cases.get(need, NO_CASE)
+        question = CaseQuestion(
+            need, bool(case.slot), poll.round, poll.mood, case.parked, rollbacks.get(need)
+        )
         assert view.questions.get(need, CaseQuestion(need)) == question
+
+
+def recount(gate):
+    """Returns a new commons that has counted every target afresh, and each decider's new proposer."""
+    state, memory, summary = gate.coordinator.state, gate.memory, gate.parts[COMMONS].summary
+    commons = Commons(summary, memory.clock, memory.controls, dict(state.silent_hosts), dict(state.brakes))
+    proposers = [
+        Proposer(arbiter.inventory_summary, arbiter.targets, memory.clock) for arbiter in gate.arbiters
+    ]
+    commons.rule([proposer.take_proposal(0) for proposer in proposers], 1)
+    return commons, proposers
 
 
 def capture_whole(gate):
     """Gives all that a capture leaves for later. Cutting it into 64 partitions would take most of a test."""
     dealers = checkpoint.dealers_sections(gate.world, gate.dealer.state)
-    others = Captured(chain(dealers, gate.parts[COMMONS].sections()))
+    others = Captured(
+        chain(dealers, *[gate.parts[part].sections() for part in (*gate.layout.decider_addresses, COMMONS)])
+    )
     folds = [
         (one.observations.capture(), np.flatnonzero(one.observations.world.series_signal))
         for one in gate.shards
@@ -136,7 +152,7 @@ class Rig:
 
     @property
     def live(self):
-        return self.gate.arbiter.targets.live
+        return self.gate.view.live
 
     @property
     def pages(self):
@@ -218,7 +234,7 @@ class Rig:
                 params=params or {},
                 reasoned_at=prefix or self.head,
                 began=self.time - began_s,
-                after=self.gate.arbiter.targets.standing_for(need).settled_at if is_known else 0,
+                after=self.arbiter_of(target).targets.standing_for(need).settled_at if is_known else 0,
                 dated_from=self.time,
                 round=self.gate.shard.poll(need).round,
                 summary="",
@@ -232,8 +248,15 @@ class Rig:
 
     def block_on(self, kind, target):
         """Returns what would block the agent's action now, whether or not it is needed."""
-        arbiter, need = self.gate.arbiter, Need(kind, target)
-        return arbiter._rules.at_commit(need, {}) or arbiter.commons.ask(Ask(need, params={}))
+        need, (commons, proposers) = Need(kind, target), recount(self.gate)
+        if block := self.arbiter_of(target)._rules.at_commit(need, {}):
+            return block
+        (proposer := proposers[decider_of(target, self.gate.layout.deciders)]).ask(Ask(need, params={}))
+        (rulings,) = commons.rule([proposer.take_proposal(0)], 1)
+        return proposer.read(rulings)[0].block
+
+    def arbiter_of(self, target):
+        return self.gate.arbiters[decider_of(target, self.gate.layout.deciders)]
 
     def outcomes(self, kind, target):
         return [d.rule or d.outcome for d in self.decisions if (d.kind, d.subject) == (kind, target)]

@@ -5,10 +5,8 @@ from collections import Counter
 import pytest
 
 from galewatch.evidence.frames.dealing import Dealing
-from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.gate import Gate
 from galewatch.gate.shard.shard import Shard
-from tests.cluster import small_inventory
 from tests.gate.rig import Rig, policy_with
 
 HOSTS = [f"h{number}" for number in range(20)]
@@ -29,16 +27,6 @@ def by_doer(monkeypatch, rig, owner, method, weigh):
     if work.total() < 8:
         pytest.fail("the log has too little of this work to share")
     return work
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 901: one arbiter commits every action")
-def test_901_no_one_part_commits_every_action(monkeypatch):
-    rig = Rig(inventory=small_inventory(120))
-    for service in sorted(rig.gate.world.topology)[:10]:
-        rig.bad_deploy(service, "v2")
-        rig.vote("rollback_deploy", service, params={"from": "v2", "to": "v1"})
-    work = by_doer(monkeypatch, rig, Lifecycle, "commit", lambda lifecycle, *_: (lifecycle, 1))
-    assert max(work.values()) < work.total()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 705: one dealer routes every event")

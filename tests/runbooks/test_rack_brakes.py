@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput
 from galewatch.gate.gate import Gate
 from galewatch.policy.parse import parse_policy, starter_policy_text
-from galewatch.policy.world import Need
 from tests.gate.layouts.test_layouts import sections_of
 from tests.gate.rig import Rig
 
@@ -91,7 +90,7 @@ def test_just_the_racks_with_too_few_healthy_hosts_are_braked_as_hosts_come_go_a
         }
         for host, (rack, _) in placed.items():
             is_braked = sizes[rack] >= 5 and well[rack] < 0.51 * sizes[rack]
-            assert bool(rig.gate.arbiter._brakes.check(Need("cycle", host))) == is_braked
+            assert (getattr(rig.block_on("cycle", host), "rule", None) == "storm") == is_braked
     whole, sliced = Gate(), Gate(shards=3)
     for gate in whole, sliced:
         gate.apply(rig.entries)

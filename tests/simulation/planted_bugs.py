@@ -455,24 +455,15 @@ BUGS = [
         "overdraw a budget",
         "system",
         "P2 COMPATIBLE",
-        "gate/arbiter/commons/commons.py",
-        {"ask)\n        if used < limit:": "ask)\n        if used <= limit:"},
+        "gate/arbiter/commons/rule_tables.py",
+        {"rule.at_least, divisor, share.numerator,": "rule.at_least + 1, divisor, 2 * share.numerator,"},
     ),
     Bug(
         "leave operators' keys out of the checkpoint",
         "restores",
         RESTORES_WRONGLY,
-        "gate/arbiter/end.py",
-        {
-            (
-                "self.arbiter = Arbiter(inventory_summary, memory, state)\n"
-                "        self._answers = OrderAnswers(memory.clock, memory.receipts)"
-            ): (
-                "self.arbiter = Arbiter(inventory_summary, memory, state)\n"
-                "        memory.receipts.clear()\n"
-                "        self._answers = OrderAnswers(memory.clock, memory.receipts)"
-            )
-        },
+        "gate/parts/commons.py",
+        {"self._answers = OrderAnswers(": "self.memory.receipts.clear(); self._answers = OrderAnswers("},
     ),
     Bug(
         "start a session without the gate's evidence",
@@ -492,8 +483,8 @@ BUGS = [
         "send every kind to the default actuator",
         "system",
         r"\w+ went to another kind's actuator",
-        "gate/arbiter/orders.py",
-        {"refill(self._controls.named_actuators, new)": "pass"},
+        "gate/arbiter/fleet_orders.py",
+        {"refill(self._controls.named_actuators, policy.named_actuators())": "pass"},
     ),
     Bug(
         "settle at the new actuator",
@@ -506,7 +497,7 @@ BUGS = [
         "go on after a restore without a stop",
         "disasters",
         "the agent went on after a disaster",
-        "gate/arbiter/orders.py",
+        "gate/arbiter/fleet_orders.py",
         {'        self.stop_unasked(f"generation {order.generation}", cause)\n': ""},
     ),
     Bug(
@@ -576,8 +567,8 @@ BUGS = [
         "go on acting past an entry that was set aside",
         "gates_fail_on_an_entry",
         "the agent went on after a disaster",
-        "gate/arbiter/end.py",
-        {"            self.arbiter.orders.stop_unasked(key, cause)\n": ""},
+        "gate/arbiter/mishaps.py",
+        {"        stop(key, cause)\n": ""},
     ),
     Bug(
         "count a budget's window from the clock at a restore",
@@ -589,7 +580,7 @@ BUGS = [
                 "        self._due: set[str] = set()\n"
                 "        for key in list(state.targets):\n"
                 "            self.expiry.review(key)\n"
-                "            self.commons.holdings.update(key)\n"
+                "            self.proposer.recount(key)\n"
             )
         },
     ),
@@ -611,7 +602,7 @@ BUGS = [
         "restores",
         RESTORES_WRONGLY,
         "gate/checkpoint.py",
-        {'    "arbiter.silent_series",\n': '    "arbiter.silent_series",\n    "arbiter.targets",\n'},
+        {'ChangeTracker({"arbiter": state}, (),': 'ChangeTracker({"arbiter": state}, ["arbiter.targets"],'},
     ),
     Bug(
         "take over from the seal alone, without the marks' rows",

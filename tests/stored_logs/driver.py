@@ -9,7 +9,7 @@ import msgspec
 from galewatch.capture import sections_in
 from galewatch.evidence import rations
 from galewatch.evidence.deploys import instance_periods, timeline, unlisted
-from galewatch.gate.arbiter import cases, fences, holds
+from galewatch.gate.arbiter import fences, hold_orders
 from galewatch.gate.arbiter.paging import notices
 from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.gate import Gate
@@ -23,11 +23,10 @@ from tests.stored_logs.storage import StoredLog
 _LIMITS = {
     "services for each ration": (vars(rations), "SERVICES_PER_LIMIT"),
     "samples of an unlisted instance": (vars(unlisted), "SAMPLES_MAX"),
-    "remembered calls": (vars(cases), "CALLED_MAX"),
     "fenced targets": (vars(fences), "TARGETS_MAX"),
     "unfiled stays": (vars(instance_periods), "UNFILED_MAX"),
     "repeats of a deploy": (vars(timeline), "REPEATS_MAX"),
-    "holds with selectors": (vars(holds), "SELECTORS_MAX"),
+    "holds with selectors": (vars(hold_orders), "SELECTORS_MAX"),
     "waiting notices": (vars(notices), "WAITING_MAX"),
     "targets in a piece of the outline": (vars(summarize_inventory), "TARGETS_PER_PIECE"),
     "standing pages": (vars(pages), "STANDING_MAX"),
@@ -82,15 +81,15 @@ class Changes(NamedTuple):
 class Replay:
     """A gate on its way through a log. With no `shards` it is one process. Use it within `limits_of`."""
 
-    def __init__(self, log: StoredLog, shards: int = 0) -> None:
-        self._log, self._shards = log, shards
+    def __init__(self, log: StoredLog, shards: int = 0, deciders: int = 1) -> None:
+        self._log, self._shards, self._deciders = log, shards, deciders
         self.marks: list[tuple[int, str]] = []
         """The index and digest of each step that the gate's marks would vouch for."""
         self.restore(None)
 
     def restore(self, seal: dict[str, bytes] | None) -> None:
         """Replaces the gate with one that has only this seal, or with a blank one."""
-        self._gate = Gate(seal, shards=self._shards)
+        self._gate = Gate(seal, shards=self._shards, deciders=self._deciders)
         self._gate.stepwise = self._log.stepwise
 
     def advance(self, index: int) -> Changes:

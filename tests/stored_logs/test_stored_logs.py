@@ -52,8 +52,9 @@ def test_a_stored_log_leads_to_its_transcript(bundle):
                 pytest.fail(f"{log.name} has another transcript, with {found}", pytrace=False)
             is_divided = rng.random() < DIVIDED_SHARE and len(log.entries) <= LONG_ENTRIES
             shards = rng.choice([2, 3, 5]) if is_divided else 0
-            layout = f"{shards} shards" if shards else "one process"
-            check_same_gate(f"{log.name}, when restored in {layout},", Replay(log, shards), marks, seals)
+            deciders = rng.choice([2, 3, 8]) if len(log.entries) <= LONG_ENTRIES else 1
+            layout, replay = f"{shards} shards and {deciders} deciders", Replay(log, shards, deciders)
+            check_same_gate(f"{log.name}, when restored in {layout},", replay, marks, seals)
 
 
 def test_the_files_are_paired_and_small():

@@ -17,7 +17,6 @@ from galewatch.evidence.observations import Observations
 from galewatch.gate import checkpoint as checkpoints
 from galewatch.gate.arbiter.arbiter import Arbiter
 from galewatch.gate.arbiter.coordinator import Coordinator
-from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.checkpoint import EVERY_PARTITION
 from galewatch.gate.dealer.arbiter_link import ArbiterLink
 from galewatch.gate.dealer.dealer import Dealer
@@ -41,6 +40,11 @@ def usual_shards() -> int:
     return 0
 
 
+def usual_deciders() -> int:
+    """Returns the number for a gate that is given none. The simulator draws one in its place."""
+    return 1
+
+
 class Gate:
     def __init__(
         self,
@@ -48,7 +52,7 @@ class Gate:
         *,
         world: World | None = None,
         shards: int | None = None,
-        deciders: int = 1,
+        deciders: int | None = None,
         shuffle: random.Random | None = None,
     ) -> None:
         """With no checkpoint it stands before the first entry, and may already know a `world`.
@@ -60,7 +64,7 @@ class Gate:
         saved = sections_in(checkpoint) if checkpoint else None
         saved_world, state = checkpoints.dealers_state(saved)
         world, shards = world or saved_world, usual_shards() if shards is None else shards
-        self.layout = layout = Layout(max(1, shards), deciders)
+        self.layout = layout = Layout(max(1, shards), deciders or usual_deciders())
         copy = assembly.copy_as_sent if shards else None
         self._carrier = carrier = ShufflingCarrier(shuffle, copy) if shuffle else LocalCarrier(copy)
         self.parts = cast(dict[Address, Any], carrier.parts)
@@ -74,9 +78,8 @@ class Gate:
         )
         self.dealer = Dealer(world, state, shard_set, ArbiterLink(world, layout, carrier, shard_set.flush))
         self.clock, self.view = self.dealer.clock, GateView(carrier.receive(COMMONS, HISTORY))
-        self._arbiter: ArbiterEnd = self.parts[COMMONS].end
-        self.memory: Memory = self._arbiter.memory
-        """The arbiter's. Its clock and its roster are copies of the dealer's."""
+        self.memory: Memory = self.parts[COMMONS].memory
+        """The commons' memory. Its clock and its roster are copies of the dealer's."""
 
     @property
     def shards(self) -> list[Shard | None]:
@@ -95,11 +98,18 @@ class Gate:
 
     @property
     def coordinator(self) -> Coordinator:
-        return self._arbiter.coordinator
+        return cast(Coordinator, self.parts[COMMONS].coordinator)
+
+    @property
+    def arbiters(self) -> list[Arbiter]:
+        """Returns each decider's."""
+        return [self.parts[address].arbiter for address in self.layout.decider_addresses]
 
     @property
     def arbiter(self) -> Arbiter:
-        return self._arbiter.arbiter
+        """Returns that of a gate which has only one decider."""
+        (arbiter,) = self.arbiters
+        return arbiter
 
     @property
     def observations(self) -> Observations:
@@ -167,4 +177,4 @@ class Gate:
 
 
 def blank_checkpoint() -> bytes:
-    return Gate(shards=0).checkpoint()
+    return Gate(shards=0, deciders=1).checkpoint()

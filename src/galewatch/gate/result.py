@@ -77,7 +77,6 @@ class Result(msgspec.Struct, omit_defaults=True, gc=False):
     """Those of `OutageNews.asked` on which an action is being decided, is under way, or has just ended."""
     losses: list[Loss] = []
     """Those of this round's `SilenceNews.while_firing` that are its own, and that no rollback explains."""
-    has_changed_holds: bool = False
     open_slots: int = 0
     blocked: int = 0
     """These two count all of the decider's needs. The fields that follow are as in `PassOutcome`."""

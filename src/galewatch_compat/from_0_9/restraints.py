@@ -7,8 +7,8 @@ from typing import Any
 
 import msgspec
 
-from galewatch.gate.arbiter.vetoes import for_a_person
 from galewatch.gate.records import Hold
+from galewatch.gate.state.controls import for_a_person
 
 Plain = dict[str, Any]
 

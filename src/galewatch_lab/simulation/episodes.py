@@ -214,8 +214,8 @@ class _Life(Recorded):
     def _check_pages(self) -> None:
         for remedy in sorted(self._taken):
             if self.time > self._stirred_at[remedy.host] + AT_REST_S:
-                gives = partial(self._gate.arbiter.pages.gives, f"target host:{remedy.host}")
-                is_paged = any(gives(f"no better {step}") for step in _STEPS)
+                keys = self._gate.memory.pages.sources.get(f"target host:{remedy.host}", ())
+                is_paged = any(f"no better {step}" in keys for step in _STEPS)
                 self._expect(is_paged, "a ladder came to rest with no page", remedy)
 
     def _expect(self, holds: bool, fault: str, remedy: _Remedy) -> None:

@@ -30,6 +30,7 @@ from galewatch_lab.simulation.process import current
 from galewatch_lab.simulation.timeline import Broken, Timeline
 
 _SAMPLED_SHARE = 0.05
+_DECIDERS = 1, 1, 2, 3, 8
 _LAYOUTS = 0, 0, 0, 0, 1, 2, 3
 """A gate draws its number of shards at each start."""
 
@@ -110,6 +111,7 @@ class GateAudit:
         with (
             mock.patch.object(GateFold, "apply", sampled),
             mock.patch("galewatch.gate.gate.usual_shards", draw),
+            mock.patch("galewatch.gate.gate.usual_deciders", partial(self._layouts.choice, _DECIDERS)),
         ):
             yield
 

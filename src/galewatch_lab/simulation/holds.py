@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from galewatch.evidence.event import Event
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
+from galewatch.gate.arbiter.arbiter import Arbiter
 from galewatch.gate.arbiter.cases import Blocked
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Entry
@@ -65,18 +66,18 @@ class _Judge:
                 self._ends = {hold: end for hold, end in self._ends.items() if hold[:-1] != what}
         if ends_round(entry):
             self._check_actions()
-            self._check_needs()
+            for arbiter in self._gate.arbiters:
+                self._check_needs(arbiter)
 
     def _check_actions(self) -> None:
-        for act in self._gate.arbiter.targets.live.values():
+        for act in self._gate.view.live.values():
             kinds = (None, act.kind) if act.by == AGENT else (None,)
             if self._is_held(act.of, act.target, kinds, labels_in(act.item)):
                 self._marks["a hold aborted an action"] += 1
                 if act.state == "pending" or not act.abort:
                     raise Broken(f"an action went on under a hold: {act.id}")
 
-    def _check_needs(self) -> None:
-        arbiter = self._gate.arbiter
+    def _check_needs(self, arbiter: Arbiter) -> None:
         for need, case in arbiter.cases.by_need.items():
             of = arbiter.inventory_summary.policy.actions[need.kind].target
             item = labels_in(

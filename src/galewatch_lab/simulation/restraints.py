@@ -89,7 +89,7 @@ class _Judge:
         controls = self._gate.memory.controls
         if (standing := {stop.author for stop in controls.stops}) != self._stops.keys():
             raise Broken(f"the wrong stops stand: {sorted(standing)}, and not {sorted(self._stops)}")
-        if self._stops and any(act.state == "pending" for act in self._gate.arbiter.targets.live.values()):
+        if self._stops and any(act.state == "pending" for act in self._gate.view.live.values()):
             raise Broken("an action went on under a stop")
         vetoes = {(hold.target, hold.kind) for hold in controls.all_holds if hold.until == "person"}
         if ended := self._vetoes - vetoes:

@@ -56,7 +56,7 @@ def test_no_mix_of_kinds_departures_and_renames_passes_a_timed_budget(seed):
     assert len(taken) == (2 if per == "fleet" else 4)
     assert all(use.used == 2 for use in overview(rig.gate.view).budgets if use.rule == "few")
     rig.wait(3601)
-    assert {pool.name for pool in rig.gate.arbiter.commons.holdings._used} <= {"host_budget"}
+    assert {use.rule for uses in rig.gate.view.budgets.values() for use in uses} <= {"host_budget"}
     assert rig.request("drain_host", "h39").action
 
 
@@ -357,7 +357,7 @@ def test_room_is_used_within_15_s_by_the_oldest_need_that_a_slow_reasoner_backs(
 
 
 def test_slow_votes_open_only_so_many_slots_before_their_turns(monkeypatch):
-    monkeypatch.setattr("galewatch.gate.arbiter.cases.CALLED_MAX", 3)
+    monkeypatch.setattr("galewatch.gate.arbiter.commons.counting.CALLED_MAX", 3)
     rig = stopped_with(HOSTS[:10])
     rig.record(records.Stop(False))
     for _ in range(12):

@@ -1,7 +1,8 @@
 """The arbiter keeps a host's services and a need's plan. Neither may go stale, or grow without bound."""
 
 from galewatch.gate.arbiter import plans
-from galewatch.gate.arbiter.commons.asks import Ask
+from galewatch.gate.exchange import Ask
+from galewatch.gate.transport import COMMONS
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
 
@@ -9,14 +10,21 @@ from tests.gate.rig import Rig
 def test_a_rule_sees_a_service_that_has_come_to_a_host_since_it_last_asked():
     rig = Rig()
     rig.patch(hosts=[{"id": "new", "rack": "own"}])
-    commons, ask = rig.gate.arbiter.commons, Ask(Need("drain_host", "new"))
-    assert commons.ask(ask) is None
+
+    def ruling():
+        """Asks the commons that has been running, and no new one."""
+        proposer = rig.gate.arbiter.proposer
+        proposer.ask(Ask(Need("drain_host", "new")))
+        (rulings,) = rig.gate.parts[COMMONS].commons.rule([proposer.take_proposal(rig.head)], 1)
+        return proposer.read(rulings)[0]
+
+    assert ruling().block is None
     service = next(iter(rig.gate.world.topology))
     before = rig.gate.world.topology[service].hosts
     rig.move(service, "new")
-    assert commons.ask(ask).rule == "last_host"
+    assert ruling().block.rule == "last_host"
     rig.move(service, *before)
-    assert commons.ask(ask) is None
+    assert ruling().block is None
 
 
 def test_keeping_next_to_nothing_changes_no_byte(monkeypatch):

@@ -1,4 +1,4 @@
-"""For any log, every layout of shards gives the same marks and the same parts of a seal as one process.
+"""For any log, any numbers of shards and deciders give the same marks and seals as one process.
 
 Members with different layouts vote on those. `GALEWATCH_LAYOUT_SEEDS=100-400` runs other seeds.
 """
@@ -24,6 +24,7 @@ SEEDS = range(*map(int, os.environ.get("GALEWATCH_LAYOUT_SEEDS", "0-8").split("-
 STEPS = 200
 SHARDS = 0, 1, 2, 3, 5, 8
 """With none, a gate's one shard shares the dealer's world. Any others get slices, and messages as bytes."""
+DECIDERS = 1, 3, 8
 
 
 class Stop(NamedTuple):
@@ -86,11 +87,13 @@ def fold_and_compare(gate, rig, stop, rng):
 
 def check_layouts(rig, stops, rng, restores):
     """`restores` is the chance that the gate starts again from its seal, in another layout, at each stop."""
-    gate = Gate(shards=rng.choice(SHARDS[2:]), shuffle=rng)
+    gate = Gate(shards=rng.choice(SHARDS[2:]), deciders=rng.choice(DECIDERS[1:]), shuffle=rng)
     for stop in stops:
         fold_and_compare(gate, rig, stop, rng)
         if rng.random() < restores:
-            gate = Gate(gate.checkpoint(), shards=rng.choice(SHARDS), shuffle=rng)
+            gate = Gate(
+                gate.checkpoint(), shards=rng.choice(SHARDS), deciders=rng.choice(DECIDERS), shuffle=rng
+            )
 
 
 @pytest.fixture(autouse=True)

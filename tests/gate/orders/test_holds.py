@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from galewatch.evidence.portrait import portray
-from galewatch.gate.arbiter import holds
+from galewatch.gate.arbiter import hold_orders
 from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.gate import Gate
 from galewatch.gate.records import Hold, NewGeneration, Stop
@@ -212,7 +212,7 @@ def test_a_kinds_hold_is_dropped_only_under_one_that_lasts_as_long(rig, kinds_s,
 
 
 def test_orders_that_make_no_sense_are_refused(rig, monkeypatch):
-    monkeypatch.setattr(holds, "SELECTORS_MAX", 1)
+    monkeypatch.setattr(hold_orders, "SELECTORS_MAX", 1)
     assert rig.hold(held=False).message == "there is no hold on hosts with role=db"
     assert "is taken on a tenant" in rig.hold(kind="throttle_tenant").message
     assert [rig.hold(what).error for what in ("role=db", "role=db", "h5", "a=b")] == [None] * 3 + ["invalid"]

@@ -4,39 +4,41 @@ from functools import partial
 
 import msgspec
 
+from galewatch.evidence.causes import Culprit
 from galewatch.evidence.deploys.losses import Loss
 from galewatch.evidence.deploys.redeploys import Repeat
 from galewatch.evidence.premises import AGENT
-from galewatch.gate import records
+from galewatch.gate import lockstep, records
+from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.aftermath.aftercare import Aftercare
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
 from galewatch.gate.arbiter.aftermath.ladders import Ladders
 from galewatch.gate.arbiter.aftermath.outcome_checks import OutcomeChecks
-from galewatch.gate.arbiter.asking import OpenAsk, OpenAsks
+from galewatch.gate.arbiter.asking import OpenAsks
 from galewatch.gate.arbiter.cases import Case, Cases
-from galewatch.gate.arbiter.commons.asks import LAST, Ask, Block
-from galewatch.gate.arbiter.commons.brakes import Brakes
-from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.arbiter.coordinator import Coordinator
+from galewatch.gate.arbiter.commons.proposer import Proposer
 from galewatch.gate.arbiter.excuses import Excuses
 from galewatch.gate.arbiter.fences import Fences, Rank
+from galewatch.gate.arbiter.hold_table import HoldTable
 from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.arbiter.kinds import kinds_lacking
 from galewatch.gate.arbiter.lifecycle import Lifecycle
+from galewatch.gate.arbiter.memory import DeciderMemory
 from galewatch.gate.arbiter.orders import Orders
 from galewatch.gate.arbiter.paging.requests import NoticeRequests, PageRequests
 from galewatch.gate.arbiter.paging.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.requests import OperatorRequests
 from galewatch.gate.arbiter.rules import Rules
-from galewatch.gate.arbiter.slots import Slots
+from galewatch.gate.arbiter.slots import SLOWEST_CALL_S, Slots
 from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
 from galewatch.gate.arbiter.vetoes import Vetoes
+from galewatch.gate.exchange import Ask, Ruling, Rulings, Verdict, Want
 from galewatch.gate.messages import InventorySummaryChange, open_piece
 from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.news import News
 from galewatch.gate.state.actions import ActionRecord
-from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER, soonest
@@ -58,78 +60,57 @@ class Arbiter:
     def __init__(
         self,
         inventory_summary: InventorySummary,
-        memory: Memory,
+        memory: DeciderMemory,
         state: ArbiterState,
-        coordinator: Coordinator,
+        pages: PageRequests,
+        covering: list[Culprit],
         earlier: "Arbiter | None" = None,
     ) -> None:
         """`earlier` is the arbiter of the policy before, if this one follows it."""
-        self._coordinator, self._silent_hosts = coordinator, coordinator.state.silent_hosts
-        clock, controls = memory.clock, memory.controls
-        self.inventory_summary, self._clock, self._controls, self.state = (
-            inventory_summary,
-            clock,
-            controls,
-            state,
-        )
-        self.targets = targets = Targets(state.targets, inventory_summary, controls)
-        self.commons = commons = Commons(inventory_summary, clock, controls, targets, self._silent_hosts)
-        self.cases = cases = Cases(state.cases, commons)
+        summary, clock, controls = inventory_summary, memory.clock, memory.controls
+        self.inventory_summary, self.state, self.pages = summary, state, pages
+        self._memory, self._clock, self._controls = memory, clock, controls
+        self.targets = targets = Targets(state.targets, summary, controls)
+        self.proposer = Proposer(summary, targets, clock)
+        self._asks = asks = OpenAsks(self.proposer)
+        self.cases = cases = Cases(state.cases, self.proposer)
         self.sequence: DecisionSequence = (
             earlier.sequence if earlier else DecisionSequence(memory.totals, clock)
         )
-        self.pages: PageRequests = earlier.pages if earlier else PageRequests(memory.pages, lambda _: True)
         self.notices: NoticeRequests = earlier.notices if earlier else NoticeRequests(controls)
-        sequence, pages, notices = self.sequence, self.pages, self.notices
-        self.holds = holds = Holds(inventory_summary, clock, controls, targets, cases)
-        self.vetoes = vetoes = Vetoes(inventory_summary, clock, controls, targets, cases, holds)
-        self._brakes = Brakes(inventory_summary, clock, commons.queues, coordinator.state.brakes)
-        self._rules = rules = Rules(
-            inventory_summary, targets, cases, controls, clock, self._brakes, holds.coverage
+        sequence, notices = self.sequence, self.notices
+        self.holds = Holds(summary, HoldTable(summary, clock, controls), targets, cases)
+        self.vetoes = vetoes = Vetoes(summary, memory, targets, cases)
+        self._rules = rules = Rules(summary, targets, cases, controls, clock, self.holds.table.coverage)
+        plans, fences = Plans(summary, clock), Fences(memory, state.ranks, state.rank_floors)
+        self._lifecycle = lifecycle = Lifecycle(
+            summary, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices, fences
         )
-        self._asks = OpenAsks()
-        plans = Plans(inventory_summary, clock)
-        fences = Fences(memory, state.ranks, state.rank_floors)
-        lifecycle = Lifecycle(
-            inventory_summary, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices, fences
-        )
-        self._lifecycle = lifecycle
-        self.expiry = Expiry(inventory_summary, clock, targets)
-        self._aftercare = Aftercare(inventory_summary, clock, targets, cases, plans)
+        self.expiry = Expiry(summary, clock, targets)
+        self._aftercare = Aftercare(summary, clock, targets, cases, plans)
         self._outcome_checks = OutcomeChecks(
-            inventory_summary, clock, targets, cases, Ladders(inventory_summary, targets, cases, plans, rules)
+            summary, clock, targets, cases, Ladders(summary, targets, cases, plans, rules)
         )
-        covering = coordinator.state.outages.covering.values()
-        self.excuses = excuses = Excuses(inventory_summary, clock, targets, cases, covering)
-        unremedied = Unremedied(inventory_summary, clock, targets, plans, rules, excuses, state.bad_deploys)
+        self.excuses = excuses = Excuses(summary, clock, targets, cases, covering)
+        unremedied = Unremedied(summary, clock, targets, plans, rules, excuses, state.bad_deploys)
         self.slots = Slots(
-            inventory_summary,
+            summary,
             clock,
             memory.roster,
             cases,
             targets,
             plans,
             rules,
-            commons,
-            self._asks,
+            asks,
             lifecycle,
             sequence,
             pages,
             unremedied,
             excuses,
         )
-        self.orders = Orders(
-            inventory_summary,
-            memory,
-            targets,
-            cases,
-            lifecycle,
-            coordinator.pages,
-            coordinator.notices,
-            holds,
-        )
+        self.orders = Orders(summary, memory, targets, cases, lifecycle)
         self.requests = OperatorRequests(
-            inventory_summary, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence, commons
+            summary, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence, asks
         )
         self._due: set[str] = set()
         self._later_needs: set[Need] = set()
@@ -140,19 +121,18 @@ class Arbiter:
         self.losses: list[Loss] = []
         """As in `Result`."""
 
-    def successor(self, policy: Policy, memory: Memory) -> "Arbiter":
-        """For a new policy. It takes over the round's output so far, which the gate has yet to collect."""
-        new = Arbiter(
-            InventorySummary(policy, self.inventory_summary.fleet),
-            memory,
-            self.state,
-            self._coordinator,
-            self,
-        )
+    def successor(self, policy: Policy, is_founding: bool) -> "Arbiter":
+        """Returns the arbiter for a new policy. It takes over the round's output so far."""
+        old, fleet = self.inventory_summary.policy, self.inventory_summary.fleet
+        if not is_founding:
+            edits.follow_policy(old, policy, self.state.targets, self.expiry)
+            self.holds.table.lift_kinds(kinds_lacking(old, policy))
+        summary = InventorySummary(policy, fleet)
+        new = Arbiter(summary, self._memory, self.state, self.pages, self.excuses.covering, self)
         new.targets.acts, new.targets.judged = self.targets.acts, self.targets.judged
         new.retitled, new.cases.asked = self.retitled, self.cases.asked
-        new.losses, new.vetoes.changed = self.losses, self.vetoes.changed
-        new.excuses.covering, new.excuses.changes = self.excuses.covering, self.excuses.changes
+        new.losses, new.excuses.changes = self.losses, self.excuses.changes
+        new.review_all()
         return new
 
     def hear(self, news: News) -> None:
@@ -163,23 +143,11 @@ class Arbiter:
             self._hear_statuses(news.statuses)
         if news.tallies:
             self.cases.hear_votes(news.tallies)
-        if news.health:
-            self._brakes.hear(news.health, news.unwell)
-        if news.hosts:
-            self._hear_silent_hosts(set(news.hosts.silent.values()))
         if news.silence:
             self.losses = [loss for loss in news.silence.while_firing if not self._is_rolled_back(loss)]
         if self.targets.timers.next_at <= self._clock.time:
             self._due.update(self.targets.timers.due(self._clock.time))
         self.review_targets()
-
-    def _hear_silent_hosts(self, silent: set[str]) -> None:
-        for host in sorted(silent ^ self._silent_hosts.keys()):
-            if host in silent:
-                self._silent_hosts[host] = None
-            else:
-                del self._silent_hosts[host]
-            self.commons.recount(target_key("host", host))
 
     def _hear_statuses(self, statuses: dict[Need, NeedStatus]) -> None:
         actions, targets = self.inventory_summary.policy.actions, self.state.targets
@@ -233,20 +201,23 @@ class Arbiter:
                 self.review_targets()
         elif (act := self.targets.live.get(step.action)) is None:
             return
-        elif act.key in self._asks.by_target:
+        elif act.key in self._asks.targets:
             self._later_steps.append(step)
         elif isinstance(step, records.Result):
             self._lifecycle.result(act, step)
             self._follow_progress(act)
         elif self._lifecycle.claim(act, step):
-            ask = Ask(act.need, by_person=act.by != AGENT)
-            self._asks.post(act.key, OpenAsk(ask, True, partial(self._finish_claim, act, step)))
+            ask = Ask(act.need, by_person=act.by != AGENT, want=Want.CLAIM)
+            self._asks.post(act.key, ask, partial(self._finish_claim, act, step))
         else:
             self._follow_progress(act)
 
-    def _finish_claim(self, act: ActionRecord, claim: records.Claim, block: Block | None) -> None:
-        self._lifecycle.finish_claim(act, claim, block)
-        self._follow_progress(act)
+    def _finish_claim(self, act: ActionRecord, claim: records.Claim, ruling: Ruling) -> None:
+        if self.targets.live.get(act.id) is act:
+            self._lifecycle.finish_claim(act, claim, ruling.block)
+            self._follow_progress(act)
+        else:  # The round's briefing has changed the action since, so the claim is judged again.
+            self._later_steps.insert(0, claim)
 
     def _follow_progress(self, before: ActionRecord) -> None:
         now = self.targets.live.get(before.id)
@@ -257,13 +228,14 @@ class Arbiter:
     def _is_asking(self, need: Need) -> bool:
         """Tells whether the need's target has an ask out."""
         action = self.inventory_summary.policy.actions.get(need.kind)
-        return action is not None and target_key(action.target, need.target) in self._asks.by_target
+        return action is not None and target_key(action.target, need.target) in self._asks.targets
 
     def follow(self, change: InventorySummaryChange) -> None:
         self.inventory_summary.fleet.follow(change)
         for piece in change.packed:
             self._follow_targets(open_piece(piece))
         self._follow_targets(change)
+        self.proposer.follow(change)
 
     def _follow_targets(self, change: InventorySummaryChange) -> None:
         """A target that leaves takes its past with it, so one that returns is a new target."""
@@ -277,20 +249,16 @@ class Arbiter:
                 continue
             self._due.add(key)
             if one.slot is None:
-                rack = self.commons.holdings.rack_of(key)
+                rack = self.proposer.rack_of(key)
                 self.excuses.withdraw(key)
                 targets.leave(
                     key, change.now, self.expiry.spent(key, rack, self.inventory_summary.policy.actions)
                 )
             else:
                 self.retitled.add(key)  # It may be back, or have other replicas.
-        self.commons.follow(change)
-        self._brakes.follow()
         if self._controls.holds:
             self.vetoes.follow(change)
             self.holds.follow(change)
-        if self._controls.ended_vetoes:
-            self.vetoes.follow_for_ended(change)
 
     def needs_in_play(self, policy: Policy) -> list[Need]:
         """Those whose statuses it must have under a policy: its cases, and all on targets that have a
@@ -317,24 +285,17 @@ class Arbiter:
                 self.pages.give(source, [])
         self._due.update(source.removeprefix("target ") for source in self.pages.sources("target "))
 
-    def settle(self) -> None:
-        """Decides all that can be decided at this position."""
+    def hear_briefing(self, briefing: lockstep.Briefing) -> None:
+        self.excuses.follow(briefing.outages)
+        self.holds.place_copies(briefing.holds)
+
+    def consider_due(self) -> None:
+        """Judges each due need as far as it can without the commons. Call it before each exchange."""
         cases = self.cases
         if cases.timers.next_at <= self._clock.time:
             cases.due.update(cases.timers.due(self._clock.time))
-        self._consider_due()
-        while self._asks.by_target:
-            self._exchange()
-            self._consider_due()
-
-    def rule_on_claims(self) -> None:
-        """Leaves no ask out, and decides nothing. It comes before whatever is not part of a usual round."""
-        while self._asks.by_target:
-            self._exchange()
-
-    def _consider_due(self) -> None:
         self.review_targets()
-        while due := self.cases.take_due():
+        while due := cases.take_due():
             for need in due:
                 if self._is_asking(need):
                     self._later_needs.add(need)
@@ -343,17 +304,26 @@ class Arbiter:
                 if self.targets.changed:
                     self.review_targets()
 
-    def _exchange(self) -> None:
-        cases = self.cases
+    def take_asks(self) -> lockstep.Asking:
+        return lockstep.Asking(
+            self.proposer.take_proposal(self._clock.position), self.sequence.begin_exchange()
+        )
 
-        def rank(asked: OpenAsk) -> tuple[bool, float, Need]:
-            waiting = not asked.is_claim and cases[asked.ask.need].waiting
-            return not asked.is_claim, waiting.ticket if waiting else LAST, asked.ask.need
-
-        self.sequence.begin_exchange()
-        for asked in sorted(self._asks.take(), key=rank):
-            asked.obey(self.commons.ask(asked.ask))
-            self.review_targets()
+    def obey(self, rulings: Rulings, decides: bool) -> None:
+        """Unless the exchange `decides`, no need is woken. The commons then wakes it again in the next."""
+        if rulings.position != self._clock.position:
+            raise AssertionError(f"rulings of position {rulings.position} came at {self._clock.position}")
+        cases, obeyers, unasked = self.cases, self._asks.take(), []
+        for ruling in self.proposer.read(rulings):
+            if ruling.verdict > Verdict.BLOCKED:
+                unasked.append(ruling)
+            else:
+                obeyers.pop(ruling.need)(ruling)
+        if obeyers:
+            raise AssertionError(f"the commons has not ruled on {sorted(obeyers)}")
+        for ruling in unasked if decides else ():
+            cases.call(ruling.need, ruling.verdict, self._clock.time - SLOWEST_CALL_S)
+        self.review_targets()
         cases.due.difference_update(self.slots.started)  # Its own commit is no news to a need.
         self.slots.started.clear()
         cases.due |= self._later_needs
@@ -363,7 +333,7 @@ class Arbiter:
             self.hear_executor(step)
 
     def postpone(self) -> None:
-        """In place of `settle`: leaves what is due to the next step."""
+        """Leaves what is due to the next round, in place of deciding it."""
         self.review_targets()
         for need in self.cases.take_due():
             self.cases.put(need, msgspec.structs.replace(self.cases[need], wake_at=self._clock.time))
@@ -387,7 +357,7 @@ class Arbiter:
         targets = self.targets
         if self._controls.is_halted:  # Only the counts, which the overview shows.
             for key in targets.changed:
-                self.commons.holdings.update(key)
+                self.proposer.recount(key)
             self.retitled |= targets.changed
             targets.changed.clear()
             return
@@ -420,7 +390,7 @@ class Arbiter:
             returns, expires_at = self.expiry.review(key)
             causes, wake_at = causes + returns, soonest(time, wake_at, expires_at)
             if has_changed or states.get(key) is not unexpired:
-                self.commons.recount(key)
+                self.proposer.recount(key)
         else:  # Nothing expires before the timer that is set. Leaving that as it is also saves a row.
             wake_at = min(soonest(time, wake_at), state.wake_at)
         if causes and (act := targets[key].unfinished):

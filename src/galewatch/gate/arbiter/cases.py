@@ -21,22 +21,19 @@ escalated, the replicas have had time for those too, and nobody waits for the on
 
 from collections import defaultdict
 from collections.abc import Mapping
-from itertools import filterfalse, islice
 from typing import final
 
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.arbiter.commons.proposer import Proposer
+from galewatch.gate.exchange import Verdict
 from galewatch.gate.need_status import QUIET, NeedStatus
 from galewatch.gate.state.sequence import Slot
 from galewatch.gate.state_diff import drop_unwatched, put_unwatched
 from galewatch.gate.support import VoteTally
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.world import Need
-
-CALLED_MAX = 64
-"""Of one queue at a time. Not all, or one slow answer in a storm would cost thousands of calls."""
 
 
 class _State(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, tag=True):
@@ -138,14 +135,6 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return rest if type(rest) is Blocked and (rest.ticket or rest.queue) else None
 
     @property
-    def called_in(self) -> dict[str, Slot]:
-        """If its slot is open because it was called: that slot, for each queue in which it keeps a place."""
-        state = self.state
-        if type(state) is Open and type(state.after) is Blocked and state.after.is_called:
-            return dict.fromkeys(state.wants, state.slot)
-        return {}
-
-    @property
     def heeds_votes(self) -> bool:
         """An idle one lacks grounds. One that is blocked and was backed waits only for its blocker."""
         state = self.state
@@ -171,8 +160,8 @@ _OF_ONE_DEPLOY = LookAlike, Dismissed, Escalated
 
 
 class Cases:
-    def __init__(self, cases: dict[Need, Case], commons: Commons) -> None:
-        self.by_need, self.timers, self._commons = cases, Timers(cases), commons
+    def __init__(self, cases: dict[Need, Case], proposer: Proposer) -> None:
+        self.by_need, self.timers, self._proposer = cases, Timers(cases), proposer
         self.due: set[Need] = set()
         self.asked: dict[Need, tuple[bool, bool]] = {}
         """Whether each has a slot and whether it is parked, if the replicas have yet to hear of that."""
@@ -183,10 +172,6 @@ class Cases:
         self._tickets: dict[Need, int] = {}
         """Of those that are `waiting`."""
         self._awaiting = defaultdict[str, dict[Need, int]](dict)
-        self._called = defaultdict[str, dict[Need, Slot]](dict)
-        """By queue: the open slots of those that were called."""
-        self.slow_queues: set[str] = set()
-        """Those whose next needs are to be called in this step."""
         for need, case in cases.items():
             self._follow(need, NO_CASE, case)
 
@@ -269,10 +254,6 @@ class Cases:
             self.blocked += (rule is not None) - (earlier is not None)
             self._blockers[need] = rule
         self._follow_awaits(need, old.state, new.state)
-        for queue in old.called_in:
-            del self._called[queue][need]
-        for queue, slot in new.called_in.items():
-            self._called[queue][need] = slot
         if waiting := new.waiting:
             self._tickets[need] = waiting.ticket
         else:
@@ -280,10 +261,11 @@ class Cases:
         # Once the replicas have had a slot's time for one that went ahead, nobody waits for it any longer.
         if waiting and (waiting.was_backed or not waiting.is_ahead):
             rules = {waiting.queue: waiting.rule} if waiting.queue else {}
-            rules |= new.state.wants if isinstance(new.state, Open) else {}
-            self._commons.queues.place(need, waiting.ticket, rules)
+            rules |= (wants := new.state.wants if type(new.state) is Open else {})
+            is_open, is_called = new.slot is not None, waiting.is_called and bool(wants)
+            self._proposer.place(need, waiting.ticket, rules, is_open, is_called)
         elif old.waiting:
-            self._commons.queues.place(need, 0, {})
+            self._proposer.place(need, 0, {})
 
     def _follow_awaits(self, need: Need, was: _State, now: _State) -> None:
         if type(was) is Open:
@@ -296,42 +278,32 @@ class Cases:
     def awaiting(self, worker: str, prefix: int) -> list[Need]:
         return [need for need, least in self._awaiting[worker].items() if least <= prefix]
 
-    def call_ahead(self, queue: str, opened_by: float) -> None:
-        """A need has wasted its turn, so the next ones go ahead. Those whose slots had opened by that time
-        have had long enough for new votes, and lapsed ones no longer keep their places."""
-        overdue = {need for need, slot in self._called[queue].items() if slot.opened <= opened_by}
-        for need in *sorted(overdue), *self._next_in(queue, CALLED_MAX):
-            if waiting := self[need].waiting:
-                was_backed = waiting.was_backed and need not in overdue
-                self.put(
-                    need,
-                    self[need].with_rest(
-                        replace(waiting, is_ahead=True, was_backed=was_backed, is_called=False)
-                    ),
-                )
-                self.due.add(need)
+    def call(self, need: Need, verdict: Verdict, opened_by: float) -> None:
+        """Obeys a ruling that the need did not ask for: its blocker has gone, or an older need is slow.
 
-    def _call_next(self, queue: str) -> None:
-        for need in self._next_in(queue, max(0, CALLED_MAX - len(self._called[queue]))):
-            if waiting := self[need].waiting:
-                self.put(need, self[need].with_rest(replace(waiting, is_called=True)))
-                self.due.add(need)
+        A need whose slot had opened by that time has had long enough for new votes, so once it is overdue
+        its lapsed ones no longer keep its place.
+        """
+        case = self[need]
+        if (waiting := case.waiting) is None:
+            return
+        if verdict is Verdict.CALLED:
+            waiting = replace(waiting, is_called=True)
+        elif verdict is Verdict.AHEAD:
+            waiting = replace(waiting, is_ahead=True, is_called=False)
+        elif verdict is Verdict.OVERDUE:
+            if not (case.slot and case.slot.opened <= opened_by):
+                return
+            waiting = replace(waiting, is_ahead=True, is_called=False, was_backed=False)
+        self.put(need, case.with_rest(waiting))
+        self.due.add(need)
 
-    def _next_in(self, queue: str, most: int) -> list[Need]:
-        """The first that have no slot."""
-        return list(islice(filterfalse(self.open.__contains__, self._commons.queues.needs_in(queue)), most))
-
-    def wake(self, queues: list[str]) -> None:
-        self._commons.queues.wake(queues)
+    def wake_blocked_by(self, rule: str) -> None:
+        if self.blocked:
+            self.due.update(need for need, case in self.by_need.items() if case.blocker == rule)
 
     def take_due(self) -> list[Need]:
         """In an order that every gate shares: those that have waited first, the oldest of them first."""
-        if self.slow_queues:
-            for queue in sorted(self.slow_queues):
-                self._call_next(queue)
-            self.slow_queues.clear()
-        if self._commons.queues.has_woken:
-            self.due.update(self._commons.take_called(self.open))
         if not self.due:
             return []
         due, tickets = self.by_need.keys() & self.due, self._tickets

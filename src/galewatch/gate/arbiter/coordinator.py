@@ -172,7 +172,6 @@ class Coordinator:
             unsent.polls |= result.polls
             unsent.blockers |= result.blockers
             unsent.rollbacks |= result.rollbacks
-            unsent.ordered |= result.has_changed_holds
         self._counts = sum(map(_OPEN_SLOTS, results)), sum(map(_BLOCKED, results))
         unsent.paged |= self.pages.changed
         self.pages.changed = False

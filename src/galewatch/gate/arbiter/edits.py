@@ -6,14 +6,14 @@ kind would orphan that, so it is refused while any of it still matters.
 
 import math
 from collections.abc import Iterator
-from itertools import chain
+from operator import itemgetter
 
 from msgspec.structs import replace
 
 from galewatch.actuators.credentials import place_of
-from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
+from galewatch.gate.arbiter.kinds import kinds_lacking
 from galewatch.gate.arbiter.targets import (
     LadderStep,
     OutcomeCheck,
@@ -22,24 +22,30 @@ from galewatch.gate.arbiter.targets import (
     TargetState,
     step_after,
 )
-from galewatch.gate.records import SetMode
+from galewatch.gate.lockstep import Objection
 from galewatch.gate.state.controls import Controls
-from galewatch.policy.items import (
-    sources_of,
-)
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import split_key
 
-
-def check(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> None:
-    finders = _orphans, _moves, _regroupings
-    for cause in chain.from_iterable(find(old, new, states, controls) for find in finders):
-        raise InvalidInput(f"policy: actions: {cause}")
+_Found = Iterator[tuple[str, str]]
+"""Yields each subject that stands in the way of a policy, with the cause."""
 
 
-def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> Iterator[str]:
-    dropped = _lacking(old, new)
-    added_on = {new.actions[kind].target for kind in _lacking(new, old) if not new.actions[kind].undoes}
+def objection(
+    old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls
+) -> Objection | None:
+    """Returns the first reason for which these targets cannot take the new policy, in an order that does not
+    depend on how targets are shared among deciders."""
+    finders = _orphans, _orphaned_holds, _moves, _regroupings, _regrouped_vetoes
+    for rank, find in enumerate(finders):
+        if found := min(find(old, new, states, controls), key=itemgetter(0), default=None):
+            return Objection(rank, *found)
+    return None
+
+
+def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    dropped = kinds_lacking(old, new)
+    added_on = {new.actions[kind].target for kind in kinds_lacking(new, old) if not new.actions[kind].undoes}
     renamed = {kind for kind in dropped if old.actions[kind].target in added_on}
     stranded = {
         kind for kind in old.actions if old.undo_of(kind) and (kind in dropped or not new.undo_of(kind))
@@ -47,27 +53,42 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
     for key, state in states.items() if dropped or stranded else ():
         of, target = split_key(key)
         if (act := state.unfinished) and act.kind in dropped | stranded:
-            yield f"{act.kind} on the {of} {target} ({act.id}) is unfinished. Let it end, or cancel it, first"
+            yield (
+                key,
+                f"{act.kind} on the {of} {target} ({act.id}) is unfinished. Let it end, or cancel it, first",
+            )
         for kind, active_effect in state.active_effects():
             if kind in stranded and not active_effect.shadow:
-                yield f"{kind} is in force on the {of} {target}, and nothing could undo it. Undo it first"
+                yield (
+                    key,
+                    f"{kind} is in force on the {of} {target}, and nothing could undo it. Undo it first",
+                )
             elif kind in dropped and not active_effect.shadow:
                 until = "Resolve it" if active_effect.half_done else "Let its symptom go, or resolve it,"
-                yield f"{kind} is in force on the {of} {target} ({active_effect.action}). {until} first"
+                yield key, f"{kind} is in force on the {of} {target} ({active_effect.action}). {until} first"
         for kind in sorted(renamed & _still_ailing(state)):
-            yield (
+            cause = (
                 f"the {of} {target} still has the symptom that it had {kind} for, and no other name would"
                 f" know that. Let the symptom go first, or drop {kind} in one edit and add kinds in the next"
             )
+            yield key, cause
+
+
+def _orphaned_holds(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    dropped = kinds_lacking(old, new)
     for hold in (one for one in controls.all_holds if one.kind in dropped):
         wholes = controls.holds.get(replace(hold, kind=None).name, ())
         if all((one.hold.expires or math.inf) < (hold.expires or math.inf) for one in wholes):
             what = hold.subject if hold.select else f"{hold.of} {hold.target}"
             cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
-            yield f"{cause}. Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
+            remedy = f"Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
+            yield (
+                hold.name,
+                f"{cause}. {remedy}",
+            )
 
 
-def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> Iterator[str]:
+def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
     """An undo goes to its kind's present actuator, which must be the one that has something to undo."""
     after = replace(controls, named_actuators=new.named_actuators())
     moved = {
@@ -82,54 +103,50 @@ def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: C
             place = place_of(after.actuator_for(kind, split_key(key)[1]) or "")
             if actuator and kind in moved and place_of(actuator) != place:
                 yield (
-                    f"{kind} is in force or under way on the {' '.join(split_key(key))}, and another actuator"
-                    " could not undo it. Undo it first"
+                    key,
+                    (
+                        f"{kind} is in force or under way on the {' '.join(split_key(key))}, and another"
+                        " actuator could not undo it. Undo it first"
+                    ),
                 )
 
 
-def _regroupings(
-    old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls
-) -> Iterator[str]:
+def _regrouped_kinds(old: Policy, new: Policy) -> dict[str, str]:
     """A signal's series start afresh under another `of`, so a healthy one could pass for a recovery."""
     changed = {
         name for name in old.signals.keys() & new.signals if old.signals[name].of != new.signals[name].of
     }
-    causes = {
+    return {
         kind: f"and this changes the `of` of {signal}, which forgets the series that fired"
         for kind, action in old.actions.items()
         for premise in action.when
         for name in old.members(premise.condition)
         if (signal := old.conditions[name].signal) in changed
     }
+
+
+def _regroupings(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    causes = _regrouped_kinds(old, new)
     for key, state in states.items() if causes else ():
         standing = [kind for kind, active_effect in state.active_effects() if not active_effect.shadow]
         standing += [act.kind] if (act := state.unfinished) else []
         for kind in (kind for kind in standing if kind in causes and old.undo_of(kind)):
             subject = " ".join(split_key(key))
-            yield f"{kind} is in force or under way on the {subject}, {causes[kind]}. Undo it first"
+            yield key, f"{kind} is in force or under way on the {subject}, {causes[kind]}. Undo it first"
+
+
+def _regrouped_vetoes(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    causes = _regrouped_kinds(old, new)
     for hold in controls.all_holds:
         if hold.kind in causes and hold.until == "recovery":
             subject = f"{hold.of} {hold.target}"
-            yield f"{hold.kind} is vetoed on the {subject}, {causes[hold.kind]}. Release it first"
+            yield hold.name, f"{hold.kind} is vetoed on the {subject}, {causes[hold.kind]}. Release it first"
 
 
 def _still_ailing(state: TargetState) -> set[str]:
     """The kinds that a target remembers until their symptoms go, though they may not be in force."""
     steps = {one.kind for one in state.outcome_checks if one.step and not one.shadow}
     return steps | {one.kind for one in state.undone}
-
-
-def _lacking(one: Policy, other: Policy) -> set[str]:
-    """The kinds of `one` that `other` does not have. A name for another sort of action is another kind."""
-
-    def sorts(policy: Policy) -> set[tuple[str, str, bool, bool, frozenset[str]]]:
-        labels = {kind: frozenset(sources_of(action).values()) for kind, action in policy.actions.items()}
-        return {
-            (k, a.target, not a.undoes, not a.reverts_deploy_within_s, labels[a.undoes or k])
-            for k, a in policy.actions.items()
-        }
-
-    return {kind for kind, *_ in sorts(one) - sorts(other)}
 
 
 def _bequeathed(spent: tuple[Spent, ...], dropped: set[str], added: set[str]) -> tuple[Spent, ...]:
@@ -177,16 +194,9 @@ def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: b
             states[key] = placed
 
 
-def follow_policy(
-    old: Policy,
-    new: Policy,
-    states: dict[str, TargetState],
-    controls: Controls,
-    expiry: Expiry,
-    position: int,
-) -> None:
-    """A new kind starts in shadow mode. `expiry` is that of the old policy."""
-    dropped, added = _lacking(old, new), _lacking(new, old)
+def follow_policy(old: Policy, new: Policy, states: dict[str, TargetState], expiry: Expiry) -> None:
+    """Rids the targets of the kinds that the new policy has dropped. `expiry` is that of the old policy."""
+    dropped, added = kinds_lacking(old, new), kinds_lacking(new, old)
     for key, state in states.items() if dropped else ():
         states[key] = replace(
             state,
@@ -202,10 +212,3 @@ def follow_policy(
             outcome_checks=_without(state.outcome_checks, dropped),
         )
     place_steps(new, states)
-    for name, placed in list(controls.holds.items()):
-        if placed[0].hold.kind in dropped:
-            controls.lift(name, placed, position)
-    for kind in sorted(dropped):
-        controls.modes.pop(kind, None)
-    for kind in sorted(added):
-        controls.set_mode(SetMode(kind, "shadow", author=AGENT, reason="it is new"), position)

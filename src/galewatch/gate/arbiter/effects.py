@@ -16,8 +16,8 @@ from galewatch.evidence.conditions.conditions import CLEAR, FIRING
 from galewatch.evidence.premises import AGENT
 from galewatch.evidence.symptom import premises_of
 from galewatch.gate.arbiter.cases import Cases, Idle
-from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Block
 from galewatch.gate.arbiter.targets import ActiveEffect, Standings, Targets, TargetState
+from galewatch.gate.exchange import PAGE_AFTER_S, Block
 from galewatch.gate.need_status import Persistence
 from galewatch.gate.records import Hold
 from galewatch.gate.state.controls import Controls, is_unapproved

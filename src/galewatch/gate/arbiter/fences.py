@@ -12,6 +12,7 @@ from collections import defaultdict
 from typing import NamedTuple, get_args
 
 from galewatch.actuators.fence import RANK_MIN, fence_of, given_at, rank_of
+from galewatch.gate.arbiter.memory import DeciderMemory
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.records import Result
 from galewatch.gate.state.actions import ActionRecord
@@ -58,7 +59,7 @@ class Fences:
     one partition, and so in one decider.
     """
 
-    def __init__(self, memory: Memory, ranks: dict[str, Rank], floors: dict[int, int]) -> None:
+    def __init__(self, memory: DeciderMemory, ranks: dict[str, Rank], floors: dict[int, int]) -> None:
         """`floors` has, for each partition, the highest rank that it has forgotten."""
         self._totals, self._clock, self._controls = memory.totals, memory.clock, memory.controls
         self._ranks, self._floors = ranks, floors

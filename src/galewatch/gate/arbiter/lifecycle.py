@@ -21,10 +21,10 @@ from galewatch.actuators.credentials import address_of, place_of
 from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.effects import switched, undone_by
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.arbiter.memory import DeciderMemory
 from galewatch.gate.arbiter.paging.requests import NoticeRequests, PageRequests
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
@@ -39,10 +39,10 @@ from galewatch.gate.arbiter.targets import (
 )
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.decisions import Ordered
+from galewatch.gate.exchange import Block
 from galewatch.gate.records import Claim, Learnt, Result, Reverted
 from galewatch.gate.state.actions import ATTEMPTS_MAX, ActionRecord, State
 from galewatch.gate.state.controls import UNAPPROVED
-from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
@@ -67,7 +67,7 @@ class Lifecycle:
     def __init__(
         self,
         inventory_summary: InventorySummary,
-        memory: Memory,
+        memory: DeciderMemory,
         targets: Targets,
         cases: Cases,
         plans: Plans,
@@ -88,8 +88,8 @@ class Lifecycle:
         self._targets, self._cases, self._rules, self._vetoes = targets, cases, rules, vetoes
         self._plans, self._sequence, self._pages, self._fences = plans, sequence, pages, fences
 
-    def commit(self, need: Need, planned: Plan, by: str) -> Ordered:
-        """Starts the action of the decision that is about to be put out."""
+    def commit(self, need: Need, planned: Plan, by: str, number: int) -> Ordered:
+        """Starts an action that the commons has granted, under the number of its decision."""
         clock, is_shadow = self._clock, self._targets.is_shadow(need, planned.item)
         declared = self._inventory_summary.policy.actions[need.kind]
         undone = undone_by(
@@ -99,8 +99,8 @@ class Lifecycle:
             planned.item,
         )
         act = ActionRecord(
-            id=self._sequence.next_action_id(self._memory.cluster),
-            number=self._sequence.next_number,
+            id=self._sequence.action_id(self._memory.cluster, number),
+            number=number,
             kind=need.kind,
             of=declared.target,
             target=need.target,

@@ -1,19 +1,23 @@
 """An operator's own action. It needs no votes and no symptom, and passes the same rules as the agent's."""
 
+from functools import partial
+from typing import Any
+
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_release
 from galewatch.evidence.premises import Plan, declared_params
+from galewatch.gate.arbiter.asking import OpenAsks
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.commons.asks import Ask, Block
-from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.effects import lifted_by
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.vetoes import Vetoes
+from galewatch.gate.decisions import Outcome
+from galewatch.gate.exchange import Ask, Block, Ruling, Want
 from galewatch.gate.records import Request
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
@@ -43,7 +47,7 @@ class OperatorRequests:
         vetoes: Vetoes,
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
-        commons: Commons,
+        asks: OpenAsks,
     ) -> None:
         self._inventory_summary, self._clock, self._targets, self._cases = (
             inventory_summary,
@@ -51,12 +55,14 @@ class OperatorRequests:
             targets,
             cases,
         )
-        self._controls, self._commons = controls, commons
+        self._controls, self._asks = controls, asks
         self._rules, self._vetoes, self._lifecycle, self._sequence = rules, vetoes, lifecycle, sequence
 
-    def decide(self, request: Request) -> int:
-        """Returns the decision's number."""
-        need, by = Need(request.kind, request.target), request.author
+    def consider(self, request: Request) -> None:
+        """Refuses the request, decides it, or asks the commons. It then is decided when the ruling comes."""
+        if self._controls.is_halted:
+            raise Refusal("conflict", "the gates kept failing, so all actions are stopped until you resume")
+        need = Need(request.kind, request.target)
         release = self._release(need)
         params = self._complete(need, request.params, release)
         sources = self._inventory_summary.sources.get(need.kind)
@@ -65,46 +71,55 @@ class OperatorRequests:
             raise Refusal("stale", f"the cluster was recovered or restored after position {request.prefix}")
         if not self._clock.is_fresh(request.prefix):
             raise Refusal("stale", f"prefix {request.prefix} is not fresh at position {self._clock.position}")
-        slot, close = self._sequence.open_slot("operator", need), self._sequence.close
         if self._merges(need, item, params, release, request):
-            reason = f"{need.kind} is already in force"
-            return close(slot, need, "merged", reason, by=by, prefix=request.prefix).number
-        block = (
+            self._close(request, "merged", f"{need.kind} is already in force")
+        elif block := (
             self._makes_no_sense(need, item, params, release)
             or self._held_elsewhere(need, item)
             or self._rules.at_commit(
-                need, params, item=item, by_person=True, override_hold_down=request.override_hold_down
+                need, params, item, by_person=True, override_hold_down=request.override_hold_down
             )
-            or self._commons.ask(Ask(need, self._targets.is_shadow(need, item), True, None, params, item))
-        )
-        if block:
-            return close(
-                slot, need, "blocked", block.reason, by=by, prefix=request.prefix, rule=block.rule
-            ).number
-        if not self._targets.is_shadow(need, item):
-            self._vetoes.lift(need, item)
-            in_force = self._targets[self._inventory_summary.key_of(need)].in_force
-            for name in sorted(
-                lifted_by(self._inventory_summary, in_force, need.kind, item) & in_force.keys()
-            ):
-                if undo := self._inventory_summary.undos.get(
-                    in_force[name].kind(name)
-                ):  # It does their work too.
-                    self._vetoes.lift(Need(undo, need.target), in_force[name].item)
-        self._veto_what_it_undoes(need, item, by)
-        # A person who names the version has looked at what lies between.
-        planned = (
-            Plan(params, deploy=release.position, known_bad=release.skipped)
-            if release
-            else Plan(params, item=item)
-        )
-        action, passed = self._lifecycle.commit(need, planned, by), list(self._inventory_summary.rules)
+        ):
+            self._close(request, "blocked", block.reason, rule=block.rule)
+        else:
+            # A person who names the version has looked at what lies between.
+            planned = (
+                Plan(params, deploy=release.position, known_bad=release.skipped)
+                if release
+                else Plan(params, item=item)
+            )
+            ask = Ask(need, self._targets.is_shadow(need, item), True, None, params, item, Want.TAKE)
+            self._asks.post(
+                self._inventory_summary.key_of(need), ask, partial(self._obey, request, ask, planned)
+            )
+
+    def _obey(self, request: Request, ask: Ask, planned: Plan, ruling: Ruling) -> None:
+        if block := ruling.block:
+            self._close(request, "blocked", block.reason, rule=block.rule)
+            return
+        if not ask.is_shadow:
+            self._lift_vetoes(ask.need, ask.item)
+        self._veto_what_it_undoes(ask.need, ask.item, request.author)
+        action = self._lifecycle.commit(ask.need, planned, request.author, ruling.number)
         reason = (
             request.reason or "an operator asked"
         ) + " (hold-down overridden)" * request.override_hold_down
-        return close(
-            slot, need, "act", reason, by=by, prefix=request.prefix, action=action, rules_passed=passed
-        ).number
+        passed = list(self._inventory_summary.rules)
+        self._close(request, "act", reason, number=ruling.number, action=action, rules_passed=passed)
+
+    def _close(self, request: Request, outcome: Outcome, reason: str, **fields: Any) -> None:
+        need = Need(request.kind, request.target)
+        slot = self._sequence.open_slot("operator", need)
+        self._sequence.close(slot, need, outcome, reason, by=request.author, prefix=request.prefix, **fields)
+
+    def _lift_vetoes(self, need: Need, item: Item) -> None:
+        """Lifts the vetoes on the action itself, and on each other undo whose work it does too."""
+        self._vetoes.lift(need, item)
+        summary = self._inventory_summary
+        in_force = self._targets[summary.key_of(need)].in_force
+        for name in sorted(lifted_by(summary, in_force, need.kind, item) & in_force.keys()):
+            if undo := summary.undos.get(in_force[name].kind(name)):
+                self._vetoes.lift(Need(undo, need.target), in_force[name].item)
 
     def _release(self, need: Need) -> Release | None:
         declared = self._inventory_summary.policy.actions.get(need.kind)

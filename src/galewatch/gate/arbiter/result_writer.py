@@ -53,7 +53,6 @@ class ResultWriter:
             excuses=arbiter.excuses.take_changes(),
             remedied=arbiter.excuses.take_remedied(),
             losses=arbiter.losses,
-            has_changed_holds=arbiter.vetoes.changed,
             open_slots=len(cases.open),
             blocked=cases.blocked,
             retitled=list(arbiter.retitled),
@@ -64,7 +63,7 @@ class ResultWriter:
         )
         for sent in targets.acts, targets.judged, arbiter.retitled, cases.asked, arbiter.slots.planned:
             sent.clear()
-        arbiter.losses, arbiter.vetoes.changed, self._polls = [], False, {}
+        arbiter.losses, self._polls = [], {}
         return result
 
     def _take_rows(self, arbiter: Arbiter) -> state_diff.EncodedRows | None:

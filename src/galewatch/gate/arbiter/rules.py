@@ -7,13 +7,12 @@ import math
 
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Block
-from galewatch.gate.arbiter.commons.brakes import Brakes
+from galewatch.gate.arbiter.commons.proposer import STOP_QUEUE
 from galewatch.gate.arbiter.doubts import doubt_about
 from galewatch.gate.arbiter.effects import Effects, hold_on_other_undo
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
-from galewatch.gate.arbiter.sites import site_block
 from galewatch.gate.arbiter.targets import PastAction, Targets
+from galewatch.gate.exchange import PAGE_AFTER_S, Block
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, is_unapproved
@@ -26,9 +25,10 @@ from galewatch.policy.items import (
     overlap,
 )
 from galewatch.policy.schema import HoldDown, Params, Rate, Target, Window
+from galewatch.policy.sites.names import key_at
 from galewatch.policy.world import Need
 
-STOP_QUEUE = "stop"
+STOP_RULE, SITE_RULE = "stop", "site"
 
 
 class Rules:
@@ -39,11 +39,10 @@ class Rules:
         cases: Cases,
         controls: Controls,
         clock: Clock,
-        brakes: Brakes,
         coverage: Coverage,
     ) -> None:
         self._inventory_summary, self._targets = inventory_summary, targets
-        self._controls, self._clock, self._brakes, self._coverage = controls, clock, brakes, coverage
+        self._controls, self._clock, self._coverage = controls, clock, coverage
         self._effects = Effects(inventory_summary, targets, cases, controls)
         rules = inventory_summary.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
@@ -59,8 +58,6 @@ class Rules:
         override_hold_down: bool = False,
     ) -> Block | None:
         """Returns what blocks a new action, of all but the rules that the commons must be asked about."""
-        if not by_person:
-            self._brakes.check(need)  # It must stay on for its time, whatever else blocks the need now.
         if block := self.objection(need, by_person, item):
             return block
         # A closed window goes first, since it pages nobody.
@@ -70,8 +67,9 @@ class Rules:
             self._targets[self._inventory_summary.key_of(need)],
             self._targets.is_shadow(need, item),
         )
-        if not is_shadow and (block := site_block(self._controls, need)):
-            return block
+        if not is_shadow and (reason := self._controls.why_unserved(*need)):
+            page_key = key_at(SITE_RULE, self._controls.site_of(need.target))
+            return Block(SITE_RULE, reason, page_key=page_key, page_after_s=0)
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
@@ -121,10 +119,8 @@ class Rules:
         return None
 
     def _for_the_agent(self, need: Need, item: Item, is_shadow: bool) -> Block | None:
-        return (
-            self._effects.other_cause(need, item, is_shadow)
-            or self._brakes.check(need)
-            or doubt_about(need, item, self._inventory_summary, self._controls, self._brakes)
+        return self._effects.other_cause(need, item, is_shadow) or doubt_about(
+            need, item, self._inventory_summary, self._controls
         )
 
     def _on_target(
@@ -146,7 +142,7 @@ class Rules:
         """A person's own action overrules a hold on its kind alone, and protection."""
         controls, of = self._controls, self._inventory_summary.policy.actions[need.kind].target
         if controls.stop:
-            return Block("stop", controls.stop.as_reason, STOP_QUEUE)
+            return Block(STOP_RULE, controls.stop.as_reason, STOP_QUEUE)
         if controls.holds and (block := self._hold(need, of, by_person, item)):
             return block
         if not by_person and need.target in self._inventory_summary.fleet.protected[of]:

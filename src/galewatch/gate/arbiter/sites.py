@@ -1,4 +1,4 @@
-"""What the orders about sites and their sources do to the controls, and the block on a site's actions."""
+"""What the orders about sites and their sources do to the controls."""
 
 from collections.abc import Iterable
 
@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from galewatch.errors import Refusal
 from galewatch.gate import records
-from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, check_tenants
@@ -21,18 +20,7 @@ from galewatch.gate.state.sites import (
     sites_by_kubeconfig,
 )
 from galewatch.gate.state_diff import refill
-from galewatch.policy.sites.names import UNNAMED, key_at
-from galewatch.policy.world import Need
-
-SITE_RULE = SITE_QUEUE = "site"
-
-
-def site_block(controls: Controls, need: Need) -> Block | None:
-    """Blocks a real action for which the target's site has no fit actuator. Only a setting ends that."""
-    if reason := controls.why_unserved(need.kind, need.target):
-        page_key = key_at(SITE_RULE, controls.site_of(need.target))
-        return Block(SITE_RULE, reason, SITE_QUEUE, page_key=page_key, page_after_s=0)
-    return None
+from galewatch.policy.sites.names import UNNAMED
 
 
 class SiteOrders:

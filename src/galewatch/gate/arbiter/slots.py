@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from galewatch.evidence import clusters
 from galewatch.evidence.premises import AGENT, Plan, Symptoms
 from galewatch.gate.arbiter import series_pages
-from galewatch.gate.arbiter.asking import OpenAsk, OpenAsks
+from galewatch.gate.arbiter.asking import OpenAsks
 from galewatch.gate.arbiter.cases import (
     NO_CASE,
     Blocked,
@@ -30,8 +30,6 @@ from galewatch.gate.arbiter.cases import (
     LookAlike,
     Open,
 )
-from galewatch.gate.arbiter.commons.asks import LAST, Ask, Block
-from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.excuses import Excuses
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.lifecycle import Lifecycle
@@ -41,7 +39,8 @@ from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
 from galewatch.gate.arbiter.turns import ItemTurns
-from galewatch.gate.decisions import Ordered, Outcome, Voter
+from galewatch.gate.decisions import UNNUMBERED, Ordered, Outcome, Voter
+from galewatch.gate.exchange import LAST, Ask, Block, Delay, Ruling, Want
 from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.pages import PageRequest
@@ -63,6 +62,8 @@ DISMISSAL_PAGES_AFTER_S = 75.0
 """Its first review comes after a minute, and has had its 15 s."""
 SLOWEST_CALL_S = 8.0
 """A decision is promised in time only if the reasoner takes no longer."""
+CALLS_AHEAD_S = SLOWEST_CALL_S + 1
+"""The needs behind a slow one are called this long before it would escalate, so their votes come in time."""
 PREFIX_PREFERRED_S = 0.2
 PREFIX_PATIENCE_S = 0.25
 """An open slot makes every worker report at once, so for this long only a recent prefix is taken."""
@@ -96,7 +97,6 @@ class Slots:
         targets: Targets,
         plans: Plans,
         rules: Rules,
-        commons: Commons,
         asks: OpenAsks,
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
@@ -112,7 +112,7 @@ class Slots:
         )
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
-        self._plans, self._commons, self._excuses = plans, commons, excuses
+        self._plans, self._excuses = plans, excuses
         self._turns, self._actions = (
             ItemTurns(inventory_summary, targets, plans, rules),
             inventory_summary.policy.actions,
@@ -152,6 +152,7 @@ class Slots:
                 summary = series_pages.UNDO_IN_DOUBT.format(kind=need.kind, subject=need.target)
                 causes = [PageRequest("two_clusters", summary, {"target": need.target})]
         elif block := self._rules.at_commit(need, grounds.plan.params, grounds.plan.item):
+            self._asks.proposer.ask(Ask(need, want=Want.NOTE))
             case, causes = self._block(case, grounds, block)
         elif has_items and self._inventory_summary.key_of(need) in self._targets.changed:
             return  # The turn has passed to another item. The target's review makes the need due again.
@@ -167,25 +168,40 @@ class Slots:
                 ayes, case, grounds, self._clock.time - case.slot.opened if case.slot else 0.0
             )
             backers = current if len(current) == len(ayes) or tally.carries(current) else None
-        is_shadow = self._targets.is_shadow(need, planned.item)
-        ask = Ask(need, is_shadow, False, self._ticket(case, bool(ayes)), planned.params, planned.item)
-        obey = partial(self._obey, grounds, ayes, backers)
-        self._asks.post(self._inventory_summary.key_of(need), OpenAsk(ask, False, obey))
+        rest = case.rest
+        ask = Ask(
+            need,
+            is_shadow=self._targets.is_shadow(need, planned.item),
+            ticket=self._ticket(case, bool(ayes)),
+            params=planned.params,
+            item=planned.item,
+            want=Want.TAKE if backers else Want.CHECK,
+            delay=self._delay(case) if rest and not backers else Delay.NONE,
+            earlier_rule=rest.rule if type(rest) is Blocked else "",
+        )
+        self._asks.post(
+            self._inventory_summary.key_of(need), ask, partial(self._obey, grounds, ayes, backers)
+        )
+
+    def _delay(self, case: Case) -> Delay:
+        """Says how late the votes are, for a need that has waited and now holds room with its open slot."""
+        state, tally = case.state, case.status.tally
+        if type(state) is not Open or not state.wants or (tally and tally.is_dismissed):
+            return Delay.NONE
+        if self._clock.time >= (escalates_at := self._escalates_at(state.slot.opened)):
+            return Delay.WASTED
+        return Delay.SLOW if self._clock.time >= escalates_at - CALLS_AHEAD_S else Delay.NONE
 
     def _obey(
-        self,
-        grounds: Grounds,
-        ayes: list[ReplicaVote],
-        backers: list[ReplicaVote] | None,
-        block: Block | None,
+        self, grounds: Grounds, ayes: list[ReplicaVote], backers: list[ReplicaVote] | None, ruling: Ruling
     ) -> None:
         """Finishes what `consider` began. With `backers`, the votes carry the action if no rule blocks it."""
         need, causes = grounds.need, list[PageRequest]()
         case = self._cases.by_need[need]
-        if block:
-            case, causes = self._block(case, grounds, block)
+        if ruling.block:
+            case, causes = self._block(case, grounds, ruling.block)
         elif backers:
-            case = self._commit(case, grounds, backers)
+            case = self._commit(case, grounds, backers, ruling.number)
         else:
             case = self._await_votes(case, grounds, ayes)
             if case.slot:
@@ -198,11 +214,11 @@ class Slots:
                 case, causes = self._tell_of_dismissal(need, case, rest.since)
         self._conclude(need, case, grounds, causes)
 
-    def _commit(self, case: Case, grounds: Grounds, backers: list[ReplicaVote]) -> Case:
+    def _commit(self, case: Case, grounds: Grounds, backers: list[ReplicaVote], number: int) -> Case:
         need, tally = grounds.need, case.status.tally
-        action = self._lifecycle.commit(need, grounds.plan, AGENT)
+        action = self._lifecycle.commit(need, grounds.plan, AGENT, number)
         reason = f"the replicas are for it, {len(backers)} to {len(tally.noes) if tally else 0}"
-        self._close(need, case, "act", reason, grounds, backers, action)
+        self._close(need, case, "act", reason, grounds, backers, action, number=number)
         if not grounds.plan.item and action.id in self._targets.live:
             self.started.append(need)
         return Case(case.status)
@@ -326,9 +342,6 @@ class Slots:
     def _block(self, case: Case, grounds: Grounds, block: Block) -> tuple[Case, list[PageRequest]]:
         need, time = grounds.need, self._clock.time
         earlier = rest if isinstance(rest := case.rest, Blocked) else Blocked()
-        if block.queue and block.rule != earlier.rule:
-            # A budget or a brake comes and goes, and must not resolve the page of an obstacle that stays.
-            block = self._commons.still_kept(earlier.rule, need) or block
         # One that was woken from a queue, only for another to take its place, has been decided already.
         has_lost_its_turn = case.slot and earlier.queue and block.queue and block.page_key
         if not (isinstance(case.state, Blocked) or has_lost_its_turn):
@@ -383,19 +396,14 @@ class Slots:
         awaits = dict.fromkeys(map(_WORKER, awaited), _changed_at(case, grounds)) if awaited else {}
         wants, wake_at = {}, self._escalates_at(slot.opened)
         if type(rest) is Blocked and case.waiting:
-            wants = self._commons.wants(need, self._targets.is_shadow(need))
+            wants = self._asks.proposer.wants(need, self._targets.is_shadow(need))
             rest = replace(rest, was_backed=True) if ayes else rest
-            # If it wastes its turn, those behind it must have their votes by then.
-            if time >= (calls_at := wake_at - SLOWEST_CALL_S - 1):
-                self._cases.slow_queues.update(wants)
-            elif wants:
-                wake_at = calls_at
+            if wants and time < wake_at - CALLS_AHEAD_S:
+                wake_at -= CALLS_AHEAD_S
         return Case(case.status, Open(slot, rest, awaits, wants), soonest(time, wake_at))
 
     def _escalate(self, case: Case, state: Open, grounds: Grounds) -> Escalated:
         self._close(grounds.need, case, "escalated", "the replicas did not agree in time", grounds)
-        for queue in state.wants:
-            self._cases.call_ahead(queue, self._clock.time - SLOWEST_CALL_S)
         count = state.after.count if isinstance(state.after, Escalated) else 0
         return Escalated(
             count + 1, self._clock.time + min(REVIEW_FIRST_S * 4 ** min(count, 8), REVIEW_LAST_S)
@@ -443,6 +451,7 @@ class Slots:
         supporters: Sequence[ReplicaVote] = (),
         action: Ordered | None = None,
         rule: str | None = None,
+        number: int = UNNUMBERED,
     ) -> None:
         tally = case.status.tally
         votes = tally.ayes + tally.noes if tally else ()
@@ -453,6 +462,7 @@ class Slots:
             outcome,
             reason,
             action=action,
+            number=number,
             rule=rule,
             premises=self._cited(grounds) if grounds else (),
             rules_passed=list(self._inventory_summary.rules) if action else (),

@@ -9,8 +9,7 @@ If its kind has items, a veto covers one, until that one recovers.
 The evidence forgets whatever leaves the inventory. So once the target or a failing instance has left, healthy
 samples may be a recovery, or may come from series that never failed. Then only a person ends the veto.
 
-Invariant: a veto stays ended only while the log shows the recovery that ended it. So an ended one is
-remembered, and stands again if those samples are retracted.
+The commons remembers the vetoes that a recovery has ended, since a retraction may bring one back.
 """
 
 from itertools import pairwise
@@ -19,15 +18,15 @@ from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import changes, current_release
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
+from galewatch.gate.arbiter.kinds import reads_instances
+from galewatch.gate.arbiter.memory import DeciderMemory
 from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.lockstep import VetoEnded, VetoesOverruled
 from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.need_status import AWAY_S_MAX, NeedStatus
 from galewatch.gate.records import Hold, hold_name
-from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.controls import Controls, EndedVeto, Placed, is_repeat, is_unapproved
-from galewatch.gate.state.memory import remember
+from galewatch.gate.state.controls import EndedVeto, Placed, for_a_person, is_repeat, is_unapproved
 from galewatch.policy.items import (
     WHOLE,
     Item,
@@ -36,22 +35,21 @@ from galewatch.policy.items import (
 )
 from galewatch.policy.world import Need, target_key
 
-ENDED_MAX = 4096
-
 
 class Vetoes:
     def __init__(
         self,
         inventory_summary: InventorySummary,
-        clock: Clock,
-        controls: Controls,
+        memory: DeciderMemory,
         targets: Targets,
         cases: Cases,
-        holds: Holds,
     ) -> None:
-        self._inventory_summary, self._clock, self._controls = inventory_summary, clock, controls
-        self._targets, self._cases, self._holds = targets, cases, holds
-        self.changed = False
+        self._inventory_summary, self._clock, self._controls = (
+            inventory_summary,
+            memory.clock,
+            memory.controls,
+        )
+        self._memory, self._targets, self._cases = memory, targets, cases
 
     def cast(
         self,
@@ -82,12 +80,8 @@ class Vetoes:
         """Tells whether the target or a failing instance has left since the vetoed action was decided."""
         state = self._targets[self._inventory_summary.key_of(need)]
         # An upgrade marks every action as deserted, since it reads no policy.
-        return state.has_left or (need.kind + item in state.deserted and self._reads_instances(need.kind))
-
-    def _reads_instances(self, kind: str) -> bool:
-        policy, action = self._inventory_summary.policy, self._inventory_summary.policy.actions[kind]
-        signals = (policy.signals[policy.conditions[premise.condition].signal] for premise in action.when)
-        return not action.undoes and any(signal.of == "instance" for signal in signals)
+        is_deserted = need.kind + item in state.deserted
+        return state.has_left or (is_deserted and reads_instances(self._inventory_summary.policy, need.kind))
 
     def hear_departures(self, departures: dict[Need, list[Item]]) -> None:
         """Takes the news of failing instances that have left the inventory."""
@@ -153,21 +147,18 @@ class Vetoes:
         self._remember(veto.hold, veto.since, veto.position)
 
     def _remember(self, veto: Hold, since: float, after: int) -> None:
-        table = self._controls.ended_vetoes
-        others = [one for one in table.pop(veto.name, ()) if not is_repeat(one.veto, veto)]
-        ended = *others[1 - ENDED_MAX :], EndedVeto(veto, since, (after, self._clock.position))
-        remember(table, veto.name, ended, ENDED_MAX)
+        ended = EndedVeto(veto, since, (after, self._clock.position))
+        self._memory.veto_endings.append(VetoEnded(veto.name, ended))
 
     def restore(self, ended: EndedVeto) -> None:
         """Its recovery has been retracted. An action that has started since is cancelled or aborted."""
         veto = ended.veto
-        self._controls.forget_ended(veto.name, lambda one: one == veto)
         if not any(is_repeat(one.hold, veto) for one in self._controls.holds.get(veto.name, ())):
             self._place(veto, ended.since)
 
     def lift(self, need: Need, item: Item = WHOLE) -> None:
         """A person has taken the action themselves."""
-        self._controls.forget_ended(self._name(need), lambda one: overlap(one.item, item))
+        self._memory.veto_endings.append(VetoesOverruled(self._name(need), item))
         for one in self._of(need):
             if overlap(one.hold.item, item):
                 self._end(one)
@@ -178,26 +169,6 @@ class Vetoes:
             if one.slot is None:
                 for kind in self._inventory_summary.kinds_on[one.of]:
                     self._see_off(Need(kind, one.name), change.now.time)
-            elif one.of == "service" and self._controls.merged:
-                self._hold_part(one.name, change)
-
-    def follow_for_ended(self, change: InventorySummaryChange) -> None:
-        """Notes departures on ended vetoes, in case they stand again. Any instance counts, since one that
-        left in good health may have had only samples that will be retracted."""
-        kinds_on = self._inventory_summary.kinds_on
-        needs = [
-            Need(kind, target.name)
-            for target in change.targets
-            if target.slot is None
-            for kind in kinds_on[target.of]
-        ]
-        reading = {of: list(filter(self._reads_instances, kinds)) for of, kinds in kinds_on.items()}
-        needs += (Need(kind, name) for of, name in change.deserted for kind in reading[of])
-        table = self._controls.ended_vetoes
-        for name in filter(table.__contains__, map(self._name, needs)):
-            noted = tuple(replace(ended, veto=for_a_person(ended.veto)) for ended in table[name])
-            self.changed |= noted != table[name]
-            table[name] = noted
 
     def _see_off(self, need: Need, time: float) -> None:
         for one in self._of(need):
@@ -208,32 +179,12 @@ class Vetoes:
             self._controls.holds[name] = tuple(
                 replace(one, since=time, hold=_departed(one, last)) for one in staying
             )
-            self.changed = True
-
-    def _hold_part(self, part: str, change: InventorySummaryChange) -> None:
-        """A service that is split by namespace leaves its holds to each part, once."""
-        controls, whole = self._controls, part.partition("/")[2]
-        for kind in None, *self._inventory_summary.policy.actions:
-            name = hold_name("service", whole, kind)
-            if part not in (seen := controls.merged.get(name, (part,))):
-                controls.merged[name], self.changed = (*seen, part), True
-                for one in controls.holds[name]:
-                    own = replace(for_a_person(one.hold), target=part, prefix=None)
-                    self._holds.place(replace(one, hold=own, position=change.position, since=change.now.time))
 
     def forget_departed(self) -> None:
         for one in self._all():
             is_away = one.hold.target not in self._inventory_summary.targets[one.hold.of]
             if is_away and self._clock.time - one.since > AWAY_S_MAX:
                 self._end(one)
-
-    def awaited(self) -> dict[Need, float]:
-        """The needs whose vetoes a healthy run ends, and from when it counts for them all."""
-        awaiting = sorted(self._all(), key=lambda one: one.since)
-        return {_need_of(one.hold): one.since for one in awaiting if one.hold.until == "recovery"}
-
-    def awaited_since(self, need: Need) -> float | None:
-        return max((one.since for one in self._of(need) if one.hold.until == "recovery"), default=None)
 
     def needs(self) -> list[Need]:
         """Those that are under a veto."""
@@ -262,12 +213,6 @@ class Vetoes:
 
     def _stir(self, veto: Hold) -> None:
         self._targets.changed.add(target_key(veto.of, veto.target))
-        self.changed = True
-
-
-def for_a_person(hold: Hold) -> Hold:
-    """Returns a veto that no recovery ends. An expired approval's is nobody's wish, and stays as it is."""
-    return replace(hold, until="person") if hold.until == "recovery" and not is_unapproved(hold) else hold
 
 
 def _departed(one: Placed, last_version: str) -> Hold:

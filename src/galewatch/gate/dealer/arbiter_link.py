@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from galewatch.gate import messages as commands
 from galewatch.gate.dealer import summarize_inventory
+from galewatch.gate.lockstep import FOR_THE_COMMONS
 from galewatch.gate.messages import ArbiterBatch, ArbiterCommand, ArbiterReply
 from galewatch.gate.transport import COMMONS, Layout, Transport
 from galewatch.policy.world import World
@@ -22,7 +23,8 @@ class ArbiterLink:
         self._layout, self._transport, self._flush_shards = layout, transport, flush_shards
         self._commands: list[ArbiterCommand] = []
         pieces = [_encode(piece) for piece in summarize_inventory.pieces(world)]
-        transport.send(COMMONS, commands.OpenArbiter(world.policy, pieces))
+        for part in *layout.decider_addresses, COMMONS:
+            transport.send(part, commands.OpenArbiter(world.policy, pieces))
 
     def tell(self, command: ArbiterCommand) -> None:
         if isinstance(command, commands.EndOfPass):
@@ -41,4 +43,17 @@ class ArbiterLink:
     def _flush(self, wants_reply: bool) -> None:
         self._flush_shards()
         batch, self._commands = ArbiterBatch(self._commands, wants_reply), []
+        told = [command for command in batch.commands if not isinstance(command, FOR_THE_COMMONS)]
+        for_deciders = ArbiterBatch(list(map(_for_deciders, told)), wants_arbiter_reply=False)
+        for decider in self._layout.decider_addresses:
+            self._transport.send(decider, for_deciders)
         self._transport.send(COMMONS, batch)
+
+
+def _for_deciders(command: ArbiterCommand) -> ArbiterCommand:
+    """Leaves out what the commons only passes on to the history."""
+    if type(command) is commands.Close:
+        return commands.Close(None)
+    if type(command) is commands.EndOfPass:
+        return replace(command, groups=None, retractions=[], closed_catalogs=[], packed_edits=[], survey=None)
+    return command

@@ -6,10 +6,11 @@ from typing import Any
 import msgspec
 
 from galewatch.capture import Sections
-from galewatch.gate import messages
+from galewatch.gate import lockstep, messages
 from galewatch.gate.news import SentNews
 from galewatch.gate.output import PassOutcome
-from galewatch.gate.parts.arbiter import ArbiterPart
+from galewatch.gate.parts.commons import CommonsPart
+from galewatch.gate.parts.decider import DeciderPart
 from galewatch.gate.parts.shard import ShardPart
 from galewatch.gate.transport import COMMONS, Address, Layout, Part, Role, Send
 
@@ -19,6 +20,10 @@ ROUTES: dict[tuple[Role, Role], Any] = {
     ("dealer", "commons"): messages.ToArbiter,
     ("commons", "dealer"): messages.ArbiterReply,
     ("shard", "commons"): SentNews | None,
+    ("dealer", "decider"): messages.ToArbiter,
+    ("shard", "decider"): SentNews | None,
+    ("decider", "commons"): lockstep.ToCommons,
+    ("commons", "decider"): lockstep.FromCommons,
     ("commons", "history"): PassOutcome,
 }
 """The type of the messages from each role to each other. Only these pairs are connected."""
@@ -29,7 +34,7 @@ _DECODERS = {roles: msgspec.msgpack.Decoder(message_type) for roles, message_typ
 
 def addresses(layout: Layout) -> list[Address]:
     """Returns the parts that follow the dealer, in the order in which a pass reaches them."""
-    return [*layout.shard_addresses, COMMONS]
+    return [*layout.shard_addresses, *layout.decider_addresses, COMMONS]
 
 
 def open_part(
@@ -38,7 +43,9 @@ def open_part(
     """`saved` is None before the log's first entry. `origin` returns the checkpoint of a blank gate."""
     if address.role == "shard":
         return ShardPart(layout, saved, send)
-    return ArbiterPart(layout, saved, send, origin)
+    if address.role == "decider":
+        return DeciderPart(address.number, layout, saved, send)
+    return CommonsPart(layout, saved, send, origin)
 
 
 def decode(sender: Address, receiver: Address, content: bytes) -> Any:

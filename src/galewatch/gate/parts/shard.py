@@ -7,6 +7,7 @@ from galewatch.capture import Section, Sections
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import checkpoint
 from galewatch.gate import messages as commands
+from galewatch.gate.division import news_for_commons, news_for_deciders
 from galewatch.gate.news import News
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.shard import Shard
@@ -19,7 +20,10 @@ _NO_ROWS = Samples.read([])
 
 def send_news(layout: Layout, send: Send, news: News | None) -> None:
     """Sends a shard's news to the parts that wait for it. An idle shard has None."""
-    send(COMMONS, news)
+    parts = news_for_deciders(news, layout.deciders) if news else [None] * layout.deciders
+    for decider, part in zip(layout.decider_addresses, parts, strict=True):
+        send(decider, part)
+    send(COMMONS, news and news_for_commons(news))
 
 
 class ShardPart:

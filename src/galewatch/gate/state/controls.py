@@ -37,6 +37,8 @@ from galewatch.policy.schema import Target
 from galewatch.policy.sites.names import UNNAMED, in_words, site_of
 
 UNAPPROVED = "nobody approved it in time"
+HOLD_TABLES = "holds", "set_at", "merged", "ended_vetoes"
+"""The fields of the controls that are filed under the names of holds."""
 _FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
 
 
@@ -49,6 +51,11 @@ def is_repeat(old: Hold, new: Hold) -> bool:
     """For two of one name."""
     first, second = ((one.author, one.until, one.labels, is_unapproved(one)) for one in (old, new))
     return first == second
+
+
+def for_a_person(hold: Hold) -> Hold:
+    """Returns a veto that no recovery ends. An expired approval's is nobody's wish, and stays as it is."""
+    return replace(hold, until="person") if hold.until == "recovery" and not is_unapproved(hold) else hold
 
 
 class Placed(msgspec.Struct, frozen=True):
@@ -136,6 +143,15 @@ class Controls(msgspec.Struct):
     def stop(self) -> Stop | None:
         """The newest stop. No action is taken while there is one."""
         return self.stops[-1] if self.stops else None
+
+    def for_deciders(self) -> "Controls":
+        """Returns a copy that later orders do not change. It has no holds, and no state of any source."""
+        tables = {
+            name: {} if name in (*HOLD_TABLES, "sources") else dict(value)
+            for name, value in msgspec.structs.asdict(self).items()
+            if isinstance(value, dict)
+        }
+        return replace(self, **tables)
 
     def is_from_before_a_copy(self, generation: int) -> bool:
         """What was opened then may be an original's, which still needs it, so it is never resolved."""
@@ -302,9 +318,11 @@ class Controls(msgspec.Struct):
         if staying:
             self.holds[name], self.set_at[name] = staying, position
         else:
-            del self.holds[name]
-            self.set_at.pop(name, None)
-            self.merged.pop(name, None)
+            self.forget_holds(name)
+
+    def forget_holds(self, name: str) -> None:
+        for table in self.holds, self.set_at, self.merged:
+            table.pop(name, None)
 
     def released_by(self, order: Hold) -> list[Placed]:
         """Those of the author that it names, or else its sender's own. A sender who had none lifts all.

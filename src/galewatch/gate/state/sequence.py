@@ -35,8 +35,8 @@ class DecisionSequence:
     def __init__(self, totals: Totals, clock: Clock) -> None:
         self._totals, self._clock = totals, clock
         self._decided: list[Decided] = []
-        self._exchanges = self._numbers_taken = 0
-        """These three are of the present round."""
+        self._exchanges = 0
+        """These two are of the present round."""
         self._opened_at, self._opened = -1, dict[str, int]()
         """How many slots each need has opened at that position."""
 
@@ -51,20 +51,18 @@ class DecisionSequence:
             name = f"{group}/{position}.{count}:{need.kind}:{need.target}"
         return Slot(name, self._clock.time)
 
-    @property
-    def next_number(self) -> int:
-        return self._totals.decisions + self._numbers_taken + 1
-
-    def begin_exchange(self) -> None:
-        """Leaves a gap for the decisions that have no number yet, so that later grants come after them."""
-        self._exchanges, self._numbers_taken = self._exchanges + 1, len(self._decided)
+    def begin_exchange(self) -> int:
+        """Returns how many decisions this round has had here. The commons leaves a gap for those with no
+        number, so that no later grant comes before them."""
+        self._exchanges += 1
+        return len(self._decided)
 
     def take(self) -> list[Decided]:
-        decided, self._decided, self._exchanges, self._numbers_taken = self._decided, [], 0, 0
+        decided, self._decided, self._exchanges = self._decided, [], 0
         return decided
 
-    def next_action_id(self, cluster: str) -> str:
-        return f"{cluster}-{self._totals.era}-{self.next_number}"
+    def action_id(self, cluster: str, number: int) -> str:
+        return f"{cluster}-{self._totals.era}-{number}"
 
     def close(
         self,
@@ -73,6 +71,7 @@ class DecisionSequence:
         outcome: Outcome,
         reason: str,
         *,
+        number: int = UNNUMBERED,
         by: str = AGENT,
         action: Ordered | None = None,
         rule: str | None = None,
@@ -82,14 +81,15 @@ class DecisionSequence:
         supporters: Sequence[Voter] = (),
         others: Sequence[Voter] = (),
         cause: Culprit | None = None,
-    ) -> Decision:
+    ) -> None:
+        """Writes down the slot's decision. Only an action has its `number` yet, which came with its grant."""
         clock = self._clock
         if prefix is None:
             prefix = min(map(_PREFIX, supporters)) if supporters else clock.position - 1
         if not clock.is_fresh(prefix):
             raise AssertionError(f"slot {slot.name} would close at {clock.position} on prefix {prefix}")
         decision = Decision(
-            number=self.next_number if action or by != AGENT else UNNUMBERED,
+            number=number,
             position=clock.position,
             time=clock.time,
             slot=slot.name,
@@ -109,6 +109,4 @@ class DecisionSequence:
             others=list(others),
             cause=cause,
         )
-        self._numbers_taken += decision.number != UNNUMBERED
         self._decided.append(Decided(decision.number, self._exchanges, need, msgspec.json.encode(decision)))
-        return decision

@@ -1,26 +1,25 @@
 """A decider's side of paging. It collects what its sources have to say, and knows nothing of the pages."""
 
-from collections.abc import Callable
-
 from galewatch.gate.records import role_of
 from galewatch.gate.result import FinishedAction, PageChange
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.state.pages import PageRequest, PageState, target_in
+from galewatch.gate.state.pages import PageRequest, PageState
 
 _OF_DECIDERS = "need ", "target "
+
+
+def keys_of_deciders(saved: PageState) -> dict[str, list[str]]:
+    """Returns the keys that each source gives, for the sources that are about one target."""
+    return {source: keys for source, keys in saved.sources.items() if source.startswith(_OF_DECIDERS)}
 
 
 class PageRequests:
     """Passes a source's requests on only when their keys have changed."""
 
-    def __init__(self, saved: PageState, is_own: Callable[[str], bool]) -> None:
-        """`saved` is as a seal has it, and `is_own` says whether a target's name is this decider's."""
-        self._keys = {
-            source: keys
-            for source, keys in saved.sources.items()
-            if source.startswith(_OF_DECIDERS) and is_own(target_in(source))
-        }
+    def __init__(self, keys: dict[str, list[str]]) -> None:
+        """`keys` are those that each of this decider's sources gives already."""
+        self._keys = dict(keys)
         self._changes: list[PageChange] = []
 
     def give(self, source: str, requests: list[PageRequest]) -> None:

@@ -1,0 +1,283 @@
+"""The commons as a part: it rules on the deciders' asks, judges orders, and joins the deciders' results."""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import chain
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from galewatch.capture import Section, Sections
+from galewatch.gate import checkpoint, lockstep, records
+from galewatch.gate import messages as commands
+from galewatch.gate.arbiter.commons.counting import Commons
+from galewatch.gate.arbiter.coordinator import Coordinator
+from galewatch.gate.arbiter.fleet_orders import FleetOrders, refusal_of_unknown
+from galewatch.gate.arbiter.hold_table import is_fleet_wide
+from galewatch.gate.arbiter.inventory_summary import FleetSummary, InventorySummary
+from galewatch.gate.arbiter.mishaps import Mishaps
+from galewatch.gate.arbiter.paging.requests import keys_of_deciders
+from galewatch.gate.arbiter.repeats import earlier_answer, keep_answer
+from galewatch.gate.arbiter.veto_records import VetoRecords
+from galewatch.gate.division import decider_of
+from galewatch.gate.messages import ArbiterCommand, ArbiterReply, ControlFlags
+from galewatch.gate.news import News
+from galewatch.gate.parts.lockstep import TARGETED_ORDERS, Barrier, LockstepPart, Task
+from galewatch.gate.records import Hold
+from galewatch.gate.state.answers import OrderAnswers
+from galewatch.gate.state.controls import Placed
+from galewatch.gate.state.memory import OrderAnswer
+from galewatch.gate.state.pages import target_in
+from galewatch.gate.transport import DEALER, HISTORY, Layout, Send
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import Need
+
+_read_flags = attrgetter(*ControlFlags.__struct_fields__)
+
+
+class CommonsPart(LockstepPart):
+    def __init__(
+        self, layout: Layout, saved: Sections | None, send: Send, origin: Callable[[], bytes]
+    ) -> None:
+        """`origin` returns the checkpoint of a blank gate."""
+        super().__init__(layout, send)
+        self._deciders, self._origin = layout.decider_addresses, origin
+        self._decider_of = partial(decider_of, deciders=layout.deciders)
+        self.memory, self._state = checkpoint.commons_state(saved)
+        self._lasting = checkpoint.watch_commons(self.memory, self._state)
+        self._answers = OrderAnswers(self.memory.clock, self.memory.receipts)
+        self._has_introduced_deciders = False
+        self._in_play: list[Need] = []
+        """What the deciders said at the last barrier."""
+        self._copied_holds: list[Placed] = []
+        """Those that the deciders have yet to hear of."""
+
+    @property
+    def place(self) -> tuple[int, float]:
+        return self.memory.clock.position, self.memory.clock.time
+
+    def sections(self) -> Iterable[Section]:
+        return checkpoint.commons_sections(self.memory, self._state)
+
+    def _open(self, opening: commands.OpenArbiter) -> Task[None]:
+        memory, controls = self.memory, self.memory.controls
+        self._fleet = fleet = FleetSummary(map(commands.open_piece, opening.pieces))
+        self.coordinator = Coordinator(
+            opening.policy, fleet, memory, self._state, self._lasting, self._origin
+        )
+        self._mishaps = Mishaps(memory, self.coordinator.pages)
+        self._follow_policy(opening.policy)
+        rows = [
+            lockstep.HoldRow(name, held, controls.set_at.get(name, 0))
+            for name, held in controls.holds.items()
+        ]
+        shared, covering = self._shared(), list(self._state.outages.covering.values())
+        page_keys = keys_of_deciders(memory.pages).items()
+        for decider in self._deciders:
+            holds = [row for row in rows if self._concerns(decider.number, row.standing[0].hold)]
+            own = {
+                source: keys
+                for source, keys in page_keys
+                if self._decider_of(target_in(source)) == decider.number
+            }
+            self._send(decider, lockstep.Opening(shared, holds, own, covering))
+        yield from ()
+
+    def _follow_policy(self, policy: Policy) -> None:
+        memory, state = self.memory, self._state
+        self.summary = summary = InventorySummary(policy, self._fleet)
+        self.commons = Commons(summary, memory.clock, memory.controls, state.silent_hosts, state.brakes)
+        self._orders = FleetOrders(summary, memory, self.coordinator.pages, self.coordinator.notices)
+        self._vetoes = VetoRecords(summary, memory.controls)
+
+    def _shared(self) -> lockstep.SharedMemory:
+        memory = self.memory
+        return lockstep.SharedMemory(memory.cluster, memory.controls.for_deciders(), replace(memory.totals))
+
+    def _concerns(self, decider: int, hold: Hold) -> bool:
+        return is_fleet_wide(hold) or self._decider_of(hold.target) == decider
+
+    def _follow(self, command: ArbiterCommand) -> bool:
+        memory, coordinator = self.memory, self.coordinator
+        match command:
+            case commands.Advance(lapse):
+                memory.clock.follow(lapse)
+            case commands.PatchVerdicts(answers):
+                for position, answer in answers.items():
+                    coordinator.answer(position, answer)
+            case commands.InstancesMoved():
+                self._follow_inventory(self._fleet.expand(command))
+            case commands.InventorySummaryChange():
+                self._follow_inventory(command)
+            case commands.Chores():
+                self._do_chores(command)
+            case commands.WorkerLiveness() | commands.PlacementChanged():
+                command.copy_to(memory.roster)
+                coordinator.follow_seats(command)
+            case commands.Absence():
+                self._mishaps.note_absence(command)
+            case commands.ClockStep(by_s):
+                if self._orders.holds.put_off(by_s):
+                    coordinator.note_order()
+            case commands.NewEra(era):
+                memory.totals.era = era
+            case _:
+                return False
+        return True
+
+    def _follow_inventory(self, change: commands.InventorySummaryChange) -> None:
+        self._fleet.follow(change)
+        self.commons.follow(change)
+        has_records = self.memory.controls.merged or self.memory.controls.ended_vetoes
+        for piece in chain(map(commands.open_piece, change.packed), [change]) if has_records else ():
+            self._copied_holds += self._vetoes.holds_for_parts(piece)
+            if self._vetoes.note_departures(piece):
+                self.coordinator.note_order()
+        self.coordinator.follow_inventory(change)
+
+    def _reply(self, command: ArbiterCommand) -> None:
+        controls, vetoes = self.memory.controls, self._vetoes
+        reply = ArbiterReply(ControlFlags(*_read_flags(controls)), self._answers.has_obeyed, self._in_play)
+        if isinstance(command, commands.Inquire):
+            reply.retractions = dict(self.memory.retractions)
+            reply.awaited = vetoes.awaited() if command.awaited else {}
+            reply.ended = vetoes.ended() if command.ended else {}
+        if controls.is_halted:
+            reply.vetoed = vetoes.vetoed()
+        self._send(DEALER, reply)
+        self._in_play = []
+
+    # A round
+
+    def _do_chores(self, chores: commands.Chores) -> None:
+        if chores.stop_seen_at:
+            self.memory.controls.date_own_stop(chores.stop_seen_at)
+        self._mishaps.page_for_upgrade()
+        if self._orders.holds.expire():
+            self.coordinator.note_order()
+        self.coordinator.do_chores(chores.last_steady)
+
+    def _hear_news(self, news: News, command: ArbiterCommand) -> None:
+        if isinstance(command, commands.Skip) or self.memory.controls.is_halted:
+            return
+        if news.health:
+            self.commons.hear_health(news.health, news.unwell)
+        if news.hosts:
+            self.commons.hear_silent_hosts(set(news.hosts.silent.values()))
+        if news.silence:
+            self.coordinator.hear_silence(news.silence)
+
+    def _hear_record(self, record: records.Record) -> None:
+        if isinstance(record, records.Control):
+            self._answer(self._answers.once(record, lambda: self._orders.obey(record)))
+        else:
+            self.coordinator.hear(record)
+
+    def _settle(self, decides: bool) -> Task[None]:
+        if not decides:
+            yield from self._exchange(decides=False)
+        outages, copies = self.coordinator.outages.take_news(), self._take_copied_holds()
+        for decider in self._deciders:
+            self._send(decider, lockstep.Briefing(outages, copies[decider.number]))
+        yield from self._exchange(decides)
+
+    def _exchange(self, decides: bool) -> Task[None]:
+        """A need that is woken asks in the next exchange, and so is decided in the same round."""
+        is_first, is_last = True, False
+        while not is_last:
+            askings: list[lockstep.Asking] = yield from self._gather(self._deciders)
+            proposals = [asking.proposal for asking in askings]
+            first_number = self.memory.totals.decisions + sum(asking.decided for asking in askings) + 1
+            answers = self.commons.rule(proposals, first_number)
+            has_news = is_first or any(own.shares or own.waiters or own.pinned for own in proposals)
+            has_woken = decides and has_news and any(rulings.rows for rulings in answers)
+            is_first, is_last = False, not (has_woken or any(proposal.asks for proposal in proposals))
+            for decider, rulings in zip(self._deciders, answers, strict=True):
+                self._send(decider, lockstep.Answering(rulings, is_last))
+
+    def _close(self, close: commands.Close) -> Task[None]:
+        closings: list[lockstep.Closing] = yield from self._gather(self._deciders)
+        self._copy_holds(closing.holds for closing in closings)
+        self.coordinator.close([closing.result for closing in closings], close.changes)
+
+    def _end_pass(self, end_of_pass: commands.EndOfPass) -> Task[None]:
+        if not self._has_introduced_deciders:
+            self._has_introduced_deciders = True
+            opened: list[lockstep.Opened] = yield from self._gather(self._deciders)
+            self.coordinator.introduce(
+                [first.result for first in opened], [first.targets for first in opened]
+            )
+        self._send(HISTORY, self.coordinator.take_outcome(end_of_pass, self.commons.take_budget_uses()))
+
+    def _copy_holds(self, changes: Iterable[lockstep.HoldChanges]) -> None:
+        if self._vetoes.copy(changes):
+            self.coordinator.note_order()
+
+    def _take_copied_holds(self) -> list[list[Placed]]:
+        """Returns each decider's."""
+        by_decider: list[list[Placed]] = [[] for _ in self._deciders]
+        for placed in self._copied_holds:
+            by_decider[self._decider_of(placed.hold.target)].append(placed)
+        self._copied_holds.clear()
+        return by_decider
+
+    # Barriers
+
+    def _meet(self, barrier: Barrier) -> Task[None]:
+        reports: list[lockstep.AtBarrier] = yield from self._gather(self._deciders)
+        self._copy_holds(report.holds for report in reports)
+        self._in_play = sorted({need for report in reports for need in report.in_play})
+        if isinstance(barrier, TARGETED_ORDERS):
+            yield from self._leave_to_deciders(barrier)
+            return
+        self._orders.last_hold = None
+        self._judge(barrier, min(filter(None, (report.objection for report in reports)), default=None))
+        self._release_deciders(is_accepted=False, hold_order=self._orders.last_hold)
+
+    def _judge(self, barrier: Barrier, objection: lockstep.Objection | None) -> None:
+        orders, controls = self._orders, self.memory.controls
+        match barrier:
+            case records.Order():
+                self._hear_record(barrier)
+            case commands.JudgeOrder(order):
+                self._answer(self._answers.once(order, lambda: orders.judge(barrier, objection)))
+            case commands.StartGeneration(order, ever_named):
+                if controls.inherited_series is None and order.generation > controls.generation:
+                    controls.inherited_series = ever_named
+                self._hear_record(order)
+            case commands.Adopt(policy, is_founding):
+                orders.adopt(policy, is_founding)
+                self.coordinator.follow_policy(policy)
+                self._follow_policy(policy)
+            case commands.Hindsight(findings):
+                for _, ended in findings.undermined:
+                    self._vetoes.forget_restored(ended.veto)
+                self._mishaps.page_for_unwatched(findings.still_ailing)
+            case commands.Skip():
+                self._mishaps.set_aside(barrier, orders.stop_unasked)
+                self.coordinator.note_order()
+            case commands.StayHaltedOrResume():
+                controls.is_halted = controls.stop is not None
+
+    def _leave_to_deciders(self, order: records.Request | records.Approve | records.Resolve) -> Task[None]:
+        """The decider that has the order's target obeys it, unless it is a repeat."""
+        answer = earlier_answer(self._answers, order)
+        self._release_deciders(is_accepted=answer is None)
+        if answer is None:
+            yield from self._exchange(decides=False)
+            obeyed: list[lockstep.Obeyed] = yield from self._gather(self._deciders)
+            given = next((own.answer for own in obeyed if own.answer), None) or refusal_of_unknown(order)
+            if isinstance(order, records.Request) and not given.error:
+                given = replace(given, decision=self.memory.totals.decisions + 1)  # It is the round's first.
+            answer = keep_answer(self._answers, order, given)
+        self._answer(answer)
+
+    def _release_deciders(self, is_accepted: bool, hold_order: Hold | None = None) -> None:
+        shared, copies = self._shared(), self._take_copied_holds()
+        for decider in self._deciders:
+            order = hold_order if hold_order and self._concerns(decider.number, hold_order) else None
+            self._send(decider, lockstep.PastBarrier(is_accepted, shared, copies[decider.number], order))
+
+    def _answer(self, answer: OrderAnswer) -> None:
+        self.coordinator.answer(self.memory.clock.position, answer)
+        self.coordinator.note_order()
