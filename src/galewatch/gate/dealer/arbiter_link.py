@@ -43,11 +43,15 @@ class ArbiterLink:
     def _flush(self, wants_reply: bool) -> None:
         self._flush_shards()
         batch, self._commands = ArbiterBatch(self._commands, wants_reply), []
-        told = [command for command in batch.commands if not isinstance(command, FOR_THE_COMMONS)]
-        for_deciders = ArbiterBatch(list(map(_for_deciders, told)), wants_arbiter_reply=False)
+        for_deciders = batch_for_deciders(batch)
         for decider in self._layout.decider_addresses:
             self._transport.send(decider, for_deciders)
         self._transport.send(COMMONS, batch)
+
+
+def batch_for_deciders(batch: ArbiterBatch) -> ArbiterBatch:
+    told = [_for_deciders(command) for command in batch.commands if not isinstance(command, FOR_THE_COMMONS)]
+    return ArbiterBatch(told, wants_arbiter_reply=False)
 
 
 def _for_deciders(command: ArbiterCommand) -> ArbiterCommand:
