@@ -18,7 +18,7 @@ Processes = Annotated[
     Option(
         envvar=PROCESSES,
         metavar="KIND=N,...",
-        help="Fix how many shards, workers or gateways a machine runs. By default it follows the fleet.",
+        help="Fix how many shards, deciders, workers or gateways run. By default they follow the fleet.",
     ),
 ]
 

@@ -2,12 +2,13 @@
 
 A machine uses its own zone's gate. Every gate holds the same state, so a machine that has none of its own
 borrows another zone's while that one is down, and goes back when it has caught up. Losing a log member then
-costs its zone no votes. A member's replicas stay with its own gate. `ask_any` leaves even that if it hangs
-or is behind.
+costs its zone no votes. A worker on any machine also borrows one if its own stays far behind (see
+`leave_if_far_behind`). `ask_any` leaves a gate for a single call, if that hangs or is behind.
 """
 
 import asyncio
 import contextlib
+import logging
 import math
 import time
 from collections.abc import Awaitable
@@ -27,6 +28,10 @@ from galewatch.wire.liveness import LivenessProbe, Silent
 from galewatch.wire.methods import Rep, Req
 from galewatch.wire.rpc import Link, Method, NotSent
 
+logger = logging.getLogger(__name__)
+
+FAR_BEHIND_S = 8.0
+"""A worker that changes gates must load its beliefs again, so it bears with a shorter delay."""
 SILENT_AFTER_S = 1.5
 """A gate that takes this long to say that it is alive is left. A busy one takes a tenth of that."""
 _ANSWER_S = 2 * api.WAIT_S + 0.5
@@ -102,7 +107,7 @@ class GateClient:
     async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
         """Asks this machine's gate, which stays the same for as long as it answers."""
         gate = self._current
-        if self._local_machine.machine.holds_log:
+        if self._is_own(gate):
             return await _if_in_service(self._link(gate).start(method, request, timeout_s))
         if gate != self._members[0]:
             self._start_review()
@@ -168,6 +173,30 @@ class GateClient:
         if gate.name not in self._watches:
             self._watches[gate.name] = asyncio.create_task(watch())
 
+    async def leave_if_far_behind(self) -> None:
+        """Gives this machine's gate `FAR_BEHIND_S` to reach the log's present head. If it does not, and
+        another gate is current, `ask` turns to that one. In an overload none is, and moving would add to the
+        load."""
+        gate, deadline = self._current, time.monotonic() + FAR_BEHIND_S
+        with contextlib.suppress(Unavailable):
+            head = (await self._log.barrier()).index
+            while time.monotonic() < deadline:
+                if gate != self._current or await self._has_reached(gate, head, SILENT_AFTER_S):
+                    return
+                await asyncio.sleep(_PROBE_AFTER_S)
+            for other in [member for member in self._members if member != gate]:
+                if await self._has_reached(other, (await self._log.barrier()).index, _CURRENT_WITHIN_S):
+                    logger.warning("the gate of %s is far behind, so it uses %s's", gate.name, other.name)
+                    self._current = other
+                    self._link(gate).close()  # That ends the calls that still wait for it.
+                    return
+
+    async def _has_reached(self, gate: Machine, index: int, timeout_s: float) -> bool:
+        with contextlib.suppress(Unavailable):
+            await self._link(gate).call(api.REACH, index, timeout_s)
+            return True
+        return False
+
     def beside_gates(self, port: Port) -> list[Link]:
         """Another process of each member, starting with the one whose gate this machine uses now."""
         return [self._link(member, port) for member in dict.fromkeys([self._current, *self._members])]
@@ -223,8 +252,11 @@ class GateClient:
             self._leave(gate)
             raise
 
+    def _is_own(self, gate: Machine) -> bool:
+        return gate.name == self._local_machine.machine.name
+
     def _leave(self, gate: Machine) -> None:
-        if gate == self._current and not self._local_machine.machine.holds_log:
+        if gate == self._current and not self._is_own(gate):
             later = self._members[self._members.index(gate) + 1 :] if gate in self._members else []
             self._current = (later or self._members)[0]
         self._start_review()
@@ -240,7 +272,7 @@ class GateClient:
         """Learns of replaced members, and goes back to this zone's gate once that has reached the head."""
         with contextlib.suppress(Unavailable):
             self._members = self._nearest_first(await self._log.members())
-            if self._current != (home := self._members[0]) and not self._local_machine.machine.holds_log:
+            if self._current != (home := self._members[0]):
                 await self._link(home).call(api.REACH, (await self._log.barrier()).index, SILENT_AFTER_S)
                 self._current = home
 

@@ -125,7 +125,11 @@ async def mute(blow: Blow) -> None:
 
 
 async def cut_link(blow: Blow) -> None:
+    """Where a zone has several machines, half of the cuts fall between them, and so between a gate's
+    parts."""
     _, peer = blow.with_others(1)
+    if (same_zone := blow.stage.zone_mates(blow.machine)) and blow.random.random() < 0.5:
+        peer = blow.random.choice(same_zone)
     await _cut(blow, both_ways([blow.machine], [peer]), detail=f"to {peer}")
 
 

@@ -87,6 +87,10 @@ class Stage:
     def others(self, machines: Sequence[str]) -> list[str]:
         return [name for name in self.machines if name not in machines]
 
+    def zone_mates(self, name: str) -> list[str]:
+        zone = self.local_machine(name).machine.zone
+        return [other for other in self.others([name]) if self.local_machine(other).machine.zone == zone]
+
     def other_members(self, machines: Sequence[str]) -> list[str]:
         return [name for name in self.cluster.names if name not in machines]
 

@@ -50,6 +50,19 @@ def parts_on(cluster, name):
     return parts
 
 
+@contextlib.contextmanager
+def suspended(process):
+    """Its supervisor sees that it does not run, and does not replace it."""
+    limits = (pulse := pulse_of(process)).limits
+    pulse.limits = Limits(math.inf, math.inf)
+    process.suspend()
+    try:
+        yield
+    finally:
+        process.resume()
+        pulse.limits = limits
+
+
 def said_by(cluster, name):
     return (cluster.plants / f"{name}.log").read_text()
 
@@ -122,7 +135,7 @@ def test_a_shard_that_is_killed_is_replaced_by_itself(cluster):
 
 @pytest.mark.parametrize(
     ("part", "name", "host"),
-    [("dealer", "n1", "h0"), (PARTS[-2 if len(PARTS) > 5 else -1], "n2", "h70"), ("commons", "n4", "h20")],
+    [("dealer", "n1", "h0"), ("decider #2", "n2", "h70"), ("commons", "n4", "h20")],
 )
 def test_when_any_other_part_is_killed_all_start_over(cluster, part, name, host):
     await_seal(cluster)
@@ -156,6 +169,22 @@ def test_a_paused_shard_is_named_and_then_replaced(cluster):
     eventually(lambda: has_ended(paused), "the shard to be ended")
     troubled(cluster, "n5", "its shard #3 has not run for 5 s")
     acts_with(cluster, "n5", "h30")
+
+
+@pytest.mark.parametrize(
+    ("stalled", "member", "worker", "host"), [("gate", "n2", "n2", "h80"), ("commons", "n1", "n6", "h90")]
+)
+def test_a_gate_that_stands_still_does_not_take_its_zones_votes_away(cluster, stalled, member, worker, host):
+    """A paused gate is silent, and one with a paused part still answers. An action needs two machines'
+    votes."""
+    cluster.wait_ready()
+    with suspended(psutil.Process(cluster.process(member, stalled))):
+        eventually(lambda: f"the gate of {member} is far behind" in said_by(cluster, worker), "a move")
+        with cluster.paused("replicas", *{"n2", "n4", "n5", "n6"} - {worker}):
+            cluster.send(samples("hw_errors", 50, host=host), on="n3")
+            decision = cluster.decided("drain_host", host)
+    assert f"r{member[1]}" in {voter["replica"].rpartition("/")[2] for voter in decision["supporters"]}
+    cluster.wait_ready()
 
 
 def test_parts_end_with_their_gate(cluster):

@@ -29,7 +29,10 @@ class MemberFiles(Files):
     def __init__(self, local_machine: LocalMachine, member: Machine) -> None:
         super().__init__(local_machine.data)
         self._is_member = member.name == local_machine.machine.name
-        self._gate, self._loop = Link(local_machine, member, Port.GATE), uvloop.new_event_loop()
+        self._gate, self._loop = (
+            Link(local_machine, local_machine.locate(member), Port.GATE),
+            uvloop.new_event_loop(),
+        )
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
 
     def content(self, name: str, unkept: Mapping[str, bytes] | None = None) -> bytes | None:

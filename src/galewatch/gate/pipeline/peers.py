@@ -13,6 +13,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import LocalMachine
 from galewatch.errors import Unavailable
 from galewatch.gate.pipeline.control import Greeting, Peer, decode_greeting
@@ -100,11 +101,12 @@ class Peers:
     # Opening channels
 
     async def dial(self, peer: Peer, greeting: Greeting) -> None:
+        machine = roster.locate(self._local_machine, peer.machine)
         try:
             async with asyncio.timeout(HANDSHAKE_S):
                 encoded = msgspec.msgpack.encode(greeting)
                 self._add(
-                    peer.address, await channels.dial(self._local_machine, peer.machine, peer.token, encoded)
+                    peer.address, await channels.dial(self._local_machine, machine, peer.token, encoded)
                 )
         except OSError as error:
             cause = str(error) or "it does not answer"
