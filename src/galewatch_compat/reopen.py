@@ -195,7 +195,7 @@ class Reopening:
         if isinstance(record, records.Configure | records.Change) and record.patch:
             self._editor.follow_patch(records.unpack_patch(record.patch), effect.numbering)
         if isinstance(record, records.Configure):
-            self._editor.end_configuring()
+            self._editor.end_configuring(record)
 
     def _undos(self) -> Iterator[Need]:
         """Of the real actions that are in force or under way."""

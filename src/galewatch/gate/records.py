@@ -26,6 +26,7 @@ from galewatch.matchers import canonical, compiled
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.items import WHOLE, Item, item_of
 from galewatch.policy.schema import ACTUATOR_NAME, Params, Policy, Target
+from galewatch.policy.slots import Numbering
 from galewatch.policy.world import Need, target_key
 
 RULES = 10
@@ -256,7 +257,7 @@ class Configure(Order, frozen=True):
     policy: Policy | None = None
     policy_text: str = ""
     patch: bytes = b""
-    """As `pack_patch` makes it, or empty for no change. The first holds the whole inventory."""
+    """As `pack_patch` makes it, or empty for no change. The first holds the inventory, if it is small."""
     founders: list[Machine] = []
     settings: dict[SettingName, str] = {}
     """Those that the cluster is founded with."""
@@ -268,6 +269,8 @@ class Configure(Order, frozen=True):
     """In the first one: its policy's kinds start in shadow mode, as those that an edit adds always do."""
     series: int = 0
     """In the first one: how many it makes, so that a gate can choose its processes before it folds it."""
+    room: Numbering | None = None
+    """Given in the record that begins a streamed founding: the slots and groups of the whole inventory."""
 
 
 class Change(Order, frozen=True):
@@ -278,6 +281,8 @@ class Change(Order, frozen=True):
     seq: int = 0
     session: str = ""
     """Given by discovery. The change is refused unless that session is still the one that follows."""
+    is_founding: bool = False
+    """It is a piece of the first inventory. See `gateway/backend/founding.py`."""
 
 
 def pack_patch(patch: Patch | Inventory) -> bytes:

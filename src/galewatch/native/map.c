@@ -85,6 +85,13 @@ int64_t map_name(Map *map, int64_t service, int64_t host, int64_t id, int64_t wa
     return slot;
 }
 
+// Names the lowest blank slots, one for each row of a service, a host and an id. No slot may have those names.
+int64_t map_name_all(Map *map, const int64_t *names, int64_t count) {
+    for (int64_t slot; count--; names += 3)
+        if ((slot = map_name(map, names[0], names[1], names[2], BLANK)) < 0) return slot;
+    return DONE;
+}
+
 // Makes retired slots blank. It changes nothing unless all of them are retired.
 int64_t map_release(Map *map, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++)

@@ -23,6 +23,7 @@ _index = kernel("map_index", c_void_p)
 _find = kernel("map_find", c_void_p, c_int64, c_int64, c_int64, brief=True)
 _find_live = kernel("map_find_live", c_void_p, c_int64, c_int64, brief=True)
 _name = kernel("map_name", c_void_p, c_int64, c_int64, c_int64, c_int64, brief=True)
+_name_all = kernel("map_name_all", c_void_p, c_void_p, c_int64)
 _release = kernel("map_release", c_void_p, c_void_p, c_int64, brief=True)
 _retired_of = kernel("map_retired_of", c_void_p, c_int64, brief=True)
 _place = kernel("map_place", c_void_p, c_char_p, c_int64, brief=True)
@@ -68,7 +69,7 @@ class InstanceMap:
         self._out = out.data
 
     def index(self, services: Integers, hosts: Integers, ids: list[str], service_slots: int) -> None:
-        """Takes the names of all slots afresh. `ids` may leave out blank slots at the end."""
+        """Takes the names of all slots afresh."""
         self._point("ids", np.fromiter(map(hash, ids), np.int64, len(ids)))
         self._link(services, hosts, service_slots)
 
@@ -149,6 +150,11 @@ class InstanceMap:
         if (slot := _name(self._address, service, host, hash(id_), _BLANK)) < 0:
             self._mend(slot)
         return slot
+
+    def name_all(self, services: Integers, hosts: Integers, ids: list[str]) -> None:
+        names = np.stack([services, hosts, np.fromiter(map(hash, ids), np.int64, len(ids))], axis=1)
+        if outcome := _name_all(self._address, address(names, np.int64, 3 * len(ids)), len(ids)):
+            self._mend(outcome)
 
     def place(self, request: list[int]) -> Placed:
         """Changes one service's instances. `map_place` describes the request."""

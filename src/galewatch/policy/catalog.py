@@ -337,9 +337,9 @@ class Catalog(msgspec.Struct, dict=True):
         if "_ids" in self.__dict__:
             self._ids[instance] = id_ or None
 
-    def assign_first(self, of: Subject, names: list[str]) -> None:
-        """Names the lowest slots. For instances these are the ids, and the caller fills `instances`."""
-        (self.instance_ids if of == "instance" else self.names(of))[: len(names)] = names
+    def assign_next(self, of: Subject, first: int, names: list[str]) -> None:
+        """Names consecutive slots. For instances these are the ids, and the caller fills `instances`."""
+        (self.instance_ids if of == "instance" else self.names(of))[first : first + len(names)] = names
         self.__dict__.pop("_ids" if of == "instance" else "_names", None)
 
     def blank(self, of: Subject, slots: Numbers) -> None:

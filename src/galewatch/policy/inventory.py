@@ -13,6 +13,7 @@ from galewatch.json_text import decode_written
 from galewatch.policy.schema import Policy, Target
 
 INVENTORY_BYTES_MAX = 256 << 20
+"""Of one that is sent or fetched. A cluster may be founded with a file of any size."""
 PATCH_SUBJECTS_MAX, PATCH_SERVICES_MAX, PATCH_INSTANCES_MAX = 60_000, 20_000, 60_000
 """A patch takes effect at one position, and nothing is decided meanwhile. So many take a few seconds."""
 REPLACEMENT_TIMES_MAX = 2.5
@@ -262,8 +263,6 @@ def parse_patch(text: bytes, *, of_any_size: bool = False) -> Patch:
 
 def _decode(text: bytes, shape: type[Parsed]) -> Parsed:
     """No unknown field is skipped, so the decoder never goes deeper than the shape does."""
-    if len(text) > INVENTORY_BYTES_MAX:
-        raise InvalidInput(f"inventory: larger than the limit of {INVENTORY_BYTES_MAX} bytes")
     if not text.strip():
         raise InvalidInput("inventory: the file is empty")
     try:

@@ -33,9 +33,24 @@ class Numbering(msgspec.Struct, frozen=True, omit_defaults=True):
     added: dict[Subject, int] = {}
     named: tuple[Naming, ...] = ()
     """A catalog's first patch has none. In every release its subjects get slots from 0 up, in its order."""
+    groups: tuple[str, ...] = ()
+    """Those that a streamed founding begins with, since hosts and tenants are shared out among them."""
+    is_founding: bool = False
+    """The patch is a piece of the first inventory. Its subjects get the next slots, and none is `named`."""
 
 
-NO_CHOICES = Numbering()
+NO_CHOICES, FOUNDING = Numbering(), Numbering(is_founding=True)
+
+
+def room_for(inventory: Inventory) -> Numbering:
+    """Returns what a streamed founding begins with. The spare slots save the first patch a pause."""
+    whole = Patch(inventory.hosts, inventory.tenants, inventory.services)
+    counts: dict[Subject, int] = {of: len(items) for of, items in whole.items().items()}
+    counts["instance"] = whole.instance_count()
+    added = {of: count + max(SPARE_MIN[of], int(GROWTH * count)) for of, count in counts.items()}
+    return Numbering(
+        added=added, groups=tuple(dict.fromkeys(service.group for service in inventory.services))
+    )
 
 
 def by_subject(slots: Iterable[tuple[Subject, int]]) -> dict[Subject, list[int]]:
@@ -70,18 +85,14 @@ class SlotAllocator:
         self._blank = {of: _stack(np.flatnonzero(~catalog.is_named(of))) for of in _TARGETS}
         self._retired: dict[Subject, dict[str, tuple[int, int]]] = {of: {} for of in _TARGETS}
         """By a target's name: its slot, and the number of its retirement."""
-        self.index_instances(catalog.instance_ids)
+        owners = catalog.instances
+        self.instances.index(owners["service"], owners["host"], catalog.instance_ids, len(catalog.services))
         instances_retired_at = self.instances.retired_at.data
         for number, (of, slot) in enumerate(retired, self.instances.count_retirements(len(retired))):
             if of == "instance":
                 instances_retired_at[slot] = number
             else:
                 self._retired[of][catalog.names(of)[slot]] = slot, number
-
-    def index_instances(self, ids: list[str]) -> None:
-        """Call it when the catalog's instances were named by other means."""
-        owners = self.catalog.instances
-        self.instances.index(owners["service"], owners["host"], ids, self.catalog.subjects("service"))
 
     def _retirements(self) -> dict[Subject, Numbers]:
         """Returns a copy of the number of each slot's retirement, which is 0 unless it is retired."""
@@ -128,11 +139,19 @@ class SlotAllocator:
         self.catalog.assign(naming)
         return slot
 
-    def take_first(self, of: Target, names: list[str]) -> None:
-        """While all slots are blank, this takes them from 0 up."""
-        blank = self._blank[of]
+    def take_next(self, of: Target, names: list[str]) -> range:
+        """While no slot has ever been retired, this takes the lowest blank ones."""
+        blank, first = self._blank[of], self.catalog.subjects(of) - len(self._blank[of])
         del blank[len(blank) - len(names) :]
-        self.catalog.assign_first(of, names)
+        self.catalog.assign_next(of, first, names)
+        return range(first, first + len(names))
+
+    def take_next_instances(self, services: Numbers, hosts: Numbers, ids: list[str]) -> range:
+        """The same, for instances."""
+        first = self.catalog.subjects("instance") - self.instances.blank_count
+        self.instances.name_all(services, hosts, ids)
+        self.catalog.assign_next("instance", first, ids)
+        return range(first, first + len(ids))
 
     def retire(self, of: Target, slot: int) -> None:
         self._retired[of][self.catalog.names(of)[slot]] = slot, self.instances.count_retirements(1)

@@ -120,7 +120,7 @@ class Touched(msgspec.Struct):
     """If there are any, the others have new numbers."""
     named: list[Naming] = []
     is_first: bool = False
-    """It was the catalog's first patch. Its subjects got slots from 0 up, and none is among `named`."""
+    """It was the first inventory, or a piece of it. Its subjects got the next slots, and none is `named`."""
     grew: bool = False
     """The catalog has more slots and series."""
     closed: ClosedEpoch | None = None
@@ -216,7 +216,7 @@ class Topology(Mapping[str, Service]):
         """By service, or None until it is asked for. Services share equal ones, so each is replaced."""
         self.group_numbers = {group: number for number, group in enumerate(self.groups)}
         self._lengthen_columns()
-        self.reindex()
+        self._index()
         self.targets: dict[Target, dict[str, int]] = {
             of: dict(zip(self._names(of), self.live(of).data, strict=True)) for of in TARGETS
         }
@@ -292,7 +292,7 @@ class Topology(Mapping[str, Service]):
         self.ranks, self.readiness = self.columns["rank"].data, self.columns["ready"].data
         self.service_groups, self.service_tenants = self.columns["group"].data, self.columns["tenant"].data
 
-    def reindex(self) -> None:
+    def _index(self) -> None:
         instances, services, size = self.live("instance"), self.live("service"), self.catalog.subjects
         self.instances = {
             of: Adjacency(instances, its[instances], size(of)) for of, its in self.catalog.instances.items()

@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol, cast
 import msgspec
 import numpy as np
 import zstandard
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.capture import Captured, array_later, as_array, capture
@@ -38,7 +39,10 @@ from galewatch.policy.slots import NO_CHOICES, Numbering
 from galewatch.policy.topology import TARGETS, ClosedEpoch, StoredTopology, Topology, Touched
 from galewatch.policy.verbs import DRAIN, switch_of
 
-SERIES_MAX = 30_000_000
+SERIES_MAX, SERIES_PER_SLOT_MAX = 30_000_000, 8
+"""The catalog may have the first number of series, or the second for each of its slots, whichever is more."""
+SLOTS_MAX = 250_000_000
+"""Slots and series are often kept in 32 bits."""
 _BULK = (
     *(f"catalog.{name}" for name in CATALOG_BULK),
     *("racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases"),
@@ -223,16 +227,23 @@ class World(Needs):
         if policy is self.policy and self.topology.slots.has_room_for(patch):
             return
         growth_max = self.topology.slots.growth_max(patch)
-        size_max = self.catalog.size + len(policy.signals) * sum(growth_max.values())
-        if policy is self.policy and size_max <= SERIES_MAX:
-            return
-        if self.catalog.size_with(policy, growth_max) > SERIES_MAX:
+        if self._excess(policy, growth_max):
             check_references(self.topology, patch)
-            more = self.topology.slots.plan(slots_wanted(self.topology, patch)).added
-            if (size := self.catalog.size_with(policy, more)) > max(SERIES_MAX, self.catalog.size):
-                raise InvalidInput(
-                    f"the signals and subjects would make {size:,} series, and the limit is {SERIES_MAX:,}"
-                )
+            self.vet_growth(policy, self.topology.slots.plan(slots_wanted(self.topology, patch)).added)
+
+    def vet_growth(self, policy: Policy, more: dict[Subject, int]) -> None:
+        if cause := self._excess(policy, more):
+            raise InvalidInput(cause)
+
+    def _excess(self, policy: Policy, more: dict[Subject, int]) -> str:
+        """Says why the catalog may not have so many more slots under a policy, if it may not."""
+        slots = sum(map(self.catalog.subjects, SUBJECTS)) + sum(more.values())
+        size, limit = self.catalog.size_with(policy, more), max(SERIES_MAX, SERIES_PER_SLOT_MAX * slots)
+        if slots > SLOTS_MAX:
+            return f"the inventory would need room for {slots:,} subjects, and the limit is {SLOTS_MAX:,}"
+        if size > max(limit, self.catalog.size):
+            return f"the signals and subjects would make {size:,} series, and the limit is {limit:,}"
+        return ""
 
     def check(self, policy: Policy, patch: Patch) -> None:
         """Every refusal, for a policy that must not take effect unless its patch can."""
@@ -278,17 +289,21 @@ class World(Needs):
             topology.former.expire(time)
         if numbering is not NO_CHOICES:
             touched.grew = bool(numbering.added)
-            touched.is_first = touched.grew and self.catalog.is_empty and not numbering.named
+            touched.is_first = numbering.is_founding or (
+                touched.grew and self.catalog.is_empty and not numbering.named
+            )
             if numbering.freed:
                 free_slots(topology, numbering.freed, time, touched)
             if numbering.added:
                 self.grow(numbering.added)
             topology.slots.dictate(numbering.named)
-        self.apply_in_room(patch, touched)
+        self.apply_in_room(patch, touched, numbering.groups)
         if touched.renamed:
             follow_departures(topology, touched, time)
-        if touched.named or numbering is not NO_CHOICES:
-            touched.numbering = Numbering(numbering.freed, numbering.added, tuple(touched.named))
+        if numbering is not NO_CHOICES:
+            touched.numbering = replace(numbering, named=tuple(touched.named))
+        elif touched.named:
+            touched.numbering = Numbering(named=tuple(touched.named))
         return touched
 
     def grow(self, more: dict[Subject, int]) -> None:
@@ -309,11 +324,8 @@ class World(Needs):
             self.memo.follow(touched)
         joined, left = touched.joined["instance"], touched.left["instance"]
         # Which instance an event is about depends on which are present, so frames must say what they knew.
-        if joined or touched.named or touched.grew or any(map(topology.is_listed, left)):
+        if joined or touched.named or touched.grew or touched.is_first or any(map(topology.is_listed, left)):
             self.catalog.version += 1
-        if touched.is_first:
-            self._mark_the_live()
-            return
         self._mark("instance", left, joined)
         for of in TARGETS if touched.described else ():
             self._mark(of, touched.left[of], touched.joined[of])

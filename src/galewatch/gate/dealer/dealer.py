@@ -36,7 +36,6 @@ from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Mark
 from galewatch.policy.inventory import Patch
-from galewatch.policy.schema import Policy
 from galewatch.policy.world import Edit, Need, World
 
 PLACE_EVERY_S = 5.0
@@ -415,12 +414,12 @@ class Dealer:
             verdict, patch = self._vet(order)
         except InvalidInput as error:
             verdict, patch = refusal(error), None
-        arbiter_reply = self._ask(commands.JudgeOrder(replace(order, patch=b""), verdict))
+        arbiter_reply = self._ask(commands.JudgeOrder(replace(order, patch=b"", room=None), verdict))
         if verdict or not arbiter_reply.is_obeyed:
             return
-        self._edit(order.policy, patch, is_founding=bool(order.founders))
+        self._edit(order, patch)
         self._shards.tell(commands.Retell(arbiter_reply.in_play))
-        self._editor.end_configuring()
+        self._editor.end_configuring(order)
         if order.founders:
             self._enlist(records.Enlist(order.founders))
 
@@ -438,16 +437,20 @@ class Dealer:
             )
         patch = records.unpack_patch(order.patch) if order.patch else None
         world.check(order.policy or world.policy, patch or Patch())
+        if order.room:
+            if not world.catalog.is_empty:
+                raise Refusal("conflict", "the cluster has an inventory already")
+            world.vet_growth(order.policy or world.policy, order.room.added)
         check_sites(patch or Patch(), self._control_flags)
         return None, patch
 
-    def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool) -> None:
-        clock, numbering, has_freed = self.clock, None, False
+    def _edit(self, order: records.Configure, patch: Patch | None) -> None:
+        clock, policy, numbering, has_freed = self.clock, order.policy, None, False
         if policy:
             has_freed = self._editor.follow_policy(policy)
-            self._tell(commands.Adopt(policy, is_founding))
+            self._tell(commands.Adopt(policy, is_founding=bool(order.founders or order.room)))
         if patch:
-            numbering = self._patches.apply(patch)
+            numbering = self._patches.apply(patch, order.room)
             self._share_seats()
         self._lasting.note("noted.effects", clock.position, Effect(None, numbering, has_freed))
         self._editor.dealt.edits.append(Edit(clock.position, clock.time, policy, patch))

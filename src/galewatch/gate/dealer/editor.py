@@ -10,6 +10,7 @@ from galewatch.evidence import fleet
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import messages as commands
+from galewatch.gate import records
 from galewatch.gate.dealer.shard_set import ShardSet
 from galewatch.gate.output import CatalogRevision
 from galewatch.gate.state.clock import Clock
@@ -84,9 +85,10 @@ class Editor:
         if fleet.is_due(self.world.policy, last_time, self._clock.time):
             self._survey()
 
-    def end_configuring(self) -> None:
-        self.world.version += 1
-        self._survey()
+    def end_configuring(self, order: records.Configure) -> None:
+        if not order.room:  # A streamed founding has only begun.
+            self.world.version += 1
+            self._survey()
 
     def _survey(self) -> None:
         self.dealt.survey = fleet.merged(self._shards.ask(commands.SurveyFleet()).surveys)

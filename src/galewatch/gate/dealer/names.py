@@ -149,6 +149,9 @@ class RecentNames:
 
     def after(self, cursor: api.NewsCursor, confirmed: int) -> Told:
         """Numbers go as far as `confirmed` where they can."""
+        if not (self._source.world.version or self._source.world.catalog.is_empty):
+            # The inventory is still arriving, and a gateway would fetch it whole after each piece.
+            return Told(api.NamesUpdate(api.NewsCursor(), self._aliases([]), []), 0)
         clock, is_known = self._source.clock, cursor.epoch == self._epoch
         is_known &= cursor.aliases >= self._since
         is_small = self._source.world.catalog.size <= api.SMALL_FLEET_SERIES

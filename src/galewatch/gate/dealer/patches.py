@@ -16,9 +16,10 @@ from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import DealerState, OrderAnswer
 from galewatch.gate.state_diff import ChangeTracker
 from galewatch.policy.inventory import Patch
+from galewatch.policy.patching.checks import check_founding
 from galewatch.policy.sites.names import site_of
 from galewatch.policy.sites.patches import check_patch
-from galewatch.policy.slots import Numbering
+from galewatch.policy.slots import FOUNDING, Numbering
 from galewatch.policy.world import Edit
 
 
@@ -52,19 +53,27 @@ class Patches:
         if change.session and change.session not in flags.following:
             raise Refusal("stale", "its sender no longer follows the inventory's source")
         clock, editor, patch = self._clock, self._editor, records.unpack_patch(change.patch)
+        if change.is_founding:
+            if editor.world.version:
+                raise Refusal("conflict", "the cluster has been founded already")
+            check_founding(editor.world.topology, patch)
         if not must_stand:
             editor.world.vet(patch)
         if flags.site_names or patch.tenants:
             check_sites(patch, flags, flags.following.get(change.session))
-        self._lasting.note("noted.effects", clock.position, Effect(None, self.apply(patch)))
-        editor.dealt.edits.append(Edit(clock.position, clock.time, None, patch))
+        numbering = self.apply(patch, FOUNDING if change.is_founding else None)
+        self._lasting.note("noted.effects", clock.position, Effect(None, numbering))
+        # Nobody follows a gate's edits before the founding, so a piece need not travel on.
+        editor.dealt.edits.append(
+            Edit(clock.position, clock.time, None, Patch() if change.is_founding else patch)
+        )
 
-    def apply(self, patch: Patch) -> Numbering:
+    def apply(self, patch: Patch, numbering: Numbering | None) -> Numbering:
         """Returns the choices that it made about slots."""
         world = self._editor.world
         if not world.topology.slots.has_room_for(patch):  # An epoch may close.
             self.tell_moves()
-        touched = self._editor.follow_patch(patch)
+        touched = self._editor.follow_patch(patch, numbering)
         self._moved.add(touched)
         if patch.tenants or not touched.is_only_moves:
             self._arbiter.tell(summarize_inventory.change(world, patch, touched, self._clock))

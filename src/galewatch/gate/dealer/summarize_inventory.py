@@ -42,7 +42,7 @@ class MovedInstances:
         self._instances, self._left, self._services = list[int](), list[int](), list[int]()
 
     def add(self, touched: Touched) -> None:
-        if touched.is_first:  # `change` tells of all its targets.
+        if touched.is_first and touched.grew:  # `change` tells of all its targets.
             return
         self._instances += touched.instances()
         self._left += touched.left["instance"]

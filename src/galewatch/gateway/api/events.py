@@ -262,6 +262,11 @@ def _describe(entry: Entry) -> dict[str, object]:
     if "grounds" in fields and isinstance(report := unpack_record(entry.payload), Report):
         fields = msgspec.to_builtins(report.unpacked())
     fields.pop("digest", None)
+    if fields.get("is_founding") or fields.get("room"):
+        return {
+            "type": "founding",
+            "inventory_digest": xxhash.xxh3_64_hexdigest(cast(bytes, fields["patch"])),
+        }
     if isinstance(fields.get("patch"), bytes) and not fields.get("founders"):
         fields["patch"] = unpack_patch(cast(bytes, fields["patch"]))
     elif isinstance(whole := fields.pop("patch", fields.pop("inventory", None)), bytes):

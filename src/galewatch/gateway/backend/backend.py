@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
+from functools import partial
 from itertools import compress
 from typing import NoReturn
 
@@ -14,11 +16,12 @@ from galewatch.cluster.config import ZONES, LocalMachine, Port
 from galewatch.errors import Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
+from galewatch.gateway.backend import fleet_jobs, founding
 from galewatch.gateway.backend.names import SLOW_S as SLOW_S
 from galewatch.gateway.backend.names import Names
 from galewatch.gateway.backend.polls import DecisionPolls
 from galewatch.gateway.backend.scrapers import ScraperWarnings
-from galewatch.gateway.backend.settings import founding
+from galewatch.gateway.backend.settings import founding as first_settings
 from galewatch.gateway.backend.siblings import Siblings
 from galewatch.gateway.backend.site_tables import SiteTables
 from galewatch.gateway.backend.tokens import TokenCopy
@@ -28,7 +31,6 @@ from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.notifier import Notifier
 from galewatch.policy.catalog import Key
-from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.wire.machine import MachineClient
 from galewatch.wire.rpc import Link
@@ -204,24 +206,38 @@ class Backend:
         turn_s = each_s * self.local_machine.machine.zone
         while not await self._notifier.wait(lambda: self.names.settings, SLOW_S):
             pass
+        unsent, edited_at = deque[founding.FoundingRecord](), 0
         while self.local_machine.machine.holds_log and not await self._notifier.wait(
             lambda: self.configured, turn_s
         ):
             turn_s = each_s * ZONES
-            with contextlib.suppress(Unavailable, Refusal):
-                await self.gates.ask(api.REACH, await self.head_index())
+            try:
+                head = await self.log.barrier()
+                if not unsent and edited_at != (edited_at := head.latest.edit):
+                    turn_s = each_s * (1 + self.local_machine.machine.zone)
+                    continue  # Another member is streaming the inventory.
+                await self.gates.ask(api.REACH, head.index)
                 if (await self.gates.ask(api.STATUS, None)).version == 0:
-                    await self.order(await asyncio.to_thread(self._first_record), patience_s=SLOW_S)
+                    unsent = unsent or deque(await self._founding_records())
+                    await founding.send(unsent, self.gates)
+            except Unavailable:
+                turn_s = FOUNDING_TURN_S if unsent else turn_s
+            except Refusal as error:
+                log.warning("this member did not found the cluster: %s", error)
 
-    def _first_record(self) -> records.Configure:
+    async def _founding_records(self) -> list[founding.FoundingRecord]:
         local_machine = self.local_machine
-        record = self.configure(0, "init", (local_machine.folder / "policy.yaml").read_bytes())
-        inventory = parse_inventory((local_machine.folder / "inventory.json").read_bytes())
-        return msgspec.structs.replace(
-            record,
-            patch=records.pack_patch(inventory),
-            series=inventory.series_under(record.policy) if record.policy else 0,
+        policy, inventory = [
+            await asyncio.to_thread((local_machine.folder / name).read_bytes)
+            for name in ("policy.yaml", "inventory.json")
+        ]
+        last = msgspec.structs.replace(
+            await asyncio.to_thread(self.configure, 0, "init", policy),
             founders=local_machine.cluster.machines,
-            settings=founding(local_machine),
+            settings=first_settings(local_machine),
             shadow=bool(local_machine.cluster.shadow),
         )
+        job = partial(founding.records_of, inventory, last)
+        if len(inventory) <= fleet_jobs.THREAD_TEXT_BYTES_MAX:
+            return await asyncio.to_thread(job)
+        return await fleet_jobs.in_a_process(job)

@@ -11,6 +11,7 @@ import pickle
 import sys
 from asyncio.subprocess import PIPE
 from collections.abc import Callable
+from functools import partial
 from typing import Concatenate, NamedTuple, ParamSpec, TypeVar, cast
 
 import msgspec
@@ -85,8 +86,11 @@ def compare(
 async def run(job: Callable[Concatenate[bytes, P], T], world: bytes, *args: P.args, **kwargs: P.kwargs) -> T:
     """`job` is one of the above, and `world` is packed."""
     text_bytes = sum(len(one) for one in args if isinstance(one, bytes | bytearray))
-    if len(world) <= THREAD_WORLD_BYTES_MAX and text_bytes <= THREAD_TEXT_BYTES_MAX:
-        return await asyncio.to_thread(job, world, *args, **kwargs)
+    is_small = len(world) <= THREAD_WORLD_BYTES_MAX and text_bytes <= THREAD_TEXT_BYTES_MAX
+    return await (asyncio.to_thread if is_small else in_a_process)(partial(job, world, *args, **kwargs))
+
+
+async def in_a_process(job: Callable[[], T]) -> T:
     try:
         child = await asyncio.create_subprocess_exec(
             sys.executable, "-P", "-c", _SERVE, stdin=PIPE, stdout=PIPE
@@ -94,7 +98,7 @@ async def run(job: Callable[Concatenate[bytes, P], T], world: bytes, *args: P.ar
     except OSError as error:
         raise Unavailable(f"this machine cannot start a process to read the inventory: {error}") from None
     try:
-        output, _ = await child.communicate(pickle.dumps((job, (world, *args), kwargs)))
+        output, _ = await child.communicate(await asyncio.to_thread(pickle.dumps, job))
     finally:
         with contextlib.suppress(ProcessLookupError):
             child.kill()
@@ -108,9 +112,9 @@ async def run(job: Callable[Concatenate[bytes, P], T], world: bytes, *args: P.ar
 def serve() -> None:
     """The child's side. Only its parent writes to its input."""
     gc.disable()  # It would walk millions of new objects again and again.
-    job, args, kwargs = pickle.load(sys.stdin.buffer)
+    job = pickle.load(sys.stdin.buffer)
     try:
-        result = job(*args, **kwargs)
+        result = job()
     except InvalidInput as error:
         result = error
     pickle.dump(result, sys.stdout.buffer)

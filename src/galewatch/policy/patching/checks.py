@@ -44,6 +44,13 @@ def check_references(topology: Topology, patch: Patch) -> None:
                     raise Refusal("conflict", f"the {of} {name!r} cannot be removed: {user!r} still has it")
 
 
+def check_founding(topology: Topology, patch: Patch) -> None:
+    """Refuses a piece of the first inventory that does not fit those before it."""
+    is_known = any(item.id in topology.targets[of] for of, items in patch.items().items() for item in items)
+    if is_known or patch.updates or any(patch.removed().values()) or not topology.slots.has_room_for(patch):
+        raise Refusal("conflict", "the members' folders do not have the same inventory.json")
+
+
 def _adds_soundly(topology: Topology, patch: Patch) -> bool:
     """A quick test for a patch that removes nothing. It may fail a sound one."""
     hosts: Collection[str] = topology.targets["host"]

@@ -164,6 +164,6 @@ def list_targets(topology: Topology, touched: Touched) -> None:
     targets |= touched.described
     for service in touched.rollouts:
         targets["service", catalog.services[service]] = None
-    for slot in () if touched.is_first else touched.instances():
+    for slot in () if touched.is_first and touched.grew else touched.instances():  # That has them all.
         targets["service", catalog.services[catalog.instance_services[slot]]] = None
         targets["host", catalog.hosts[catalog.instance_hosts[slot]]] = None

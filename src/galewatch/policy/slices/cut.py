@@ -64,6 +64,8 @@ class Cut(msgspec.Struct, omit_defaults=True):
     """This slice's part of `Touched.renamed`, if claims from outside have had a say in it."""
     displaced: list[tuple[str, str]] = []
     """Its part of `Touched.displaced`."""
+    is_first: bool = False
+    """As in `Touched`."""
 
 
 class PolicyCut(msgspec.Struct, frozen=True):

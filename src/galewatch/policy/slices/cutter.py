@@ -148,7 +148,9 @@ class Cutter:
         """Call it after every patch, before the next. Consumers that it does not concern are left out."""
         remove, service_count = patch.remove, len(patch.services) + len(patch.updates)
         is_shared = patch.hosts or patch.tenants or remove.hosts or remove.tenants
-        is_reshaped = touched.grew or touched.closed or touched.new_groups or touched.dropped_groups
+        is_reshaped = (
+            touched.grew or touched.is_first or touched.closed or touched.new_groups or touched.dropped_groups
+        )
         if service_count == 1 and not (
             is_shared
             or is_reshaped
@@ -167,7 +169,7 @@ class Cutter:
         if is_shared or is_reshaped:
             self._cut_shared(patch, touched, cuts)
         if touched.is_first:
-            self._cut_first(patch, cuts)
+            self._cut_first(patch, touched, cuts)
         else:
             self._cut_services(patch, touched, cuts)
         if touched.lost_aliases:
@@ -185,12 +187,19 @@ class Cutter:
             self._of_instances[instance] = readers
         return dict.fromkeys(consumers_in(readers), Cut(patch, joined))
 
-    def _cut_first(self, patch: Patch, cuts: Cuts) -> None:
+    def _cut_first(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
+        services, instances = (np.array(touched.joined[of], np.int64) for of in ("service", "instance"))
+        readers = self._readers
+        readers["service"][services] = [self.reader_bits("service", service.id) for service in patch.services]
+        readers["instance"][instances] = readers["service"].take(
+            self.world.catalog.instances["service"].take(instances)
+        )
         for consumer, cut in cuts.items():
-            bit = np.uint64(1 << consumer)
-            cut.services = np.flatnonzero(self._readers["service"] & bit).tolist()
-            cut.instances = np.flatnonzero(self._readers["instance"] & bit).tolist()
-            cut.patch.services.extend(map(patch.services.__getitem__, cut.services))
+            bit, cut.is_first = np.uint64(1 << consumer), True
+            places = np.flatnonzero(readers["service"].take(services) & bit)
+            cut.services = services.take(places).tolist()
+            cut.instances = instances.compress(readers["instance"].take(instances) & bit != 0).tolist()
+            cut.patch.services.extend(map(patch.services.__getitem__, places.data))
 
     def _cut_shared(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         catalog, readers = self.world.catalog, self._readers
@@ -215,9 +224,6 @@ class Cutter:
                 touched.new_groups,
             )
         self.audience.add_groups(touched.new_groups)
-        if touched.is_first:
-            self._seat(self.audience)
-            return
         for of, slots in freed.items():
             readers[of][slots] = 0
         if touched.grew:

@@ -116,14 +116,11 @@ class Slice:
 
     def follow(self, cut: Cut, time: float) -> Touched:
         """Returns what the cut did, in own slots. `time` is log time."""
-        world, topology, touched = self.world, self.world.topology, Touched()
+        world, topology, touched = self.world, self.world.topology, Touched(is_first=cut.is_first)
         if topology.former.epochs:
             topology.former.expire(time)
         upheaval, has_room = cut.upheaval, topology.slots.has_blank(len(cut.services), len(cut.instances))
         if upheaval or self._dropped or cut.placed or not has_room:
-            touched.is_first = bool(
-                upheaval and upheaval.sizes and world.catalog.is_empty and not upheaval.named
-            )
             freed, added = self._free(upheaval), self._grow(cut)
             touched.grew, touched.numbering = bool(added), Numbering(freed, added)
         if upheaval:
