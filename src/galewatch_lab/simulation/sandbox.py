@@ -109,7 +109,7 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "asyncio.start_unix_server": _no_local_socket,
         "galewatch.node.children.run": _oversee,
         "galewatch.wire.instances._live": _PerProcess(),
-        "galewatch.wire.local._address": lambda *_: None,
+        "galewatch.wire.local._is_offered": lambda *_: False,
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
         "galewatch.log.server.process.Folder": open_folder,
