@@ -24,7 +24,7 @@ A decider now fills a `Result`, and the *coordinator*, which runs beside the com
 The layout of a step's rows is unchanged, so the history's mirror and `reopen` read them as before. Only the order of rows within a table may differ between two members' marks.
 Marks of 0.9.0 and earlier are still checked by the old formula, in `galewatch_compat/from_0_9/digests.py`.
 
-A sum does not cover the order of a table's rows, and three tables forget their oldest first. All three belong to one process, whose order is deterministic, and seals do compare it.
+A sum does not cover the order of a table's rows, and some tables, such as the receipts, forget their oldest first. Each of those belongs to one process, whose order is deterministic, and seals do compare it.
 
 ## What changed in the stored logs
 

@@ -13,18 +13,18 @@ from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.observations import Observed
 from galewatch.evidence.portrait import Portrait
-from galewatch.evidence.premises import Plan, Standing
+from galewatch.evidence.premises import Standing
 from galewatch.gate.output import BudgetUse as BudgetUse
 from galewatch.gate.records import Hold
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import OrderAnswer, Retracted
 from galewatch.gate.state.page import Page
-from galewatch.gate.support import Mood
+from galewatch.gate.view_changes import CaseQuestion as CaseQuestion
 from galewatch.policy.catalog import Catalog, Naming
 from galewatch.policy.leavers import Leaver, Whose
 from galewatch.policy.schema import Labels, Policy, Signal, Subject, Target
-from galewatch.policy.world import Edit, Need
+from galewatch.policy.world import Edit
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
 
@@ -62,20 +62,6 @@ class WorkerSeat(msgspec.Struct, frozen=True, array_like=True):
 
     session: str | None
     groups: list[str]
-
-
-class CaseQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What replicas hear of a case: whether its slot is open, and what answers it still wants."""
-
-    need: Need
-    open: bool = False
-    round: int = 0
-    mood: Mood = "waiting"
-    parked: bool = False
-    """It is blocked, and may be for long."""
-    rollback: Plan | None = None
-    """The plan for which its slot is open, whatever the kind of action. No call from before its `votes_from`
-    counts."""
 
 
 class FeedUpdate(msgspec.Struct, frozen=True):

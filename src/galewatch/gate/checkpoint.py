@@ -227,7 +227,7 @@ def gather_lasting_state(state: dict[str, Any]) -> None:
 
 def gather_deciders(state: dict[str, Any]) -> None:
     """Joins the deciders' sections into `arbiter`, in a checkpoint that was decoded without types."""
-    arbiter = state.setdefault("arbiter", {"targets": {}, "cases": {}})
+    arbiter = state["arbiter"] = {"targets": {}, "cases": {}} | state.get("arbiter", {})
     for name in [name for name in state if name.startswith(OF_DECIDERS)]:
         for table, rows in state.pop(name).items():
             arbiter.setdefault(table, {}).update(rows)

@@ -19,7 +19,7 @@ from galewatch.evidence.causes import Culprit
 from galewatch.gate.exchange import Proposal, Rulings
 from galewatch.gate.messages import PatchVerdicts
 from galewatch.gate.records import Hold
-from galewatch.gate.result import OutageNews, Result
+from galewatch.gate.result import OutageNews, Result, SentResult
 from galewatch.gate.state.controls import Controls, EndedVeto, Placed
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.sequence import Totals
@@ -152,4 +152,9 @@ class Closing(_Message, frozen=True):
     holds: HoldChanges
 
 
-ToCommons = Opened | Asking | AtBarrier | Obeyed | Closing
+class _SentClosing(Closing, frozen=True, tag="Closing"):
+    result: SentResult
+
+
+ToCommons = Opened | Asking | AtBarrier | Obeyed | _SentClosing
+"""These are the types by which the commons decodes."""

@@ -7,12 +7,12 @@ import msgspec
 
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import Samples
-from galewatch.evidence.premises import Plan
+from galewatch.evidence.premises import Standing
 from galewatch.gate.decisions import Decision
 from galewatch.gate.messages import EndOfPass, PlacementChanged, WorkerLiveness
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.memory import OrderAnswer, Retracted
-from galewatch.gate.support import Mood
+from galewatch.gate.view_changes import CaseQuestion, ViewChanges
 from galewatch.policy.schema import Policy
 from galewatch.policy.topology import ClosedEpoch, Touched
 from galewatch.policy.world import Edit, Need
@@ -49,19 +49,11 @@ class PassOutcome(msgspec.Struct, omit_defaults=True, gc=False):
     digest: str
     counts: ArbiterCounts
     steps: list[StateStep] = []
-    retitled: list[str] = []
-    """The targets whose standings the replicas must hear again."""
-    slots: dict[Need, tuple[bool, bool]] = {}
-    """Whether each is open, and whether it is parked. This and the next three hold only changes."""
-    polls: dict[Need, tuple[int, Mood]] = {}
+    view_changes: list[ViewChanges] = []
     answers: dict[int, OrderAnswer] = {}
     """By position."""
     budgets: dict[str, list[BudgetUse]] = {}
     """All that are in use in a rack, or under the empty name in the fleet."""
-    blockers: dict[Need, str | None] = {}
-    """The rule that now blocks each need whose blocker has changed, or None if none does."""
-    rollbacks: dict[Need, Plan] = {}
-    """Of open slots. It has at least those that have changed."""
     seats: list[PlacementChanged | WorkerLiveness] = []
     policy: Policy | None = None
     paged: bool = False
@@ -96,8 +88,10 @@ class Output:
     acts: dict[str, ActionRecord] = field(default_factory=dict)
     judged: list[tuple[int, str]] = field(default_factory=list)
     """As in `lasting.Rows`."""
-    targets: set[str] = field(default_factory=set)
-    needs: set[Need] = field(default_factory=set)
+    standings: dict[str, Standing] = field(default_factory=dict)
+    shadow_standings: dict[str, dict[str, Standing]] = field(default_factory=dict)
+    questions: dict[Need, CaseQuestion] = field(default_factory=dict)
+    """These three are as in `ViewChanges`."""
     steps: list[StateStep] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
     packed_edits: list[tuple[int, bytes]] = field(default_factory=list)

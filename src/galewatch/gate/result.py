@@ -10,13 +10,11 @@ import msgspec
 
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.deploys.losses import Loss
-from galewatch.evidence.premises import Plan
 from galewatch.gate.decisions import Decided
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import EncodedRows
-from galewatch.gate.support import Mood
+from galewatch.gate.view_changes import ViewChanges
 from galewatch.policy.schema import Target
-from galewatch.policy.world import Need
 
 
 class PageChange(NamedTuple):
@@ -79,9 +77,11 @@ class Result(msgspec.Struct, omit_defaults=True, gc=False):
     """Those of this round's `SilenceNews.while_firing` that are its own, and that no rollback explains."""
     open_slots: int = 0
     blocked: int = 0
-    """These two count all of the decider's needs. The fields that follow are as in `PassOutcome`."""
-    retitled: list[str] = []
-    slots: dict[Need, tuple[bool, bool]] = {}
-    polls: dict[Need, tuple[int, Mood]] = {}
-    blockers: dict[Need, str | None] = {}
-    rollbacks: dict[Need, Plan] = {}
+    """These two count all of the decider's needs."""
+    view_changes: ViewChanges | None = None
+
+
+class SentResult(Result):
+    """A result as the commons decodes it. The view's changes are only encoded again, so they stay raw."""
+
+    view_changes: msgspec.Raw = msgspec.Raw()  # type: ignore[assignment]

@@ -190,7 +190,8 @@ drop_unwatched: Callable[[dict[Any, Any], Any, None], Any] = dict.pop
 def refill(table: dict[Any, Any], rows: Mapping[Any, Any]) -> None:
     """Gives a watched dictionary just these rows."""
     if list(table.items()) != list(rows.items()):
-        table.clear()
+        for key in list(table):  # `clear` would take ever longer to find the first key.
+            del table[key]
         table.update(rows)
 
 

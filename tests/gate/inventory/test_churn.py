@@ -217,4 +217,4 @@ def test_replicas_hear_where_a_hosts_action_ended_if_it_ended_while_the_host_was
     patch = records.pack_patch(parse_patch(msgspec.json.encode({"hosts": [host]})))
     rig.gate.apply([rig.entry(Kind.RECORD, records.pack_record(records.Change(patch, None, 0)))])
     output = rig.gate.apply([rig.entry(Kind.TICK)])
-    assert "host:extra" in output.targets
+    assert "host:extra" in output.standings

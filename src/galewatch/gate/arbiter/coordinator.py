@@ -166,12 +166,7 @@ class Coordinator:
 
     def _pass_on(self, results: Sequence[Result]) -> None:
         unsent = self._unsent
-        for result in results:
-            unsent.retitled += result.retitled
-            unsent.slots |= result.slots
-            unsent.polls |= result.polls
-            unsent.blockers |= result.blockers
-            unsent.rollbacks |= result.rollbacks
+        unsent.view_changes += [result.view_changes for result in results if result.view_changes]
         self._counts = sum(map(_OPEN_SLOTS, results)), sum(map(_BLOCKED, results))
         unsent.paged |= self.pages.changed
         self.pages.changed = False

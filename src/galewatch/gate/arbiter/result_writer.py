@@ -6,9 +6,11 @@ import msgspec
 
 from galewatch.gate import state_diff
 from galewatch.gate.arbiter.arbiter import Arbiter
+from galewatch.gate.arbiter.for_replicas import Questions, standings_of
 from galewatch.gate.news import News
 from galewatch.gate.result import Result
 from galewatch.gate.support import Mood
+from galewatch.gate.view_changes import ViewChanges
 from galewatch.policy.world import Need
 
 _DISMISSALS = "partition.dismissals"
@@ -20,6 +22,7 @@ class ResultWriter:
         self._lasting = lasting
         self._dismissals: dict[Need, Any] = {}
         self._polls: dict[Need, tuple[int, Mood]] = {}
+        self._questions = Questions()
 
     def hear(self, news: News) -> None:
         """Keeps the part of the shards' news that a decider only passes on."""
@@ -29,14 +32,10 @@ class ResultWriter:
     def first(self, arbiter: Arbiter, position: int) -> tuple[Result, bytes]:
         """Returns all that a view must know of a decider that has just opened, and its encoded targets."""
         cases = arbiter.cases
-        result = Result(
-            position,
-            open_slots=len(cases.open),
-            blocked=cases.blocked,
-            slots={need: (bool(case.slot), case.parked) for need, case in cases.by_need.items()},
-            blockers=cases.take_blockers(),
-            rollbacks=arbiter.slots.open_rollbacks(),
-        )
+        slots = {need: (bool(case.slot), case.parked) for need, case in cases.by_need.items()}
+        questions = self._questions.follow(slots, {}, arbiter.slots.open_rollbacks())
+        changes = ViewChanges({}, {}, questions, cases.take_blockers())
+        result = Result(position, open_slots=len(cases.open), blocked=cases.blocked, view_changes=changes)
         return result, msgspec.msgpack.encode(arbiter.state.targets)
 
     def take(self, arbiter: Arbiter, position: int) -> Result:
@@ -55,16 +54,22 @@ class ResultWriter:
             losses=arbiter.losses,
             open_slots=len(cases.open),
             blocked=cases.blocked,
-            retitled=list(arbiter.retitled),
-            slots=cases.asked.copy(),
-            polls=self._polls,
-            blockers=cases.take_blockers(),
-            rollbacks=arbiter.slots.planned.copy(),
+            view_changes=self._take_view_changes(arbiter),
         )
-        for sent in targets.acts, targets.judged, arbiter.retitled, cases.asked, arbiter.slots.planned:
-            sent.clear()
-        arbiter.losses, self._polls = [], {}
+        targets.acts.clear()
+        targets.judged.clear()
+        arbiter.losses = []
         return result
+
+    def _take_view_changes(self, arbiter: Arbiter) -> ViewChanges | None:
+        cases, plans, blockers = arbiter.cases, arbiter.slots.planned, arbiter.cases.take_blockers()
+        if not (arbiter.retitled or cases.asked or self._polls or plans or blockers):
+            return None
+        questions = self._questions.follow(cases.asked, self._polls, plans)
+        changes = ViewChanges(*standings_of(arbiter.retitled, arbiter.targets), questions, blockers)
+        for sent in arbiter.retitled, cases.asked, self._polls, plans:
+            sent.clear()
+        return changes
 
     def _take_rows(self, arbiter: Arbiter) -> state_diff.EncodedRows | None:
         rows = self._lasting.take()

@@ -7,12 +7,10 @@ Nothing here is stored. A gate that starts takes it from its arbiter's first out
 """
 
 from collections import OrderedDict
-from collections.abc import Iterable
 
 import msgspec
 
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.api import CaseQuestion
 from galewatch.gate.arbiter.targets import Standings, TargetState
 from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
 from galewatch.gate.state.answers import ANSWERS_MAX
@@ -22,11 +20,11 @@ from galewatch.gate.state.memory import OrderAnswer, remember
 from galewatch.gate.state.pages import PageState
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.view.mirror import Mirror, decode_rows
+from galewatch.gate.view_changes import CaseQuestion, ViewChanges
 from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import Need, Needs
 
 _decode_heading = msgspec.json.Decoder(Heading).decode
-_UNASKED = CaseQuestion(Need("", ""))
 
 
 class _Memory(msgspec.Struct):
@@ -92,14 +90,7 @@ class GateView:
             self.budgets[rack] = uses
             if not uses:
                 del self.budgets[rack]
-        for need, rule in outcome.blockers.items():
-            if rule is None:
-                self.blockers.pop(need, None)
-            else:
-                self.blockers[need] = rule
         output = Output(
-            targets=set(outcome.retitled),
-            needs={*outcome.slots, *outcome.polls, *self._replanned(outcome)},
             steps=outcome.steps,
             edits=end_of_pass.edits,
             packed_edits=end_of_pass.packed_edits,
@@ -111,7 +102,8 @@ class GateView:
         )
         for step in outcome.steps:
             self._follow(step, output)
-        self._pose(output.needs, outcome)
+        for changes in outcome.view_changes:
+            self._follow_changes(changes, output)
         return output
 
     def _follow(self, step: StateStep, output: Output) -> None:
@@ -128,18 +120,19 @@ class GateView:
             numbered = enumerate(rows.decisions, first.number)
             output.decided += [(Heading(number, first.time), line, step.index) for number, line in numbered]
 
-    def _replanned(self, outcome: PassOutcome) -> list[Need]:
-        asked = self.questions
-        return [
-            need for need, its in outcome.rollbacks.items() if need in asked and its != asked[need].rollback
-        ]
-
-    def _pose(self, needs: Iterable[Need], outcome: PassOutcome) -> None:
-        questions, slots, polls, rollbacks = self.questions, outcome.slots, outcome.polls, outcome.rollbacks
-        for need in needs:
-            old = questions.pop(need, _UNASKED)
-            is_open, parked = slots.get(need) or (old.open, old.parked)
-            number, mood = polls.get(need) or (old.round, old.mood)
-            if is_open or parked or number != _UNASKED.round or mood != _UNASKED.mood:
-                rollback = rollbacks.get(need, old.rollback) if is_open else None
-                questions[need] = CaseQuestion(need, is_open, number, mood, parked, rollback)
+    def _follow_changes(self, changes: ViewChanges, output: Output) -> None:
+        for key in changes.standings if output.shadow_standings else ():
+            output.shadow_standings.pop(key, None)
+        output.standings |= changes.standings
+        output.shadow_standings |= changes.shadow_standings
+        for question in changes.questions:
+            output.questions[need := question.need] = question
+            if question.says_anything:
+                self.questions[need] = question
+            else:
+                self.questions.pop(need, None)
+        for need, rule in changes.blockers.items():
+            if rule is None:
+                self.blockers.pop(need, None)
+            else:
+                self.blockers[need] = rule
