@@ -26,7 +26,7 @@ from galewatch.gate import records
 from galewatch.log.entries import FrameBatch, Kind
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.replica.server.worker import FETCH_GAP_S
+from galewatch.replica.server.peers import FETCH_GAP_S
 from galewatch_lab.bench.causes import Score, score
 from galewatch_lab.bench.figures import spread
 from galewatch_lab.fleet.feed import Feed

@@ -65,17 +65,18 @@ def test_a_gate_that_lost_its_levels_works_them_out_again(rig):
 
 
 def test_a_dismissal_outlives_the_votes_that_made_it(rig):
-    def vote(letters):
-        return rig.vote("rollback_deploy", "s4", letters, params={"from": "v2", "to": "v1"})
+    def vote(letters, second=""):
+        return rig.vote("rollback_deploy", "s4", letters, params={"from": "v2", "to": "v1"}, second=second)
 
+    second = min(set(rig.gate.world.groups) - {rig.gate.world.owner(Need("rollback_deploy", "s4"))})
     rig.bad_deploy("s4", "v2")
     vote(".....")
     assert vote("nnnnn") == ["no_action"]
     rig.gate = without_statuses(rig.gate)
     rig.gate.take_over()
     vote(".....")
-    assert "act" not in vote("yyy")
-    assert vote("...y")[-1] == "act"
+    assert "act" not in vote("yyyyy") + vote("yy", second)
+    assert vote("..y", second)[-1] == "act"
 
 
 def test_a_gate_that_is_not_deciding_opens_no_slot_and_forgets_nothing(rig):

@@ -197,6 +197,7 @@ def test_no_vote_survives_an_edit_of_its_condition(rig):
     [("yyynn", ["no_action"]), ("nnnny", ["no_action"]), ("yyyyn", ["act"]), ("yyy", ["act"])],
 )
 def test_overturning_a_dismissal_takes_four_fifths_or_all_that_are_alive(rig, review, outcomes):
+    rig.configure(default_policy_text().replace(b"second_group: true", b"second_group: false"))
     rollback, params = ("rollback_deploy", "s4"), {"from": "v2", "to": "v1"}
     rig.bad_deploy("s4", "v2")
     rig.vote(*rollback, ".....")

@@ -46,7 +46,6 @@ from tests.cluster import small_inventory
         ("target: service", "target: service\n    select: ['a=~(']", r"rollback_deploy.select\[0\]: .*RE2"),
         ("fact: launch", "fact: burn_in", r"actions.throttle_tenant.unless\[0\]"),
         ("undoes: drain_host", "undoes: throttle_tenant", "actions.undrain_host.undoes"),
-        ("target: service", "target: service\n    second_group: true", "rollback_deploy.second_group: only"),
         ("share: 0.2", "share: 20", "rules.rack_budget: .*<= 1"),
         ("keep, action: drain_host", "keep, action: throttle_tenant", "rules.last_host.action"),
         ("  latency_ms: {", "  error_rate: {", 'duplicate key "error_rate"'),

@@ -13,7 +13,7 @@ import msgspec
 
 from galewatch.cluster.workers import machine_of
 from galewatch.evidence.causes import Culprit
-from galewatch.policy.schema import Params
+from galewatch.policy.schema import Action, Params
 
 VOTE_LASTS_S = 60.0
 NOES_TO_DISMISS = 4
@@ -66,6 +66,11 @@ class VoteTally(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """Whether these noes, which are fresh enough to cite, would clear the deploy by themselves."""
         named = [vote for vote in noes if vote.cause]
         return len(noes) > len(self.ayes) and is_seconded(named) and self.culprit in [v.cause for v in named]
+
+
+def seconds_beside_owner(action: Action) -> bool:
+    """Returns whether its second group is one on the owner's worker, which alone gets a service's events."""
+    return action.second_group and action.target == "service"
 
 
 def is_seconded(votes: Sequence[ReplicaVote]) -> bool:

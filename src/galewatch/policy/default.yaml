@@ -34,6 +34,7 @@ actions:
     reverts_deploy_within_s: 900
     when: [{condition: service_errors, is: firing, on_more_than: 0.5}]
     unless: [{failing_before_deploy: service_errors, because: the old version is no better}]
+    second_group: true
   throttle_tenant:
     target: tenant
     when: [{condition: tenant_surge, is: firing}]

@@ -397,8 +397,6 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
         yield "verb", "rollback_deploy gets its versions from reverts_deploy_within_s, so give that"
     if action.select and action.undoes is not None:
         yield "select", f"an undo follows {action.undoes} wherever that was taken, so select there"
-    if action.second_group and action.target == "service":
-        yield "second_group", "only its own group reasons about a service"
     if action.reverts_deploy_within_s is not None and (
         taken := sorted(action.params.keys() & {"from", "to"})
     ):

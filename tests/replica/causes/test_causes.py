@@ -19,6 +19,7 @@ from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
 from galewatch.replica.beliefs.texts import read_texts
+from galewatch.replica.reasoner import Seat
 from galewatch.replica.repair import exchange
 from galewatch.replica.voting.options import Options
 from galewatch.replica.voting.stances import Stances
@@ -227,7 +228,7 @@ def test_a_model_is_given_recent_values_their_texts_and_what_earlier_actions_ach
             ]
         )
     shop.run_until(shop.time + 0.3)
-    (question,) = [q for q in shop.asked if q.need == Need("rollback_deploy", "other1") and q.readings]
+    (question,) = [q for q in shop.asked if q.seat == Seat(Need("rollback_deploy", "other1")) and q.readings]
     assert [(one.subject, one.values[-1], round(one.usual, 2)) for one in question.readings] == [
         (f"other1-{side}", 0.5, 0) for side in "ab"
     ]
@@ -267,3 +268,14 @@ def test_a_quiet_hour_takes_few_steps_whatever_was_in_question(failing, seconds)
     shop._step = lambda: steps.append(step())
     shop.run_until(shop.time + 3600)
     assert len(steps) < 1000
+
+
+@pytest.mark.parametrize(("failing", "seconds"), [(["user0"], 5), (["user0", "db", *USERS], 0)])
+def test_a_second_group_joins_a_sudden_rollback_unless_its_worker_suspects_another_cause(failing, seconds):
+    shop = Shop(samples=1)
+    shop.run(3, failing=failing[1:2] + failing[3:])
+    shop.deploy("user0")
+    shop.run(4, failing=failing)
+    asked = [question.seat.second for question in shop.asked if question.need.target == "user0"]
+    assert asked.count("rest") == seconds
+    assert shop.rolled_back() == ["user0"] * bool(seconds)

@@ -188,11 +188,11 @@ class ShardNeeds:
         elif (watch := self.watches[need]).told.symptoms is None:
             watch.patched_at = position
 
-    def vote(self, need: Need, vote: ReplicaVote, dated_from: float) -> None:
+    def vote(self, need: Need, seat: str, vote: ReplicaVote, dated_from: float) -> None:
         """`dated_from` is how new the samples were that its replica waited for."""
         watch = self._watch(need)
-        watch.poll.votes.pop(vote.replica, None)
-        watch.poll.votes[vote.replica] = vote
+        watch.poll.votes.pop(seat, None)
+        watch.poll.votes[seat] = vote
         self._voted.add(need)
         if vote.act:
             self._note_support(need, watch)
@@ -201,8 +201,8 @@ class ShardNeeds:
         if symptoms.dated < dated_from if symptoms else self._is_undo(need):
             self.due.add(need)
 
-    def withdraw(self, need: Need, replica: str) -> None:
-        if (watch := self.watches.get(need)) and watch.poll.votes.pop(replica, None):
+    def withdraw(self, need: Need, seat: str) -> None:
+        if (watch := self.watches.get(need)) and watch.poll.votes.pop(seat, None):
             self._voted.add(need)
 
     def count_again(self) -> None:

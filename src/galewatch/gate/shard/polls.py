@@ -13,6 +13,9 @@ A replica may be alive and give no answer, as when its model is down or hangs. S
 answered, the rest have `PATIENCE_S`, and the votes are then taken to be all in. A late one still counts.
 Likewise most zones overturn a dismissal, if they are all for that and the rest have had `REVIEW_PATIENCE_S`.
 
+A service's events go only to its own group's worker, so its second group is another on that worker. The two
+share one survey of other causes. So once a no names a cause, that group's yeses are left out.
+
 Invariant: each replica has one vote, whatever the number of rounds.
 """
 
@@ -23,7 +26,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.cluster.config import ZONES
-from galewatch.gate.state.roster import group_of, zone_of
+from galewatch.gate.state.roster import group_of, replica_name, zone_of
 from galewatch.gate.support import (
     AYES_AGAINST_A_CAUSE,
     NOES_TO_DISMISS,
@@ -42,6 +45,12 @@ PATIENCE_S = 3.0
 REVIEW_PATIENCE_S = 8.0
 """From when the calls began. Only one call in a hundred takes longer."""
 _AFTER = attrgetter("after")
+_BESIDE = "\0"
+
+
+def seat_beside(owner: str, zone: int) -> str:
+    """Names the one seat that a zone has for a service's second group, whichever group that is."""
+    return replica_name(owner + _BESIDE, zone)
 
 
 class Dismissal(msgspec.Struct, frozen=True, gc=False):
@@ -62,7 +71,7 @@ class EligibleVoters(NamedTuple):
 
 class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     votes: dict[str, ReplicaVote] = {}
-    """By replica."""
+    """By seat: the replica's name, or `seat_beside` for a service's second group."""
     round: int = 0
     """A replica whose answer is from an earlier round reasons again."""
     mood: Mood = "waiting"
@@ -81,9 +90,9 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     def drop_lapsed(self, deciders: list[str], time: float) -> None:
         """Drops the votes that are too old, or whose group has lost its seat."""
         self.votes = {
-            replica: vote
-            for replica, vote in self.votes.items()
-            if time - vote.began < VOTE_LASTS_S and group_of(replica) in deciders
+            seat: vote
+            for seat, vote in self.votes.items()
+            if time - vote.began < VOTE_LASTS_S and group_of(seat).removesuffix(_BESIDE) in deciders
         }
 
     def count(
@@ -110,13 +119,16 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         named = sum(vote.cause is not None for vote in noes) if noes else 0
         if dismissal:
             needed = self._needed_to_overturn(ayes, noes, eligible_voters(), time)
+        elif named:
+            ayes = tuple(vote for vote in ayes if self.votes.get(vote.replica) is vote)
+            needed = min(AYES_AGAINST_A_CAUSE, eligible_voters().owners_alive)
         else:
-            needed = min(AYES_AGAINST_A_CAUSE, eligible_voters().alive) if named else 2
+            needed = 2
         tally = VoteTally(ayes, noes, needed, is_dismissed=False)
         if tally.carries(ayes):
             self.mood = "settled"
             return tally, dismissal
-        if named and (culprit := culprit_among(ayes, noes, eligible_voters().alive)):
+        if named and (culprit := culprit_among(ayes, noes, eligible_voters().owners_alive)):
             self.mood = "settled"
             return VoteTally(ayes, noes, needed, False, culprit), None
         if began is not None and (dismissal.review_at == NEVER if dismissal else len(ayes) + len(noes) > 1):

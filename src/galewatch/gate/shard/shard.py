@@ -34,13 +34,13 @@ from galewatch.gate.shard.health import health_by_rule
 from galewatch.gate.shard.leavers import FailingInstance, failing_instances, instance_symptoms
 from galewatch.gate.shard.line import Place, RollbackQueues
 from galewatch.gate.shard.needs import ShardNeeds
-from galewatch.gate.shard.polls import Dismissal, EligibleVoters, Poll
+from galewatch.gate.shard.polls import Dismissal, EligibleVoters, Poll, seat_beside
 from galewatch.gate.shard.state import Common, ShardState, partition_of_need
 from galewatch.gate.shard.watches import NeedWatch, is_recovery
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Roster, RosterWorker, replica_name
 from galewatch.gate.state_diff import TrackedDict
-from galewatch.gate.support import ReplicaVote
+from galewatch.gate.support import ReplicaVote, seconds_beside_owner
 from galewatch.gate.timers import NEVER
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
@@ -113,7 +113,7 @@ class Shard:
         """As in `News`, until the end of the round."""
         self.asked = set(state.watches)
         """Needs whose round or mood the replicas have yet to hear of."""
-        self._voters: dict[str, int] = {}
+        self._voters: dict[tuple[str, bool], int] = {}
         """How many voting workers have each group, for the groups that have been asked about."""
         self._is_patching = False
         self.vetoed: dict[Need, float | None] | None = None
@@ -185,13 +185,18 @@ class Shard:
         return self._needs.timers.next_at
 
     def eligible_voters(self, need: Need) -> EligibleVoters:
-        alive = list(map(self._voters_of, self.observations.world.deciders(need)))
+        world = self.observations.world
+        alive = [self._voters_of(group) for group in world.deciders(need)]
+        if seconds_beside_owner(world.policy.actions[need.kind]):
+            alive += filter(None, [self._voters_of(world.owner(need), with_another=True)])
         return EligibleVoters(ZONES * len(alive), sum(alive), alive[0])
 
-    def _voters_of(self, group: str) -> int:
-        if (count := self._voters.get(group)) is None:
-            workers = self._roster.workers
-            count = self._voters[group] = sum(group in workers[name].groups for name in self.sessions)
+    def _voters_of(self, group: str, with_another: bool = False) -> int:
+        """Counts the voting workers that have a group, or only those that have another group too."""
+        if (count := self._voters.get((group, with_another))) is None:
+            placed = (self._roster.workers[name].groups for name in self.sessions)
+            count = sum(group in groups and len(groups) > with_another for groups in placed)
+            self._voters[group, with_another] = count
         return count
 
     def forget_voters(self) -> None:
@@ -351,20 +356,20 @@ class Shard:
     def hear(self, report: Report, worker: RosterWorker) -> None:
         """The dealer has taken out any cause that the fleet does not have."""
         for gone in report.withdrawals:
-            if gone.need in self._needs.watches and (replica := self._replica(gone, worker)):
-                self._needs.withdraw(gone.need, replica)
+            if gone.need in self._needs.watches and (seat := self._seat(gone, worker)):
+                self._needs.withdraw(gone.need, seat)
         for said in report.proposals:
             is_current = said.reasoned_at >= self._common.edited_at.get(said.need.kind, 0)
             is_own = said.need in self._needs.watches or self.owns(said.need)
-            if is_own and is_current and (replica := self._replica(said, worker)):
+            if is_own and is_current and (seat := self._seat(said, worker)):
                 cause = said.cause and self._cause_of(said)
                 if said.shared and cause is None:
                     # A finding about another need can only ever hold this one back. With no cause it is no
                     # vote, but it is still the replica's newest answer.
-                    self._needs.withdraw(said.need, replica)
+                    self._needs.withdraw(said.need, seat)
                     continue
                 vote = ReplicaVote(
-                    replica,
+                    replica_name(said.second, worker.machine.zone) if said.second else seat,
                     report.worker,
                     report.session,
                     self._clock.position,
@@ -379,22 +384,27 @@ class Shard:
                     cause,
                     said.shared,
                 )
-                self._needs.vote(said.need, vote, said.dated_from)
+                self._needs.vote(said.need, seat, vote, said.dated_from)
 
     def _cause_of(self, said: Proposal) -> Culprit | None:
         """Only a no to a rollback can name one. The dealer has checked that the inventory has it."""
         is_rollback = self.observations.world.policy.actions[said.need.kind].reverts_deploy_within_s
         return said.cause if is_rollback and not said.act else None
 
-    def _replica(self, said: Proposal | Withdrawal, worker: RosterWorker) -> str | None:
-        """None unless this worker runs a replica that has a seat on the need."""
-        if not self.observations.world.knows(said.need):
+    def _seat(self, said: Proposal | Withdrawal, worker: RosterWorker) -> str | None:
+        """Returns the key of the vote in its poll. None unless this worker's replica has that seat."""
+        world, groups = self.observations.world, worker.groups
+        if not world.knows(said.need):
             return None
-        deciders = self.observations.world.deciders(said.need)
-        if said.second and said.second not in deciders[1:]:
+        owner, *seconds = world.deciders(said.need)
+        if not said.second or said.second in seconds:
+            group = said.second or owner
+            return replica_name(group, worker.machine.zone) if group in groups else None
+        if not (seconds_beside_owner(world.policy.actions[said.need.kind]) and owner in groups):
             return None
-        group = said.second or deciders[0]
-        return replica_name(group, worker.machine.zone) if group in worker.groups else None
+        # A group may leave the inventory before its vote has been withdrawn.
+        is_seated = said.second != owner and (said.second in groups or isinstance(said, Withdrawal))
+        return seat_beside(owner, worker.machine.zone) if is_seated else None
 
     # Edits
 

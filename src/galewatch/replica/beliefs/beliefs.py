@@ -41,6 +41,11 @@ Effect = World | Touched | Retraction | PastEvidence
 """Of a policy, the world that it replaced. Of a patch, what it touched. Of any other change, itself."""
 
 
+def _seconds_among(groups: set[str]) -> dict[str, str]:
+    ordered = sorted(groups) if len(groups) > 1 else []
+    return dict(zip(ordered, ordered[1:] + ordered[:1], strict=True))
+
+
 class Beliefs:
     def __init__(
         self, part: Slice, zone: int, graph: Graph | None = None, groups: Iterable[str] = ()
@@ -56,6 +61,8 @@ class Beliefs:
         self.foresight = Foresight(self.observations)
         self.surroundings = Surroundings(self.observations, part, self.graph, zone)
         self.groups, self._is_seated = set(groups), False
+        self.seconds = _seconds_among(self.groups)
+        """For each of its groups: the one that seconds it on its services. A lone group has none."""
         self.unseen = Unseen(part.world.topology, self.groups)
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
@@ -200,6 +207,7 @@ class Beliefs:
     def seat(self, groups: Iterable[str]) -> None:
         """It gets these groups' events from now on."""
         self.groups, self._is_seated = set(groups), False
+        self.seconds = _seconds_among(self.groups)
         if not self.part.is_whole:
             self.unseen.seat(self.groups)
 

@@ -27,7 +27,7 @@ from galewatch.evidence.premises import Standing
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
 from galewatch.gate.records import Proposal, Report
-from galewatch.gate.support import VOTE_LASTS_S
+from galewatch.gate.support import VOTE_LASTS_S, seconds_beside_owner
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
@@ -346,11 +346,12 @@ class Stances:
         beliefs = self.beliefs
         if beliefs.unseen.bears_on(need, beliefs.world):
             return []
-        deciders = beliefs.world.deciders(need)
-        seats = [Seat(need)] if deciders[0] in beliefs.groups else []
-        for group in deciders[1:]:
-            if group in beliefs.groups:
-                seats.append(Seat(need, group))
+        owner, *seconds = beliefs.world.deciders(need)
+        seats = [Seat(need)] if owner in beliefs.groups else []
+        if seconds and seconds[0] in beliefs.groups:
+            seats.append(Seat(need, seconds[0]))
+        elif owner in beliefs.seconds and seconds_beside_owner(beliefs.world.policy.actions[need.kind]):
+            seats.append(Seat(need, beliefs.seconds[owner]))
         return seats
 
     def _held(self, need: Need) -> list[Seat]:
@@ -461,10 +462,13 @@ class Stances:
 
     # Other causes
 
+    def _is_surveyed(self, need: Need) -> bool:
+        return self.options.neighbours and bool(self._world.policy.actions[need.kind].reverts_deploy_within_s)
+
     def _survey(self, stance: Stance, is_urgent: bool = False, is_for_a_call: bool = False) -> Survey | None:
         """Its survey, made again if that is due. None while it waits for its turn, or for summaries."""
         need = stance.seat.need
-        if not (self.options.neighbours and self._world.policy.actions[need.kind].reverts_deploy_within_s):
+        if not self._is_surveyed(need):
             return NOTHING_SUSPECTED
         if stance.survey is None or is_urgent or self._time >= stance.survey_at:
             # A vote that the gate has may decide at once, so that survey cannot be put off.
@@ -545,13 +549,23 @@ class Stances:
 
     # Calls
 
+    def _keep(self, stance: Stance) -> None:
+        self._stances[stance.seat] = stance
+        if stance.seat.second:
+            self._seconds[stance.seat.need] = stance.seat.second
+
     def _ask(self, stance: Stance, outlook: turns.Outlook, evidence: premises.Premises | None) -> None:
         need, second = seat = stance.seat
-        self._stances[seat] = stance
-        if second:
-            self._seconds[need] = second
-        if (survey := self._survey(stance, is_for_a_call=True)) is None:
+        if second and self._is_surveyed(need):
+            # It reasons only where its owner's replica suspects nothing. It is surveyed when its call ends.
+            owners = self._stances.get(Seat(need))
+            if owners is None or (survey := owners.survey) is None or survey.bearing is not None:
+                return
+            stance.survey, stance.survey_at = survey, owners.survey_at
+        elif (survey := self._survey(stance, is_for_a_call=True)) is None:
+            self._keep(stance)
             return
+        self._keep(stance)
         stance.bearing = survey.bearing
         if culprit := implicated(survey.suspects):
             if finding := self._findings.shared(culprit, self._time):
