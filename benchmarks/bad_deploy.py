@@ -80,7 +80,9 @@ def main() -> None:
             for service, host in instances[step % STEPS_A_PERIOD :: STEPS_A_PERIOD]
         ]
         if step == deployed_at:
-            events[:0] = [Event(now - 0.01, "deploy", service.id, text="v2") for service in inventory.services]
+            events[:0] = [
+                Event(now - 0.01, "deploy", service.id, text="v2") for service in inventory.services
+            ]
             profile.switch(bool(options.profile))
         if is_bad and step % 20 < 3:
             events.append(Event(now, "hw_errors", host=spare(step // 20 % SPARE_HOSTS), value=50))

@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.log.settings import LogSettings
-from galewatch.replica.server.pacing import PASS_GAP_S_MAX, REPORTS_SAVED_MAX, Pacing
+from galewatch.replica.server.pacing import PASS_GAP_S_MAX, REPORTS_SAVED_MAX, Pacing, until_beat_s
 
 
 def gap_after(round_trip_s, is_back):
@@ -21,8 +21,13 @@ def test_a_pass_waits_only_while_the_worker_lags(is_back):
 
 def test_a_bunch_of_votes_goes_at_once_and_a_stream_of_them_keeps_to_its_share():
     pacing, times = Pacing(), [100.0]
-    pacing.meet(workers=50)
+    pacing.meet(workers=200)
     for _ in range(100):
         times.append(pacing.take_turn(times[-1]))
     assert times[REPORTS_SAVED_MAX] - times[0] < 1.01 * pacing.report_gap_s
     assert times[-1] - times[0] == pytest.approx((100 - REPORTS_SAVED_MAX) * pacing.report_gap_s)
+
+
+def test_workers_with_no_news_report_together_and_no_less_often():
+    times = [1000.01, 1000.2, 1000.49]
+    assert [time + until_beat_s(0.5, time) for time in times] == pytest.approx([1000.5] * 3)

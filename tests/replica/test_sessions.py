@@ -77,7 +77,7 @@ def test_it_rests_between_reports_however_much_is_urgent_and_longer_behind_a_slo
 ):
     worker = Eager()
     worker._pacing._round_trip_s, worker.rested_s = round_trip_s, 0
-    monkeypatch.setattr(serving, "time", SimpleNamespace(monotonic=lambda: worker.rested_s))
+    monkeypatch.setattr(serving, "time", SimpleNamespace(monotonic=lambda: worker.rested_s, time=float))
     monkeypatch.setattr(serving, "asyncio", SimpleNamespace(sleep=worker.rest))
     with pytest.raises(EOFError):
         asyncio.run(worker._keep_reporting())

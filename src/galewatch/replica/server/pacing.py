@@ -9,14 +9,20 @@ from collections import deque
 
 PASS_GAP_S_MAX = 0.08
 """This saves over a quarter of a worker, and starts a call 40 ms later on average."""
-REPORT_GAP_S = 0.002
-"""For each worker of the cluster, so that all together append at most 500 reports a second."""
+REPORT_GAP_S = 0.0005
+"""For each worker of the cluster, so that all together append at most 2,000 reports a second."""
 REPORTS_SAVED_MAX = 3
 """A worker may save up so many of those gaps. Votes come in bunches, and the last of one may decide."""
 URGENT_GAP_S_MIN, URGENT_GAP_S_MAX = 0.025, 0.15
 """After a report with news, the next waits for about a round, or longer behind a slow gate."""
 GAP_SHARE = 0.25
 """A gap adds at most this share to the lag that calls for it."""
+
+
+def until_beat_s(every_s: float, wall_time: float) -> float:
+    """Returns how long a report with no news waits. Each report to a quiet log starts a round, so all
+    workers send theirs at the same moments, as far as their clocks agree."""
+    return every_s - wall_time % every_s
 
 
 class Pacing:
