@@ -23,5 +23,9 @@ class CredentialsRequest(msgspec.Struct, frozen=True):
 TROUBLES: Method[None, Troubles] = Method("troubles", None, Troubles)
 CREDENTIALS: Method[str, CredentialsRequest] = Method("credentials", str, CredentialsRequest)
 KEEP_CREDENTIALS: Method[CredentialsRequest, None] = Method("keep_credentials", CredentialsRequest, None)
+PROBE_SITES: Method[dict[str, dict[str, str]], dict[str, dict[str, str | None]]] = Method(
+    "probe_sites", dict[str, dict[str, str]], dict[str, dict[str, str | None]]
+)
+"""As `PROBE`, for the fields of each of some sites."""
 PROBE: Method[dict[str, str], dict[str, str | None]] = Method("probe", dict[str, str], dict[str, str | None])
 """Takes settings of actuators and of Prometheus, by name. Gives why the machine cannot use each, or None."""

@@ -17,7 +17,7 @@ from rich.console import Console
 from rich.progress import Progress
 from typer import Argument, Option
 
-from galewatch.cli.connection import HERE, ClusterOption, TokenOption, connect
+from galewatch.cli.connection import HERE, ClusterOption, SiteOption, TokenOption, connect
 from galewatch.client import Client, Producer, Rejected
 from galewatch.client.producer import BATCH_BYTES
 from galewatch.errors import InvalidInput, Unavailable
@@ -36,6 +36,7 @@ def send(
     ],
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
+    site: SiteOption = None,
     signal: _Missing = None,
     service: _Missing = None,
     host: _Missing = None,
@@ -79,7 +80,7 @@ def send(
             except InvalidInput as error:
                 raise InvalidInput(f"{file}: {error}") from None
             if client:
-                earlier = asyncio.run(_deliver(checked, total, client, progress, again))
+                earlier = asyncio.run(_deliver(checked, total, client, progress, again, site))
         if client:
             note = f" An earlier run had stored {earlier:,} of them, and those were not stored again."
             typer.echo(f"Stored {total:,} event{'' if total == 1 else 's'}.{note * bool(earlier)}")
@@ -99,14 +100,16 @@ def _spool(events: Iterable[Event], checked: IO[bytes]) -> int:
     return count
 
 
-async def _deliver(checked: IO[bytes], total: int, client: Client, progress: Progress, again: bool) -> int:
+async def _deliver(
+    checked: IO[bytes], total: int, client: Client, progress: Progress, again: bool, site: str | None
+) -> int:
     """Returns how many events were there already. The producer is named after them, so the log can tell."""
     task, stored, earlier = progress.add_task("Sending", total=total), 0, 0
     digest = hashlib.file_digest(cast(BufferedRandom, checked), "sha256").hexdigest()
-    name = None if again else f"file-{digest[:32]}"
+    name = None if again else f"file-{digest[:32]}" + (f"-{site}" if site else "")
     checked.seek(0)
     async with client:
-        producer, head = Producer(client, name), (await client.call("GET", "/v1/status"))["head"]
+        producer, head = Producer(client, name, site=site), (await client.call("GET", "/v1/status"))["head"]
         while lines := checked.readlines(BATCH_BYTES):
             try:
                 earlier += len(lines) * await _was_stored(producer, b"".join(lines), head)

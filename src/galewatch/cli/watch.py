@@ -28,21 +28,22 @@ HOLD_ENDS = {
 
 
 def status(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
-    """Show each machine, and whatever waits for a person. Exits with 1 if the cluster cannot decide."""
+    """Show each machine and site, and what waits for a person. Exits with 1 if the cluster cannot decide."""
 
-    async def read() -> tuple[list[Json], Json | None, Json | None]:
+    async def read() -> tuple[list[Json], Json | None, Json | None, list[Json]]:
         async with connect(cluster, token, STATUS_PATIENCE_S) as client:
             overview = _overview(client, ROWS_MAX if json else ROWS_SHOWN)
-            return await asyncio.gather(client.statuses(), overview, _last_heard(client))
+            return await asyncio.gather(client.statuses(), overview, _last_heard(client), _sites(client))
 
-    machines, overview, last_heard = asyncio.run(read())
+    machines, overview, last_heard, sites = asyncio.run(read())
     can_decide = overview is not None and not overview["cannot_decide"]
     if json:
-        say_json({"machines": machines, "overview": overview, "last_heard": last_heard})
+        say_json({"machines": machines, "overview": overview, "last_heard": last_heard, "sites": sites})
     else:
         _say_ready(machines, can_decide)
         _say_unheard(last_heard or {})
         _say_machines(machines, can_decide)
+        _say_sites(sites)
         if overview:
             _say_overview(overview)
     raise typer.Exit(0 if can_decide else 1)
@@ -72,6 +73,26 @@ async def _last_heard(client: Client) -> Json | None:
         by_signal: Json = (await client.call("GET", "/v1/signals"))["last_heard"]
         return by_signal
     return None
+
+
+async def _sites(client: Client) -> list[Json]:
+    with contextlib.suppress(Unavailable, Rejected):
+        sites: list[Json] = await client.call("GET", "/v1/sites")
+        return sites
+    return []
+
+
+def _say_sites(sites: list[Json]) -> None:
+    """Those that are in order come last. It says nothing while no site has a name."""
+
+    def row(site: Json) -> list[object]:
+        state = plain(site["state"].replace("_", " "), "green" if site["state"] == "ok" else "red")
+        read = f"{clock(site['source_read_at'])} by {site['follower']}" if site["follower"] else ""
+        return [site["name"] or "(no name)", state, f"{site['hosts']:,}", f"{site['services']:,}", read]
+
+    if any(site["name"] for site in sites):
+        rows = map(row, sorted(sites, key=lambda site: site["state"] == "ok"))
+        say_table("Sites", ["name", "state", "hosts", "services", "source read"], rows)
 
 
 def _say_unheard(last_heard: Json) -> None:

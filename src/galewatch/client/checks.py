@@ -3,7 +3,10 @@
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal, TypedDict, get_args
 
-CheckName = Literal["machines", "signals", "unmatched", "actuators", "prometheus", "paging", "tokens"]
+CheckName = Literal[
+    "machines", "signals", "unmatched", "actuators", "prometheus", "paging", "tokens", "sites"
+]
+"""The last is made only while some site has a name."""
 
 
 class Check(TypedDict):
@@ -33,7 +36,7 @@ def machines(statuses: Sequence[Mapping[str, Any]]) -> Check:
 
 def without_an_answer(statuses: Sequence[Mapping[str, Any]], cause: str, error: str) -> list[Check]:
     """What could not be checked is not ok. The error may be long, so it is quoted once."""
-    _, first, *others = get_args(CheckName)
+    _, first, *others, _ = get_args(CheckName)
     return [
         machines(statuses),
         check(first, [f"Not checked: {cause}.", error], ""),

@@ -76,8 +76,11 @@ class Producer:
     for the next `add` or `flush`.
     """
 
-    def __init__(self, client: Client, name: str | None = None, next_seq: int = 1) -> None:
-        self._client = client
+    def __init__(
+        self, client: Client, name: str | None = None, next_seq: int = 1, *, site: str | None = None
+    ) -> None:
+        """With a `site`, events use that site's own names."""
+        self._client, self._site = client, {} if site is None else {"site": site}
         self.name, self.next_seq = name or f"python-{secrets.token_hex(8)}", next_seq
         self._queue: deque[_Queued] = deque()
         self._unreported: list[Rejected] = []
@@ -230,7 +233,7 @@ class Producer:
             stored: Stored = await self._client.request(
                 "POST",
                 "/v1/events",
-                query={"producer": self.name, "seq": self.next_seq},
+                query={"producer": self.name, "seq": self.next_seq, **self._site},
                 body=batch.body,
                 content_type=batch.content_type,
                 repeatable=True,

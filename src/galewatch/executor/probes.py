@@ -34,6 +34,11 @@ async def probe_all(folder: Path, settings: dict[str, str]) -> dict[str, str | N
     return dict(zip(names, problems, strict=True))
 
 
+async def probe_sites(folder: Path, sites: dict[str, dict[str, str]]) -> dict[str, dict[str, str | None]]:
+    problems = await asyncio.gather(*(probe_all(folder, fields) for fields in sites.values()))
+    return dict(zip(sites, problems, strict=True))
+
+
 async def _probe(folder: Path, name: str, setting: str, source: Path | None) -> str | None:
     url = partial(credentials.resolve, folder, setting)
     try:

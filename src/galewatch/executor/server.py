@@ -21,7 +21,7 @@ from galewatch.executor.forgotten import recognise, report_refusal
 from galewatch.executor.former_members import FormerMembers
 from galewatch.executor.health import MachineHealth
 from galewatch.executor.paging import Paging
-from galewatch.executor.probes import probe_all
+from galewatch.executor.probes import probe_all, probe_sites
 from galewatch.executor.settings import ExecutorSettings
 from galewatch.executor.stranded import Stranded
 from galewatch.executor.targets import OpenActuators
@@ -78,6 +78,7 @@ class ExecutorServer:
         server.on(executor_api.CREDENTIALS, self._settings.give_credentials)
         server.on(executor_api.KEEP_CREDENTIALS, self._settings.keep_credentials)
         server.on(executor_api.PROBE, partial(probe_all, self._local_machine.folder))
+        server.on(executor_api.PROBE_SITES, partial(probe_sites, self._local_machine.folder))
         async with self._tasks:
             self._tasks.create_task(server.serve(Port.EXECUTOR))
             for vital_job in (

@@ -24,6 +24,7 @@ from galewatch.native import fleet_columns
 from galewatch.native.fleet_columns import NO_STAND_IN, PRESENT, Blobs, FleetColumns, SortColumns
 from galewatch.native.reach import NO_REACH, Reach, reach_of, reach_of_service, services_in
 from galewatch.policy.schema import Policy, Target
+from galewatch.policy.source_labels import SITE
 from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import Need, Needs
 
@@ -302,7 +303,7 @@ class FleetSummary:
     def touches(self, culprit: Culprit, service: str) -> bool:
         """Whether the service is the culprit, depends on it, or runs there."""
         if culprit.kind == "fleet":
-            return True
+            return self.details("service", service).labels.get(SITE, "") == culprit.name
         if culprit.kind != "dependency":
             hosts = [culprit.name] if culprit.kind == "host" else self._hosts_in.get(culprit.name, ())
             slot = self.targets["service"].get(service)

@@ -37,8 +37,6 @@ ONE_OUTAGE_S = 60.0
 PAGES_AT_ONCE_MAX = 3
 SERVICES_NAMED_MAX = 5
 
-_FLEET = Culprit("fleet")
-
 
 class SeenHealthy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     healthy_from: float
@@ -238,11 +236,16 @@ class Outages:
         return tuple(heapq.nsmallest(SERVICES_NAMED_MAX, reached & self._services[culprit]))
 
     def _page_to_share(self, culprit: Culprit) -> Outage | None:
-        """Returns a recent outage that this may be another name for or, if many came at once, the last."""
+        """Returns a recent outage that this may be another name for or, if many came at once, the last.
+
+        Only those of its own site count.
+        """
+        sites = self._controls.sites
         recent = [
             outage
             for outage in self._rows.values()
             if outage.page_key and self._clock.time - outage.paged_at < ONE_OUTAGE_S
+            if outage.culprit.site(sites) == culprit.site(sites)
         ]
         for other in recent[:SERVICES_NAMED_MAX]:
             are_hosts = other.culprit.kind == culprit.kind == "host"
@@ -263,7 +266,7 @@ class Outages:
 
     def _is_named_already(self, culprit: Culprit) -> bool:
         """Returns whether the page of a wider outage stands for the culprit too."""
-        wider = [] if culprit == _FLEET else [_FLEET]
+        wider = [] if culprit.kind == "fleet" else [Culprit("fleet", culprit.site(self._controls.sites))]
         if culprit.kind == "host" and culprit.name in self._fleet.targets["host"]:
             wider.append(Culprit("rack", self._fleet.rack_of[culprit.name]))
         return any((outage := self._rows.get(_name(other))) and outage.page_key for other in wider)

@@ -23,6 +23,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gate.state.actions import Judgement
 from galewatch.gateway.api.overview import Counts
+from galewatch.gateway.api.sites import SiteView, read_sites
 from galewatch.gateway.api.status import Status, read_status
 from galewatch.gateway.backend import siblings
 from galewatch.gateway.backend.backend import Backend
@@ -98,6 +99,8 @@ class Meters(Collector):
                     self._readings += _of_cluster(await backend.gates.ask(api.OVERVIEW, 0), backend.settings)
                     await self._count_decisions(backend, status)
                     self._readings += _of_actions(await backend.gates.ask(api.TALLIES, 0))
+                    if backend.settings.controls.sites:
+                        self._readings += _of_sites(await read_sites(backend))
             return generate_latest(self._registry)
 
     async def _count_decisions(self, backend: Backend, status: Status) -> None:
@@ -238,6 +241,19 @@ def _of_cluster(seen: api.Overview, settings: api.ClusterSettings) -> Iterator[M
         fullest[use.rule] = max(fullest.get(use.rule, 0), use.used / max(use.limit, 1))
     yield _labelled(
         "budget_used_ratio", "The share taken of a budget, in its fullest scope.", "rule", fullest
+    )
+
+
+def _of_sites(views: list[SiteView]) -> Iterator[Metric]:
+    meaning = "Whether a site is set, its source has been read within a minute, and its queries are answered."
+    yield _labelled("site_up", meaning, "site", {view.name: view.state == "ok" for view in views})
+    ages_s = {view.name: time.time() - view.source_read_at for view in views if view.source_read_at}
+    yield _labelled("site_source_age_seconds", "Since a site's source was last read.", "site", ages_s)
+    failing: dict[str, float] = {view.name: len(view.failing_queries) for view in views if view.prometheus}
+    yield _labelled("site_failing_queries", "A site's queries whose last try failed.", "site", failing)
+    yield _labelled("site_hosts", "A site's hosts.", "site", {view.name: view.hosts for view in views})
+    yield _labelled(
+        "site_services", "A site's services.", "site", {view.name: view.services for view in views}
     )
 
 

@@ -17,6 +17,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate import records
 from galewatch.gateway.api.controls import settings_at_head
+from galewatch.gateway.api.sites import State, state_of
 from galewatch.gateway.backend.backend import UNLISTED, Backend
 from galewatch.gateway.backend.scrapers import ScrapersView, interval_warnings
 from galewatch.gateway.backend.settings import differences
@@ -67,6 +68,8 @@ class Status(msgspec.Struct):
     """Those in force, as far as this machine last heard. Only for a token that may read."""
     gate: gate_api.GateStatus | None
     replicas: replica_api.WorkerStatus | None
+    sites: dict[str, State] = {}
+    """The named ones, as far as this machine last heard. Only for a token that may read."""
 
 
 async def read_status(backend: Backend, may_read: bool = False) -> Status:
@@ -130,7 +133,13 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         stops=stops,
         gate=gate,
         replicas=replicas,
+        sites=_site_states(backend) if may_read and controls else {},
     )
+
+
+def _site_states(backend: Backend) -> dict[str, State]:
+    controls = backend.settings.controls
+    return {name: state_of(site, controls, backend.log.clock.time()) for name, site in controls.sites.items()}
 
 
 async def read_fresh_status(backend: Backend, may_read: bool = False) -> Status:
@@ -171,7 +180,7 @@ def _last_known_stops(backend: Backend, log: LogStatus | None) -> list[records.S
 async def get_status(request: web.Request) -> web.Response:
     backend = request.app[BACKEND]
     status = await read_fresh_status(backend, _may_read(request))
-    if status.stop or status.unmatched.examples:
+    if status.stop or status.unmatched.examples or status.sites:
         await check_tokens_if_able(request)
         if not _may_read(request):
             status = await read_fresh_status(backend)

@@ -1,8 +1,10 @@
-// Galewatch's own machines, and the doctor's checks.
+// Galewatch's own machines, the sites, and the doctor's checks.
 
 import { get } from "./api.js";
 import { machineState } from "./health.js";
 import { Badge, Card, Empty, Heading, Row } from "./parts.js";
+import { offsetOf } from "./route.js";
+import { Sites } from "./sites.js";
 import { html, useShared, useState } from "./ui.js";
 import { clock, joined, number } from "./words.js";
 
@@ -24,7 +26,7 @@ function Doctor() {
   <//>`;
 }
 
-export function Cluster() {
+export function Cluster({ query }) {
   const { overview, status, error } = useShared();
   return html`<${Heading} title="Cluster"><span class="quiet">The log is at position ${number(status.head)}</span><//>
     <div class="columns even">
@@ -35,5 +37,6 @@ export function Cluster() {
         <//>`)}
       <//>
       <${Doctor} />
+      <${Sites} offset=${offsetOf(query)} />
     </div>`;
 }

@@ -35,6 +35,7 @@ export function Banners() {
   const { status, isAnswering, overview, stops, error } = useShared();
   const current = error ? null : overview;
   const unwell = current?.machines.filter((machine) => machine.problem).sort((a, b) => b.down - a.down) ?? [];
+  const unwellSites = Object.keys(status?.sites ?? {}).filter((name) => status.sites[name] === "source_unread");
   // The gateway answers and has no overview: it reaches no majority of the members, or too few gates.
   const isCutOff = error && (isAnswering || error.status) && status?.ready === false;
   return html`<div id="banners" role="alert">
@@ -43,6 +44,8 @@ export function Banners() {
     ${current?.cannot_decide && banner("down", `Nothing can be decided: ${current.cannot_decide}.`)}
     ${unwell.slice(0, UNWELL_NAMED).map((machine) => banner(machineState(machine), `${machine.name}: ${machine.problem}`))}
     ${unwell.length > UNWELL_NAMED && banner("not ready", html`<a href=${href("cluster")}>${number(unwell.length)} machines are unwell.</a>`)}
+    ${unwellSites.length > 0 && banner("not ready", html`<a href=${href("cluster")}>${unwellSites.length > UNWELL_NAMED
+      ? `${number(unwellSites.length)} sites are` : `${unwellSites.join(", ")}:`} not being read.</a>`)}
     ${overview?.controls.actuator === false && banner("shadow", "Shadow mode: there is no actuator, so nothing is executed.")}
   </div>`;
 }

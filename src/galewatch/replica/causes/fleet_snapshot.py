@@ -60,7 +60,9 @@ def _are_among(items: Integers | Slots, others: Collection[int]) -> Flags:
 class FleetSnapshot:
     """Nothing in it costs more in a larger fleet."""
 
-    def __init__(self, witnesses: Witnesses) -> None:
+    def __init__(self, witnesses: Witnesses, site: str = "", sites: Collection[str] = ()) -> None:
+        """The fleet is here one of the `sites`, since what fails at another says nothing of this one."""
+        self.site = site
         self.witnesses, self.graph, self.dependencies = (
             witnesses,
             witnesses.graph,
@@ -69,7 +71,7 @@ class FleetSnapshot:
         self._looks: dict[tuple[Onset, int], Look] = {}
         self._failing: dict[int, bool] = {}
         self._local: dict[int, bool] = {}
-        sample = witnesses.draws.sample(witnesses.of)
+        sample = witnesses.draws.sample(witnesses.of, site, sites)
         drawn, undeployed = np.array(sample.drawn, np.int64), ~witnesses.are_deployed(sample.drawn)
         self.sampled: set[int] = set(drawn[undeployed].tolist())
         taken = undeployed[sample.owners] & (sample.ranks < max(1, SERVICES_MAX // max(len(self.sampled), 1)))
@@ -220,9 +222,12 @@ class Look:
         fresh = sum(ts > witnesses.time - SPREADS_WITHIN_S for ts in self.failing.values())
         self.is_rising = fresh >= max(SPREADING_MIN, RISING_SHARE * total)
         """Several services that were not deployed have only just begun to fail, explained or not."""
-        claim = f"of {total} services across the fleet that were not just deployed, {failing} are failing"
+        where = f"at {fleet_snapshot.site}" if fleet_snapshot.site else "across the fleet"
+        claim = f"of {total} services {where} that were not just deployed, {failing} are failing"
         itself = WeighedWitness("", self.odds_of_most / FLEET_RARITY)
-        self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, alone)
+        self.suspect = Suspect(
+            Culprit("fleet", fleet_snapshot.site), claim, self.background, (), itself, alone
+        )
 
     def _posterior(self, counted: Flags) -> list[float]:
         """How likely each of `SHARES` is. Most questions count the same series."""

@@ -12,7 +12,7 @@ import math
 import weakref
 from array import array
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import chain
 from typing import NamedTuple
@@ -25,6 +25,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.native.library import Integers
 from galewatch.native.witnesses import RISEN, RISING, Slots
 from galewatch.policy.catalog import BLANK
+from galewatch.policy.sites.names import site_of
 from galewatch.policy.world import Need
 from galewatch.replica.causes.fleet_snapshot import SPREADS_WITHIN_S, FleetSnapshot, Look
 from galewatch.replica.causes.graph import Graph, Rewired
@@ -124,7 +125,9 @@ class Surveyor:
             observations.time,
             graph.epoch_start,
         )
-        self._fleet_snapshots: dict[tuple[str, float], FleetSnapshot] = {}
+        self._fleet_snapshots: dict[tuple[str, float, str], FleetSnapshot] = {}
+        self._witnesses: dict[tuple[str, float], Witnesses] = {}
+        """By signal and rollback's window. All sites' snapshots share them."""
 
     def follow(self, rewired: Rewired) -> None:
         """The slots in a draw must not come to mean other subjects."""
@@ -145,8 +148,9 @@ class Surveyor:
     def refresh(self) -> None:
         """Call it when summaries have changed other than with time, as by a graft."""
         self._fleet_snapshots.clear()
+        self._witnesses.clear()
 
-    def _fleet_snapshot(self, kind: str, time: float) -> FleetSnapshot | None:
+    def _fleet_snapshot(self, kind: str, site: str, time: float) -> FleetSnapshot | None:
         policy = self._observations.world.policy
         action = policy.actions[kind]
         signals = (policy.conditions[one.condition].signal for one in action.when if one.state == "firing")
@@ -156,13 +160,23 @@ class Surveyor:
             self._draws, self._drawn_at = Draws(self._graph, self._seed), time
             self.refresh()
         key = signal, action.reverts_deploy_within_s
-        if (old := self._fleet_snapshots.get(key)) is None or time - old.witnesses.time > STALE_AFTER_S:
-            self._fleet_snapshots[key] = FleetSnapshot(Witnesses(self._sources[signal], self._draws, key[1]))
-        return self._fleet_snapshots[key]
+        if (witnesses := self._witnesses.get(key)) is None or time - witnesses.time > STALE_AFTER_S:
+            witnesses = self._witnesses[key] = Witnesses(self._sources[signal], self._draws, key[1])
+            self._fleet_snapshots = {at: old for at, old in self._fleet_snapshots.items() if at[:2] != key}
+        if (*key, site) not in self._fleet_snapshots:
+            self._fleet_snapshots[*key, site] = FleetSnapshot(witnesses, site, self._sites)
+        return self._fleet_snapshots[*key, site]
+
+    @property
+    def _sites(self) -> Collection[str]:
+        """Every service has a tenant at its site, and a slice has all tenants."""
+        return self._observations.world.topology.sites.numbers
 
     def inquiry(self, need: Need, time: float) -> "CauseInquiry | None":
         """None unless the action reverts a deploy."""
-        if (fleet_snapshot := self._fleet_snapshot(need.kind, time)) is None:
+        if (
+            fleet_snapshot := self._fleet_snapshot(need.kind, site_of(need.target, self._sites), time)
+        ) is None:
             return None
         part = self._sources[fleet_snapshot.witnesses.signal].part
         return CauseInquiry(
@@ -173,7 +187,8 @@ class Surveyor:
     def revisit(self, culprit: Culprit, since: float, time: float) -> Revisit:
         """Looks at something that was blamed at `since`, for every kind of rollback."""
         fleet_snapshots = dict.fromkeys(
-            self._fleet_snapshot(kind, time) for kind in self._observations.world.policy.actions
+            self._fleet_snapshot(kind, culprit.site(self._sites), time)
+            for kind in self._observations.world.policy.actions
         )
         is_place = culprit.kind in ("host", "rack")  # Only signals of instances can speak of one.
         able = [one for one in fleet_snapshots if one and not (is_place and one.witnesses.of != "instance")]

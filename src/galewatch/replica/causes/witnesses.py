@@ -5,7 +5,7 @@ Services, instances and hosts go by the whole fleet's slots.
 
 import math
 from array import array
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from itertools import islice, starmap
 from typing import NamedTuple
 
@@ -20,6 +20,7 @@ from galewatch.native.witnesses import SURELY, TOLD, Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
 from galewatch.replica.causes.graph import Graph, Rewired
+from galewatch.replica.causes.service_sites import ServiceSites
 from galewatch.replica.causes.sources import Sources
 
 FAILING = 30.0
@@ -76,8 +77,10 @@ class Draws:
     def __init__(self, graph: Graph, seed: int) -> None:
         self._graph, self._seed = graph, seed
         self._order = np.random.default_rng(seed).permutation(len(graph.services)).astype(np.int32)
-        self._services: list[int] | None = None
-        self._samples: dict[Subject, Sample] = {}
+        self._sites = ServiceSites(graph.services)
+        self._services: dict[str, list[int]] = {}
+        self._samples: dict[tuple[Subject, str], Sample] = {}
+        """These two go by site."""
         self._sampled: set[int] = set()
         self._dependencies: dict[int, list[int]] = {}
         self._all_dependants: dict[int, set[int]] = {}
@@ -96,9 +99,10 @@ class Draws:
         for service in rewired.dependencies:
             self._all_dependants.pop(service, None)
         if rewired.renamed or rewired.dependencies:
-            self._services = None
+            self._sites.follow(rewired.renamed)
+            self._services = {}
         if not self._sampled.isdisjoint(rewired.services):
-            self._samples = {}
+            self._samples, self._sampled = {}, set()
         if rewired.dependencies:
             self._dependencies = {}
             self._forget_downstream()
@@ -108,25 +112,31 @@ class Draws:
         multiplier = 0x9E3779B1 * (2 * self._seed + 1)
         return sorted(items, key=lambda item: (item + 1) * multiplier & 0xFFFF_FFFF)[:count]
 
-    def services(self) -> list[int]:
-        """Only what depends on nothing can tell an outage of everything from one of a popular dependency. So
-        the sample has more of those."""
-        if self._services is None:
-            count, depends_on = 10 * SERVICES_MAX, self._graph.depends_on
-            for order in self._order[: 2 * count], self._order:  # Few slots are blank, so the start may do.
+    def services(self, site: str = "", sites: Collection[str] = ()) -> list[int]:
+        """Draws from one of the `sites`. Only what depends on nothing can tell an outage of everything from
+        one of a popular dependency, so the sample has more of those."""
+        if site not in self._services:
+            count, depends_on, every = 10 * SERVICES_MAX, self._graph.depends_on, self._order
+            if any(sites):
+                slots = self._sites.slots_at(site, sites)
+                every = slots[every[slots].argsort()]
+            for order in every[: 2 * count], every:  # Few slots are blank, so the start may do.
                 if len(drawn := order[self._graph.services.are_named(order)][:count].tolist()) == count:
                     break
-            roots = (one for one in drawn[SERVICES_MAX:] if not depends_on.targets(one))
-            self._services = [*drawn[:SERVICES_MAX], *islice(roots, ROOTS_MAX if depends_on.count else 0)]
-        return self._services
+            roots = (service for service in drawn[SERVICES_MAX:] if not depends_on.targets(service))
+            self._services[site] = [
+                *drawn[:SERVICES_MAX],
+                *islice(roots, ROOTS_MAX if depends_on.count else 0),
+            ]
+        return self._services[site]
 
-    def sample(self, of: Subject) -> Sample:
-        drawn = self.services()
-        if (kept := self._samples.get(of)) is None or kept.drawn != drawn:
-            each = [self.instances(one) if of == "instance" else [one] for one in drawn]
+    def sample(self, of: Subject, site: str = "", sites: Collection[str] = ()) -> Sample:
+        drawn = self.services(site, sites)
+        if (kept := self._samples.get((of, site))) is None or kept.drawn != drawn:
+            each = [self.instances(service) if of == "instance" else [service] for service in drawn]
             rows = [(owner, *ranked) for owner, slots in enumerate(each) for ranked in enumerate(slots)]
-            kept = self._samples[of] = Sample(drawn, *np.array(rows, np.int64).reshape(-1, 3).T)
-            self._sampled = set(drawn)
+            kept = self._samples[of, site] = Sample(drawn, *np.array(rows, np.int64).reshape(-1, 3).T)
+            self._sampled.update(drawn)
         return kept
 
     def dependencies(self, service: int) -> list[int]:

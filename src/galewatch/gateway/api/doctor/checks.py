@@ -96,23 +96,32 @@ def unmatched(view: UnmatchedView, unasked: Sequence[str]) -> Check:
     return check("unmatched", problems if view.series else [], "No telemetry is unmatched lately.", notes)
 
 
-def actuators(policy: Policy, values: Values, probed: Probed) -> Check:
+def actuators(policy: Policy, values: Values, probed: Probed, needs_default: bool = True) -> Check:
+    """The default actuator is not needed if every site has its own."""
     named, users = policy.named_actuators(), defaultdict[str, list[str]](list)
     for kind in policy.actions:
         users[named.get(kind, "actuator")].append(kind)
     unset = [
         f"{name} is not set, so these run only in shadow: {', '.join(kinds)}. {_set(name)}"
         for name, kinds in users.items()
-        if name not in values
+        if name not in values and (needs_default or name != "actuator")
     ]
     its = {name: value for name, value in values.items() if role_of(name) == "actuator"}
-    return _answering("actuators", unset, its, probed, "The policy has no action.")
+    return _answering(
+        "actuators",
+        unset,
+        its,
+        probed,
+        "The policy has no action." if needs_default else "Each site has its own: see `sites`.",
+    )
 
 
-def prometheus(policy: Policy, values: Values, probed: Probed) -> Check:
+def prometheus(policy: Policy, values: Values, probed: Probed, any_site_has_one: bool = False) -> Check:
     its = {name: value for name, value in values.items() if name == "prometheus"}
     users = ", ".join(name for name, signal in policy.signals.items() if signal.query)
     unset = [f"prometheus is not set, so these are never queried: {users}. {_set('prometheus')}"]
+    if any_site_has_one:
+        return _answering("prometheus", [], its, probed, "Only named sites have one: see `sites`.")
     return _answering("prometheus", unset if users and not its else [], its, probed, "No signal has a query.")
 
 

@@ -21,13 +21,15 @@ from galewatch.evidence.conditions.heard import LastHeard
 from galewatch.gate import api
 from galewatch.gate.records import role_of
 from galewatch.gateway.api import neighbours, promql
-from galewatch.gateway.api.doctor import checks
+from galewatch.gateway.api.doctor import checks, sites
+from galewatch.gateway.api.sites import SiteView, read_sites
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.backend.scrapers import ScrapersView, together
 from galewatch.gateway.backend.unmatched import UnmatchedView, joined
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, takes_turns
 from galewatch.ingest.queries import ANSWER_BYTES_MAX
 from galewatch.ingest.scrape_dates import Query
+from galewatch.policy.sites.names import prefix_of
 from galewatch.wire.rpc import Link
 
 READY_WITHIN_S = 4.0
@@ -63,11 +65,16 @@ async def get_doctor(request: web.Request) -> web.Response:
     policy, listed, grants = backend.settings.policy, backend.settings.machines, backend.tokens.listed()
     values = {name: one.value for name, one in backend.settings.controls.settings.items() if one.value}
     silent_since = time.time() - policy.unknown_after_s
-    barren = [pair for pair in promql.queries_of(backend).items() if (heard.get(pair[0]) or 0) < silent_since]
-    statuses, probes, queried = await asyncio.gather(
+    controls, queried_site = backend.settings.controls, promql.queried_sites(backend.settings)[0]
+    queries = promql.queries_of(backend, queried_site.name)
+    barren = [pair for pair in queries.items() if (heard.get(pair[0]) or 0) < silent_since]
+    site_views = await read_sites(backend) if controls.sites else []
+    named = [view for view in site_views if view.name]
+    statuses, probes, queried, probed_sites = await asyncio.gather(
         asyncio.gather(*(_status(request, machine) for machine in listed)),
         asyncio.gather(*(_probe(backend, machine, values) for machine in listed)),
-        _try_queries(backend, dict(barren[:QUERIES_TRIED_MAX])),
+        _try_queries(backend, dict(barren[:QUERIES_TRIED_MAX]), queried_site.name),
+        sites.probe(backend, named),
     )
     probed = {machine.name: its for machine, its in zip(listed, probes, strict=True)}
     views = [msgspec.convert(one["unmatched"], UnmatchedView) for one in statuses if "unmatched" in one]
@@ -78,12 +85,36 @@ async def get_doctor(request: web.Request) -> web.Response:
         machines(statuses),
         checks.signals(policy, heard, strays, queried, now, pages, together(sent), undated),
         checks.unmatched(strays, [one["node"] for one in statuses if "unmatched" not in one]),
-        checks.actuators(policy, values, probed),
-        checks.prometheus(policy, values, {one.name: probed[one.name] for one in listed if one.holds_log}),
+        checks.actuators(policy, values, probed, _needs_default_actuator(site_views)),
+        checks.prometheus(
+            policy,
+            values,
+            {one.name: probed[one.name] for one in listed if one.holds_log},
+            bool(queried_site.prometheus),
+        ),
         checks.paging(values),
         checks.tokens(grants, now, with_names=may_operate),
     ]
+    if named:
+        found.append(sites.judge(named, probed_sites, _unserved(backend, named)))
     return json_response(Examination(found))
+
+
+def _needs_default_actuator(views: list[SiteView]) -> bool:
+    return not views or any(
+        not view.actuator and view.state != "unset" and (view.hosts or view.tenants) for view in views
+    )
+
+
+def _unserved(backend: Backend, views: list[SiteView]) -> dict[str, str]:
+    """Says why actions would be blocked, for each site that has subjects and no fit actuator."""
+    controls, kinds = backend.settings.controls, backend.settings.policy.actions
+    return {
+        view.name: f"{kind} would be blocked, since {why}"
+        for view in views
+        for kind in (reversed(kinds) if view.hosts or view.tenants else ())
+        if (why := controls.why_unserved(kind, prefix_of(view.name)))
+    }
 
 
 async def _status(request: web.Request, machine: Machine) -> dict[str, Any]:
@@ -116,13 +147,13 @@ async def _probe(backend: Backend, machine: Machine, values: checks.Values) -> d
     return None
 
 
-async def _try_queries(backend: Backend, queries: dict[str, Query]) -> dict[str, str]:
+async def _try_queries(backend: Backend, queries: dict[str, Query], site: str) -> dict[str, str]:
     """By signal: why its query gives no sample, or "" if it does."""
     caller = Caller(bytes_max=ANSWER_BYTES_MAX)
 
     async def problem(query: Query) -> str:
         try:
-            measured = await promql.ask(backend, caller, query, PROBE_PATIENCE_S)
+            measured = await promql.ask(backend, caller, query, PROBE_PATIENCE_S, site)
             if any(not math.isnan(one.value) for one in measured):
                 return ""
         except (InvalidInput, NoAnswer) as error:
