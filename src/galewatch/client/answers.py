@@ -14,7 +14,7 @@ _decode_lines = msgspec.json.Decoder(dict[str, Any]).decode_lines
 _ID = "[^/]+"
 MARKS: dict[str, str | type] = {
     "POST /v1/events": "first",
-    "POST /v1/series|GET /v1/(retractions|tokens|machines)": list,
+    "POST /v1/series|GET /v1/(retractions|tokens|machines|sites)": list,
     "GET /v1/status": "head",
     "GET /v1/ready": "ready",
     f"GET /v1/head|PATCH /v1/inventory|POST /v1/retractions|GET /v1/retractions/{_ID}": "position",
