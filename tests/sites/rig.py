@@ -37,7 +37,7 @@ def own_inventory():
 
 class SitesRig(Rig):
     def __init__(self, policy=None, **sites):
-        """Each of the `sites` has its setting's fields, and gets the same subjects as the one with no name."""
+        """Each of the `sites` has the fields given, and the same subjects as the site with no name."""
         super().__init__(policy, own_inventory())
         for name, fields in sites.items():
             assert self.set_site(name, **fields).error is None

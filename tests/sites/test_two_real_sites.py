@@ -1,4 +1,4 @@
-"""Five real machines watch two real Kubernetes control planes and two real Prometheuses with the same names."""
+"""Five real machines watch two real control planes and two real Prometheuses that use the same names."""
 
 import json
 import signal
