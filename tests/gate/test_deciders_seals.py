@@ -5,9 +5,11 @@ import pytest
 
 from galewatch.capture import sections_in
 from galewatch.gate import checkpoint
+from galewatch.gate.gate import Gate
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.transport import partitions_of
+from galewatch.gate.view.overview import overview
 
 HOSTS = "h1", "h5", "h11", "h15"
 
@@ -56,3 +58,11 @@ def test_the_order_of_a_table_does_not_show_in_a_seal(monkeypatch, saved):
         [b"".join(parts) for _, parts in checkpoint.deciders_sections(s)] for s in (state, backwards)
     )
     assert len(state.cases) > 1 and first == second
+
+
+def test_the_overview_lists_the_oldest_first_after_a_restore_too(rig):
+    for host in (hosts := ["h15", "h1", "h25", "h11"]):
+        rig.fail(host)
+        rig.do("drain_host", host)
+    for gate in rig.gate, Gate(rig.gate.checkpoint()):
+        assert [listed.target for listed in overview(gate.view).in_force] == hosts

@@ -95,12 +95,15 @@ class Dispatcher:
         for act in changed:
             if act.finished is not None or act.approve_by is not None:
                 due_at.pop(act.id, None)
-            elif due_at.get(act.id) != (at := act.waiting_since + RESERVE_AFTER_S):
+            elif (was := due_at.get(act.id)) != (at := act.waiting_since + RESERVE_AFTER_S):
                 due_at[act.id] = at
-                heapq.heappush(self._due, (at, act.id))
+                if was is None or not time < was < at:  # Otherwise its earlier timer will find the new time.
+                    heapq.heappush(self._due, (at, act.id))
         while self._due and self._due[0][0] <= time:
-            at, action = heapq.heappop(self._due)
-            if due_at.get(action) == at:
+            _, action = heapq.heappop(self._due)
+            if (due := due_at.get(action)) is not None and due > time:
+                heapq.heappush(self._due, (due, action))
+            elif due is not None:
                 lasted.append(action)
         return lasted
 

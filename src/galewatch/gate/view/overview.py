@@ -1,5 +1,7 @@
 """The gate's state, arranged for a person."""
 
+from operator import attrgetter
+
 from galewatch.gate.api import Departed, InForce, Overview, WorkerView
 from galewatch.gate.arbiter.commons.rule_tables import kinds_that_count
 from galewatch.gate.state.clock import Clock
@@ -17,12 +19,20 @@ def _crew_view(crew: list[RosterWorker], clock: Clock) -> WorkerView:
 
 def overview(view: GateView) -> Overview:
     lasting = kinds_that_count(view.kinds).union(view.kinds.lasting)
+    # The order of the view's tables depends on the layout, so each list has an order of its own.
+    in_force = sorted(
+        (active_effect.finished, key, name, kind, active_effect)
+        for key, state in view.targets.items()
+        for name, active_effect in state.in_force.items()
+        if (kind := active_effect.kind(name)) in lasting
+    )
+    departed = sorted(key for key, state in view.targets.items() if state.departures)
     return Overview(
         workers=[_crew_view(view.roster.crew(one.name), view.clock) for one in view.roster.machines],
         open_slots=view.counts.open_slots,
         blocked=view.counts.blocked,
         silent_series=view.counts.silent_series,
-        unfinished=list(view.live.values()),
+        unfinished=sorted(view.live.values(), key=attrgetter("number")),
         in_force=[
             InForce(
                 kind,
@@ -36,16 +46,14 @@ def overview(view: GateView) -> Overview:
                 active_effect.is_bypassed,
                 active_effect.cluster,
             )
-            for key, state in view.targets.items()
-            for kind, active_effect in state.active_effects()
-            if kind in lasting
+            for _, key, _, kind, active_effect in in_force
         ],
         budgets=sorted(use for uses in view.budgets.values() for use in uses),
         departed=[
-            Departed(one.kind, split_key(key)[1], one.action, one.holds_budget)
-            for key, state in view.targets.items()
-            for one in state.departures
-            if one.holds_budget or one.returned
+            Departed(departure.kind, split_key(key)[1], departure.action, departure.holds_budget)
+            for key in departed
+            for departure in view.targets[key].departures
+            if departure.holds_budget or departure.returned
         ],
         pages=list(view.memory.pages.listed.values()),
     )
