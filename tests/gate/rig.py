@@ -224,27 +224,31 @@ class Rig:
 
     def vote(self, kind, target, votes="yy", *, params=None, prefix=None, second="", began_s=0.0, **more):
         """One letter for each worker in turn: y, n, . for a report with no new vote, or a space for none."""
-        is_known = self.gate.world.knows(need := Need(kind, target))
         for worker, letter in zip(WORKERS, votes, strict=False):
-            self.calls += 1
-            proposal = records.Proposal(
-                need=need,
-                call=str(self.calls),
-                act=letter == "y",
-                params=params or {},
-                reasoned_at=prefix or self.head,
-                began=self.time - began_s,
-                after=self.arbiter_of(target).targets.standing_for(need).settled_at if is_known else 0,
-                dated_from=self.time,
-                round=self.gate.shard.poll(need).round,
-                summary="",
-                trace=[],
-                second=second,
-                **more,
+            proposal = self.proposal(
+                Need(kind, target), letter == "y", params, prefix, began_s, second=second, **more
             )
             if letter != " ":
                 self.report(worker, [proposal] * (letter != "."), prefix)
         return self.outcomes(kind, target)
+
+    def proposal(self, need, is_for, params=None, prefix=None, began_s=0.0, **more):
+        self.calls += 1
+        is_known = self.gate.world.knows(need)
+        return records.Proposal(
+            need=need,
+            call=str(self.calls),
+            act=is_for,
+            params=params or {},
+            reasoned_at=prefix or self.head,
+            began=self.time - began_s,
+            after=self.arbiter_of(need.target).targets.standing_for(need).settled_at if is_known else 0,
+            dated_from=self.time,
+            round=self.gate.shard.poll(need).round,
+            summary="",
+            trace=[],
+            **more,
+        )
 
     def block_on(self, kind, target):
         """Returns what would block the agent's action now, whether or not it is needed."""

@@ -459,6 +459,20 @@ BUGS = [
         {"rule.at_least, divisor, share.numerator,": "rule.at_least + 1, divisor, 2 * share.numerator,"},
     ),
     Bug(
+        "act on the ruling that cleared a slot when it opened",
+        "system",
+        "P2 COMPATIBLE",
+        "gate/arbiter/slots.py",
+        {"        if ruling.block:\n": "        if ruling.block and not (backers and case.slot):\n"},
+    ),
+    Bug(
+        "give a grant's places back in the next proposal",
+        "system",
+        "P2 COMPATIBLE",
+        "gate/arbiter/commons/proposer.py",
+        {"share_row(of, share.slot, share.row)": 'share_row(of, share.slot, b"")'},
+    ),
+    Bug(
         "leave operators' keys out of the checkpoint",
         "restores",
         RESTORES_WRONGLY,
