@@ -17,7 +17,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
-from galewatch.gate.arbiter.commons.counting import Commons
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.commons.proposer import Proposer
 from galewatch.gate.arbiter.inventory_summary import Details, FleetSummary, InventorySummary
 from galewatch.gate.arbiter.targets import ActiveEffect, BudgetWindow, TargetState

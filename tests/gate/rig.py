@@ -15,7 +15,7 @@ from galewatch.evidence.rations import COMMON
 from galewatch.gate import checkpoint, records
 from galewatch.gate.api import CaseQuestion
 from galewatch.gate.arbiter.cases import NO_CASE
-from galewatch.gate.arbiter.commons.counting import Commons
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.commons.proposer import Proposer
 from galewatch.gate.division import decider_of
 from galewatch.gate.exchange import Ask

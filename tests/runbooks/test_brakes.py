@@ -168,7 +168,8 @@ def test_a_count_that_is_kept_says_the_same_as_a_new_one(condition):
             for host in hosts:
                 stage.send("heat", rng.choice(values), host=host, gap_s=0)
             stage.expire(rng.choice([1, 5, 30]))
-            counts.add(fresh := count().count(stage.time))
+            fresh = count().count(stage.time)
+            counts.add(fresh[""])
             assert kept.count(stage.time) == fresh
     assert len(counts) > 2
 

@@ -57,12 +57,13 @@ class News(msgspec.Struct, array_like=True):
     hosts: HostsHeard | None = None
     silence: SilenceNews | None = None
     """These two come from all shards in the same rounds."""
-    health: dict[str, tuple[int, int]] = {}
-    """For each `brake` rule: how many subjects are healthy, and how many it selects. Every step has it."""
+    health: dict[str, dict[str, tuple[int, int]]] = {}
+    """For each `brake` rule and pool: how many subjects are healthy, and how many it selects. Every step has
+    it. A rule that `has_host_pools` has no pools here."""
     tallies: dict[Need, VoteTally | None] = {}
     """In place of `statuses`, for needs with symptoms of which only the votes have changed. In any order."""
     unwell: dict[str, dict[str, int]] = {}
-    """For each `brake` rule that has pools: how many subjects are not healthy, in each pool that has any."""
+    """For each `brake` rule that `has_host_pools`: how many hosts are not healthy, in each pool with any."""
     departures: dict[Need, list[Item]] = {}
     """The failing instances that have left the inventory, each as the item that names it."""
 
@@ -87,7 +88,7 @@ def merged(news: Sequence[News]) -> News:
         _in_order(one.polls for one in news),
         news[0].hosts and _merged_hosts([one.hosts for one in news if one.hosts]),
         news[0].silence and _merged_silence([one.silence for one in news if one.silence]),
-        {name: _sums([one.health[name] for one in news]) for name in news[0].health},
+        {name: _sums_by_pool([one.health[name] for one in news]) for name in news[0].health},
         _joined(one.tallies for one in news),
         {name: _totals(one.unwell[name] for one in news) for name in news[0].unwell},
         _in_order(one.departures for one in news),
@@ -96,6 +97,15 @@ def merged(news: Sequence[News]) -> News:
 
 def _sums(pairs: list[tuple[int, int]]) -> tuple[int, int]:
     return sum(first for first, _ in pairs), sum(second for _, second in pairs)
+
+
+def _sums_by_pool(parts: list[dict[str, tuple[int, int]]]) -> dict[str, tuple[int, int]]:
+    sums: dict[str, tuple[int, int]] = {}
+    for part in parts:
+        for pool, (healthy, total) in part.items():
+            so_far = sums.get(pool, (0, 0))
+            sums[pool] = so_far[0] + healthy, so_far[1] + total
+    return sums
 
 
 def _totals(parts: Iterable[dict[str, int]]) -> dict[str, int]:

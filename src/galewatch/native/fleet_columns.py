@@ -94,6 +94,20 @@ class FleetColumns:
             columns.reaches.add_slots(count)
         self._publish()
 
+    def join_ring(self, service: int, member: int) -> None:
+        """Puts a service in the ring of stand-ins that has this member, which may be the service itself."""
+        ring = self.next_stand_in
+        ring[service] = service if member == service else ring[member]
+        ring[member] = service
+
+    def leave_ring(self, service: int) -> int:
+        """Returns another member of its ring, or the service if it was alone."""
+        ring, before = self.next_stand_in, service
+        while ring[before] != service:
+            before = ring[before]
+        ring[before], ring[service] = ring[service], NO_STAND_IN
+        return before
+
     def _publish(self) -> None:
         fields: list[int] = []
         for columns in self.sorts.values():

@@ -2,7 +2,8 @@
 
 One false alarm can ask for an action on every target. So each kind that takes something out of service has a
 budget for the fleet, which follows from what the kind does. A declared budget for the fleet replaces it.
-One for each rack only raises its share, since "one host in each rack" is every host if the racks are small.
+One for each rack, site or pool only raises its share, since "one host in each rack" is every host if the
+racks are small.
 """
 
 from typing import ClassVar
@@ -24,14 +25,14 @@ class HostCap(Budget, frozen=True, tag="budget"):
         return max(self.FLOOR, min(self.at_least, targets // self.DIVISOR), share_of(self.share, targets))
 
 
-def _cap_for(kind: str, policy: Policy, rack_share: float) -> tuple[str, Budget] | None:
-    """Returns the cap that a kind needs, with its name. `rack_share` is what the policy allows of a rack."""
+def _cap_for(kind: str, policy: Policy, pool_share: float) -> tuple[str, Budget] | None:
+    """Returns the cap that a kind needs, with its name. `pool_share` is what the policy allows of a pool."""
     action = policy.actions[kind]
     verb, has_undo = action.verb or kind, any(other.undoes == kind for other in policy.actions.values())
-    if action.undoes or action.stays_in_service or _scales_up(verb, action) or rack_share == 1:
+    if action.undoes or action.stays_in_service or _scales_up(verb, action) or pool_share == 1:
         return None
     if action.target == "host":
-        return "host_budget", HostCap(kind, "fleet", max(0.15, rack_share), at_least=5, page=True)
+        return "host_budget", HostCap(kind, "fleet", max(0.15, pool_share), at_least=5, page=True)
     if action.reverts_deploy_within_s or (action.target, verb) == ("service", "rollback_deploy"):
         return "rollback_budget", Budget(kind, "fleet", 0.1, at_least=4, within_s=900.0, page=True)
     if action.target == "tenant" and (has_undo or switch_of(kind, action)):
@@ -48,16 +49,16 @@ def _scales_up(verb: str, action: Action) -> bool:
 
 def implied_caps(policy: Policy) -> dict[str, Budget]:
     rules = policy.rules.values()
-    capped, rack_shares = set[str](), dict[str, float]()
+    capped, pool_shares = set[str](), dict[str, float]()
     for budget in (rule for rule in rules if isinstance(rule, Budget)):
         for kind in counted_kinds(budget, rules):
             if budget.per == "fleet":
                 capped.add(kind)
             else:
-                rack_shares[kind] = max(budget.share, rack_shares.get(kind, 0))
+                pool_shares[kind] = max(budget.share, pool_shares.get(kind, 0))
     caps, names_used = dict[str, Budget](), set[str]()
     for kind in policy.actions:
-        if kind in capped or not (found := _cap_for(kind, policy, rack_shares.get(kind, 0))):
+        if kind in capped or not (found := _cap_for(kind, policy, pool_shares.get(kind, 0))):
             continue
         usual, cap = found
         # A kind that is renamed keeps its cap's name, and so what it has spent.

@@ -23,6 +23,7 @@ from galewatch.policy.schema import (
     Budget,
     Condition,
     Keep,
+    PerLabel,
     Policy,
     Premise,
     Rule,
@@ -476,7 +477,9 @@ def _silence_problems(policy: Policy, kind: str, premise: Premise) -> Iterator[s
         return
     if policy.actions[kind].reverts_deploy_within_s:
         yield "a silence says nothing of a version, so no rollback can rest on it"
-    brakes = (rule for rule in policy.rules.values() if isinstance(rule, Brake) and rule.per == "fleet")
+    brakes = (
+        rule for rule in policy.rules.values() if isinstance(rule, Brake) and rule.per in ("fleet", "site")
+    )
     is_braked = any(kind in brake.actions for brake in brakes)
     if premise.state == "firing" and not is_braked:
         yield (
@@ -488,6 +491,8 @@ def _silence_problems(policy: Policy, kind: str, premise: Premise) -> Iterator[s
 def _rule_problems(policy: Policy, rule: Rule) -> Problems:
     if isinstance(rule, Brake) and rule.condition not in policy.conditions:
         yield "condition", f"{rule.condition!r} is not declared under conditions"
+    if isinstance(rule, Brake | Budget) and rule.per == PerLabel("rack"):
+        yield "per", "write `per: rack` for racks"
     if isinstance(rule, Brake) and rule.per == "rack":
         if (of := policy.signals[policy.conditions[rule.condition].signal].of) != "host":
             yield "condition", f"only hosts have racks, and {rule.condition} is about a {of}"

@@ -236,9 +236,18 @@ class Exclusive(Declared, frozen=True, tag="exclusive"):
     actions: tuple[str, str]
 
 
+class PerLabel(Declared, frozen=True):
+    """Divides targets into pools by the value of a label. Those that lack it are one more pool."""
+
+    label: Name
+
+
+Per = Literal["rack", "site", "fleet"] | PerLabel
+
+
 class Budget(Declared, frozen=True, tag="budget"):
     action: str
-    per: Literal["rack", "fleet"]
+    per: Per
     share: Share
     at_least: Annotated[int, Meta(ge=0, le=10**9)] = 0
     within_s: Seconds | None = None
@@ -284,12 +293,8 @@ class Brake(Declared, frozen=True, omit_defaults=True, tag="brake"):
     select: MatcherTexts = ()
     lifts_after_s: Span = 60.0
     """Afterwards, enough must be healthy for this long."""
-    per: Literal["rack", "fleet"] = "fleet"
+    per: Per = "site"
     """Each such pool of subjects is judged by itself, and blocks only its own targets."""
-
-    def pool_of(self, labels: Mapping[str, str]) -> str:
-        """Names the pool of a subject or target with these labels. The whole fleet has the empty name."""
-        return "" if self.per == "fleet" else labels.get(self.per, "")
 
 
 Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window

@@ -357,7 +357,7 @@ def test_room_is_used_within_15_s_by_the_oldest_need_that_a_slow_reasoner_backs(
 
 
 def test_slow_votes_open_only_so_many_slots_before_their_turns(monkeypatch):
-    monkeypatch.setattr("galewatch.gate.arbiter.commons.counting.CALLED_MAX", 3)
+    monkeypatch.setattr("galewatch.gate.arbiter.commons.commons.CALLED_MAX", 3)
     rig = stopped_with(HOSTS[:10])
     rig.record(records.Stop(False))
     for _ in range(12):

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.commons.counting import Commons
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.commons.proposer import Proposer
 from galewatch.gate.arbiter.inventory_summary import FleetSummary, InventorySummary
 from galewatch.gate.arbiter.targets import ActiveEffect, TargetState
@@ -63,10 +63,10 @@ class Layout:
     def place(self, need, *place):
         self._proposers[self._number(need.target)].place(need, *place)
 
-    def follow(self, change):
-        self.commons.follow(change)
+    def follow(self):
+        self.commons.follow()
         for proposer in self._proposers:
-            proposer.follow(change)
+            proposer.follow()
 
     def exchange(self, asks):
         """Returns the rulings by need and verdict."""
@@ -147,9 +147,9 @@ class Walk:
             replace(service, serving_hosts=sum((name, True) in placed for placed in self.instances.values()))
             for name, service in self.targets["service"].items()
         ]
-        self.summary.fleet.follow(change := InventorySummaryChange(services + hosts))
+        self.summary.fleet.follow(InventorySummaryChange(services + hosts))
         for layout in self.layouts:
-            layout.follow(change)
+            layout.follow()
 
     def put(self, key, state):
         self.states[key] = state

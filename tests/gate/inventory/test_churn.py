@@ -121,14 +121,15 @@ def test_a_racks_budget_follows_its_size(rig):
     assert rig.vote("drain_host", "h4", "..") == ["rack_budget", "act"]
 
 
-def test_a_drained_host_takes_its_budget_to_another_rack_or_away(rig):
+def test_a_drained_host_that_moves_counts_in_both_racks_until_it_leaves(rig):
     rig.patch(hosts=[host("a", "small"), host("b", "small"), host("c", "other"), host("d", "other")])
     rig.fail("a", "b", "c", "d")
     rig.do("drain_host", "a")
     assert rig.vote("drain_host", "b") == ["rack_budget"]
     rig.patch(hosts=[host("a", "other")])
-    assert (rig.vote("drain_host", "b", "..")[-1], rig.vote("drain_host", "c")) == ("act", ["rack_budget"])
+    assert rig.vote("drain_host", "b", "..") == rig.vote("drain_host", "c") == ["rack_budget"]
     rig.patch(remove={"hosts": ["a"]})
+    assert rig.vote("drain_host", "b", "..")[-1] == "act"
     assert rig.vote("drain_host", "c", "..")[-1] == "act"
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+from array import array
 
 import msgspec
 import pytest
@@ -12,7 +13,6 @@ from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.state.clock import Clock
-from galewatch.native.reach import services_in
 from galewatch.policy import slots
 from galewatch.policy.world import World
 from tests.policy.test_slices import Editor
@@ -25,23 +25,23 @@ def sent(change):
 def assert_agrees(fleet, world):
     topology, inventory = world.topology, world.topology.inventory()
     assert fleet.targets == world.targets
-    assert +fleet.ready_in_rack == topology.ready_in_rack
-    assert fleet.unready_hosts == {host.id for host in inventory.hosts if not host.ready}
+    assert fleet.having("host", "unready") == {host.id for host in inventory.hosts if not host.ready}
     assert fleet.tenants_by_label == {tenant.id for tenant in inventory.tenants if tenant.by_label}
-    assert fleet.unconfirmed == {one.id for one in inventory.services if one.unconfirmed}
-    assert fleet.redundant == {one.id for one in inventory.services if one.redundant}
+    assert fleet.having("service", "unconfirmed") == {one.id for one in inventory.services if one.unconfirmed}
+    assert fleet.having("service", "redundant") == {one.id for one in inventory.services if one.redundant}
     for of, targets in world.targets.items():
         assert fleet.protected[of] == set(topology.protected[of])
-        assert fleet.unlisted[of] == set(topology.unlisted[of])
+        assert fleet.having(of, "unlisted") == set(topology.unlisted[of])
         for name, slot in targets.items():
             served = topology.services_served_by(name) if of == "host" else ()
-            assert services_in(fleet.reach(of, name)) == list(topology.services_of(of, name))
-            assert services_in(fleet.reach(of, name), only_ready=True) == list(served)
+            reach = [2 * slot] if of == "service" else array("i", fleet.columns.sorts[of].reaches[slot])
+            assert sorted({entry >> 1 for entry in reach}) == list(topology.services_of(of, name))
+            assert sorted({entry >> 1 for entry in reach if entry & 1}) == list(served)
             assert fleet.owner(of, name) == world.groups[topology.deciders(of)[0][slot]]
             assert fleet.labels_of(of, name) == topology.labels_of(of, name)
     for service in inventory.services:
         slot, details = world.targets["service"][service.id], fleet.details("service", service.id)
-        assert (fleet.service_names[slot], fleet.serving_hosts[slot]) == (
+        assert (fleet.name_at("service", slot), fleet.columns.serving_hosts[slot]) == (
             service.id,
             topology.serving_hosts[slot],
         )
@@ -61,7 +61,7 @@ def test_an_outline_follows_patches_through_epochs(seed, monkeypatch):
 
     def tell_moves():
         if moved := moves.take(world.topology, Clock()):
-            fleet.follow(fleet.expand(moved))
+            fleet.follow_moves(moved)
 
     for editor.turn in range(400):
         touched = None

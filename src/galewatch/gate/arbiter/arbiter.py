@@ -35,14 +35,14 @@ from galewatch.gate.arbiter.slots import SLOWEST_CALL_S, Slots
 from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.exchange import Ask, Ruling, Rulings, Verdict, Want
-from galewatch.gate.messages import InventorySummaryChange, open_piece
+from galewatch.gate.messages import InstancesMoved, InventorySummaryChange, open_piece
 from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.news import News
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER, soonest
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Policy, Target
 from galewatch.policy.world import Need, split_key, target_key
 
 
@@ -235,7 +235,19 @@ class Arbiter:
         for piece in change.packed:
             self._follow_targets(open_piece(piece))
         self._follow_targets(change)
-        self.proposer.follow(change)
+        self.proposer.follow()
+
+    def follow_moves(self, moved: InstancesMoved) -> None:
+        """Looks again at the targets whose instances have changed. Nearly all have no case and no past."""
+        fleet, kinds_on = self.inventory_summary.fleet, self.inventory_summary.kinds_on
+        fleet.follow_moves(moved)
+        columns: dict[Target, bytes] = {"host": moved.hosts, "service": moved.services}
+        for of, slots in columns.items() if self.state.cases or self.state.targets else ():
+            for name in fleet.names_at(of, slots):
+                self.cases.stir(kinds_on[of], name)
+                if (key := target_key(of, name)) in self.state.targets:
+                    self._due.add(key)
+                    self.retitled.add(key)
 
     def _follow_targets(self, change: InventorySummaryChange) -> None:
         """A target that leaves takes its past with it, so one that returns is a new target."""
@@ -249,7 +261,8 @@ class Arbiter:
                 continue
             self._due.add(key)
             if one.slot is None:
-                rack = self.proposer.rack_of(key)
+                former = self.inventory_summary.fleet.followed.relabelled.get((one.of, one.name))
+                rack = former.rack if former else ""
                 self.excuses.withdraw(key)
                 targets.leave(
                     key, change.now, self.expiry.spent(key, rack, self.inventory_summary.policy.actions)

@@ -11,7 +11,8 @@ from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.exchange import Block
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.items import HOST, Item, labels_in
-from galewatch.policy.schema import Policy, Target, Window
+from galewatch.policy.pools import pool_label
+from galewatch.policy.schema import Brake, Budget, Policy, Target, Window
 from galewatch.policy.source_labels import other_values
 from galewatch.policy.world import Need
 
@@ -34,9 +35,10 @@ def doubt_about(
         labels = inventory_summary.fleet.labels_of(of, name)
         selectors = _selectors(policy, controls, need.kind, of)
         deciding = {label for selector in selectors for label in deciding_labels(selector, labels)}
-        is_by_rack = any(getattr(rule, "per", None) == "rack" for rule in inventory_summary.rules.values())
-        if is_by_rack and "rack" in other_values(labels):
-            deciding.add("rack")
+        rules = inventory_summary.rules.values()
+        deciding |= other_values(labels).keys() & {
+            pool_label(r) for r in rules if isinstance(r, Budget | Brake)
+        }
         if deciding:
             reason = doubt_reason(labels, min(deciding))
             return Block("in_doubt", reason, "", LOOK_AGAIN_S, f"in_doubt {need.kind}", 0)

@@ -268,7 +268,7 @@ class Outages:
         """Returns whether the page of a wider outage stands for the culprit too."""
         wider = [] if culprit.kind == "fleet" else [Culprit("fleet", culprit.site(self._controls.sites))]
         if culprit.kind == "host" and culprit.name in self._fleet.targets["host"]:
-            wider.append(Culprit("rack", self._fleet.rack_of[culprit.name]))
+            wider.append(Culprit("rack", self._fleet.label("host", culprit.name, "rack")))
         return any((outage := self._rows.get(_name(other))) and outage.page_key for other in wider)
 
 

@@ -122,13 +122,23 @@ class BudgetWindow(NamedTuple):
 
     rule: str
     shadow: bool
-    rack: str | None = None
+    pool: str | None = None
     """Where it counts, if not wherever the target is now."""
     repeat: int = 0
     """A target has one place, numbered 0, and another for each further action of the same kind."""
 
 
-class Spent(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class FormerPool(NamedTuple):
+    """A budget's pool that a target left, by a change of label, while it had places there."""
+
+    rule: str
+    label: str
+    pool: str
+    real: int
+    with_shadows: int
+
+
+class Spent(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """A real action's place in a budget that counts by time, after its target or its kind has gone."""
 
     rule: str
@@ -138,6 +148,8 @@ class Spent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_unfinished: bool = False
     deed: str = ""
     """As in `PastAction`."""
+    pools: tuple[tuple[str, str], ...] = ()
+    """The labels by which budgets had pools when the target left, each with its value."""
 
 
 class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -149,12 +161,14 @@ class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     needs_undoing: bool
     """So a person must hear of it if the target comes back."""
     holds_budget: bool
-    """The host still has its place in the fleet's budgets."""
+    """The host still has its place in the budgets, except in those for each rack."""
     returned: Moment | None = None
     budgets: tuple[str, ...] = ()
     """Those that its kind took, if the policy has since dropped that."""
     is_tentative: bool = False
     """It stands only for an action that was unfinished, and so goes if that turns out not to have run."""
+    pools: tuple[tuple[str, str], ...] = ()
+    """As in `Spent`."""
 
 
 class Undone(msgspec.Struct, frozen=True, gc=False):
@@ -231,6 +245,7 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By kind. See `turns.py`."""
     deserted: tuple[str, ...] = ()
     """The actions since whose commit a failing instance has left the inventory, named as in `in_force`."""
+    former_pools: tuple[FormerPool, ...] = ()
 
     def active_effects(self) -> list[tuple[str, ActiveEffect]]:
         """Each after its kind."""

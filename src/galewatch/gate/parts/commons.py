@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from galewatch.capture import Section, Sections
 from galewatch.gate import checkpoint, lockstep, records
 from galewatch.gate import messages as commands
-from galewatch.gate.arbiter.commons.counting import Commons
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.coordinator import Coordinator
 from galewatch.gate.arbiter.fleet_orders import FleetOrders, refusal_of_unknown
 from galewatch.gate.arbiter.hold_table import is_fleet_wide
@@ -29,7 +29,7 @@ from galewatch.gate.state.controls import Placed
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.pages import target_in
 from galewatch.gate.transport import DEALER, HISTORY, Layout, Send
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Policy, Target
 from galewatch.policy.world import Need
 
 _read_flags = attrgetter(*ControlFlags.__struct_fields__)
@@ -106,7 +106,7 @@ class CommonsPart(LockstepPart):
                 for position, answer in answers.items():
                     coordinator.answer(position, answer)
             case commands.InstancesMoved():
-                self._follow_inventory(self._fleet.expand(command))
+                self._follow_moves(command)
             case commands.InventorySummaryChange():
                 self._follow_inventory(command)
             case commands.Chores():
@@ -125,9 +125,19 @@ class CommonsPart(LockstepPart):
                 return False
         return True
 
+    def _follow_moves(self, moved: commands.InstancesMoved) -> None:
+        fleet = self._fleet
+        fleet.follow_moves(moved)
+        self.commons.follow_moves(moved)
+        if self.memory.controls.ended_vetoes:
+            columns: dict[Target, bytes] = {"host": moved.deserted_hosts, "service": moved.deserted_services}
+            deserted = [(of, name) for of, slots in columns.items() for name in fleet.names_at(of, slots)]
+            if self._vetoes.note_departures(commands.InventorySummaryChange([], deserted=deserted)):
+                self.coordinator.note_order()
+
     def _follow_inventory(self, change: commands.InventorySummaryChange) -> None:
         self._fleet.follow(change)
-        self.commons.follow(change)
+        self.commons.follow()
         has_records = self.memory.controls.merged or self.memory.controls.ended_vetoes
         for piece in chain(map(commands.open_piece, change.packed), [change]) if has_records else ():
             self._copied_holds += self._vetoes.holds_for_parts(piece)

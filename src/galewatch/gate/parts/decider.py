@@ -61,7 +61,7 @@ class DeciderPart(LockstepPart):
             case commands.InventorySummaryChange():
                 self.arbiter.follow(command)
             case commands.InstancesMoved():
-                self.arbiter.follow(self.arbiter.inventory_summary.fleet.expand(command))
+                self.arbiter.follow_moves(command)
             case commands.Chores():
                 self._do_chores(command)
             case commands.WorkerLiveness() | commands.PlacementChanged():

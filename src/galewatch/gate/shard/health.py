@@ -1,10 +1,9 @@
-"""For each `brake` rule: how many of a shard's own subjects it selects, and how many of those are healthy.
+"""For each `brake` rule: how many of a shard's subjects it selects in each pool, and how many are healthy.
 
 The tables say whose health may have changed, so a round costs only what it touched. Nothing here is
 stored: a count that was kept says the same as a new one would.
 """
 
-from collections import Counter
 from collections.abc import Collection
 
 import numpy as np
@@ -14,8 +13,11 @@ from galewatch.matchers import compiled
 from galewatch.native.library import Integers
 from galewatch.native.table import HEALTHY
 from galewatch.policy.partitions import partition_of
+from galewatch.policy.pools import has_host_pools, pool_label
 from galewatch.policy.schema import Brake, Target
 from galewatch.policy.topology import Touched
+
+_UNCOUNTED = -1
 
 
 class PoolHealth:
@@ -27,14 +29,17 @@ class PoolHealth:
             tables.of_members(rule.condition),
         )
         self._labelled: Target = "service" if self._of == "instance" else self._of
-        self._is_counted, self._is_healthy = np.zeros((2, 0), np.bool_)
+        self._label, self.has_pools = pool_label(rule), has_host_pools(policy, rule)
+        self._pool_names: list[str] = []
+        self._pool_numbers: dict[str, int] = {}
+        self._pool_of = np.zeros(0, np.int32)
+        """By slot: the number of a selected subject's pool, or `_UNCOUNTED`."""
+        self._counted_as = np.zeros(0, np.int32)
+        """By slot, as of the last `count`: twice its pool and one more if it was unwell, or `_UNCOUNTED`."""
         self._changed: list[Integers] = []
-        self._counts = 0, 0
-        self._rule, self.has_pools = rule, rule.per != "fleet"
-        self._pool_of: dict[int, str] = {}
-        """By slot, for a rule that has pools."""
-        self._unwell_in: dict[int, str] = {}
-        """The pool in which each slot is counted as `unwell`."""
+        self._tally: dict[int, int] = {}
+        """How many slots are counted as each."""
+        self._counts: dict[str, tuple[int, int]] = {}
         self.unwell: dict[str, int] = {}
         """As in `News`, as of the last `count`."""
         self._choose(self._world.topology.live(self._of))
@@ -50,57 +55,70 @@ class PoolHealth:
         for of, name in touched.relabelled:
             if of == self._labelled and name in world.targets[of]:
                 slots += world.instances_of(name) if self._of == "instance" else [world.targets[of][name]]
-        self._is_counted[left := np.array(touched.left[self._of], np.int64)] = False
+        self._pool_of[left := np.array(touched.left[self._of], np.int64)] = _UNCOUNTED
         self.before_change(left)
         self._choose(np.array(slots, np.int64))
 
     def _choose(self, slots: Integers) -> None:
         """Works out which of these subjects it counts."""
         world, of = self._world, self._labelled
-        if more := world.catalog.subjects(self._of) - len(self._is_counted):
-            self._is_counted, self._is_healthy = (
-                np.pad(its, (0, more)) for its in (self._is_counted, self._is_healthy)
+        if more := world.catalog.subjects(self._of) - len(self._pool_of):
+            self._pool_of, self._counted_as = (
+                np.pad(column, (0, more), constant_values=_UNCOUNTED)
+                for column in (self._pool_of, self._counted_as)
             )
         if not len(slots):
             return
         owners = world.catalog.instances["service"][slots] if self._of == "instance" else slots
         targets, places = np.unique(owners, return_inverse=True)
-        chosen = [
-            partition_of(of, name) in self._own and self._select.match(world.topology.labels_of(of, name))
-            for name in world.named(of, targets)
-        ]
-        self._is_counted[slots] = np.array(chosen, np.bool_).take(places)
-        if self.has_pools:  # Its subjects are hosts.
-            own = slots[self._is_counted[slots]]
-            for slot, name in zip(own.tolist(), world.named(of, own), strict=True):
-                self._pool_of[slot] = self._rule.pool_of(world.topology.labels_of(of, name))
+        pools = [self._pool_number(name) for name in world.named(of, targets)]
+        self._pool_of[slots] = np.array(pools, np.int32).take(places)
         self.before_change(slots)
 
-    def count(self, time: float) -> tuple[int, int]:
-        """The healthy subjects, and all that it counts. The tables must have expired up to this time."""
+    def _pool_number(self, target: str) -> int:
+        if partition_of(self._labelled, target) not in self._own:
+            return _UNCOUNTED
+        if not self._select.match(labels := self._world.topology.labels_of(self._labelled, target)):
+            return _UNCOUNTED
+        if (pool := labels.get(self._label, "")) not in self._pool_numbers:
+            self._pool_numbers[pool] = len(self._pool_names)
+            self._pool_names.append(pool)
+        return self._pool_numbers[pool]
+
+    def count(self, time: float) -> dict[str, tuple[int, int]]:
+        """Returns the rule's `News.health`. The tables must have expired up to this time."""
         for table in self._tables:
             table.tell_of_folded()
         if self._changed:
             slots, self._changed = np.concatenate(self._changed), []
-            worst = np.maximum.reduce([table.health(slots, time) for table in self._tables])
-            self._is_healthy[slots] = (worst == HEALTHY) & self._is_counted[slots]
-            self._counts = int(np.count_nonzero(self._is_healthy)), int(np.count_nonzero(self._is_counted))
-            if self.has_pools:
-                self._count_pools(slots)
+            is_unwell = np.maximum.reduce([table.health(slots, time) for table in self._tables]) != HEALTHY
+            pools = self._pool_of[slots]
+            now = np.where(pools == _UNCOUNTED, _UNCOUNTED, 2 * pools + is_unwell)
+            if (differs := now != self._counted_as[slots]).any():  # Most are healthy, and were before.
+                slots, firsts = np.unique(slots[differs], return_index=True)
+                self._recount(slots, now[differs][firsts])
         return self._counts
 
-    def _count_pools(self, slots: Integers) -> None:
-        """Recounts these slots. Most are healthy and were before, and cost no step of Python."""
-        is_unwell = self._is_counted[slots] & ~self._is_healthy[slots]
-        if not (self._unwell_in or is_unwell.any()):
-            return
-        unwell = Counter(self.unwell)
-        for slot in self._unwell_in.keys() & slots.tolist():
-            unwell[self._unwell_in.pop(slot)] -= 1
-        for slot in set(slots[is_unwell].tolist()):
-            pool = self._unwell_in[slot] = self._pool_of[slot]
-            unwell[pool] += 1
-        self.unwell = dict(sorted((+unwell).items()))
+    def _recount(self, slots: Integers, now: Integers) -> None:
+        tally, pools = self._tally, set[int]()
+        for codes, sign in (self._counted_as[slots], -1), (now, 1):
+            unique, counts = np.unique(codes[codes != _UNCOUNTED], return_counts=True)
+            for code, count in zip(unique.tolist(), counts.tolist(), strict=True):
+                tally[code] = tally.get(code, 0) + sign * count
+                pools.add(code // 2)
+        self._counted_as[slots] = now
+        changed = {
+            self._pool_names[pool]: (tally.get(2 * pool, 0), tally.get(2 * pool + 1, 0)) for pool in pools
+        }
+        # News is never changed once it has been sent, so these are new dictionaries.
+        if self.has_pools:
+            unwell = self.unwell | {pool: count for pool, (_, count) in changed.items()}
+            self.unwell = {pool: count for pool, count in sorted(unwell.items()) if count}
+        else:
+            totals = self._counts | {
+                pool: (healthy, healthy + count) for pool, (healthy, count) in changed.items()
+            }
+            self._counts = {pool: pair for pool, pair in sorted(totals.items()) if pair[1]}
 
 
 def health_by_rule(tables: Tables, own: Collection[int]) -> dict[str, PoolHealth]:

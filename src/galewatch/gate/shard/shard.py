@@ -560,7 +560,7 @@ class Shard:
         for need in sorted(filter(self.observations.world.knows, due)):
             backlog.hurry_if_failing(need, self.observations)
 
-    def _count_health(self) -> dict[str, tuple[int, int]]:
+    def _count_health(self) -> dict[str, dict[str, tuple[int, int]]]:
         return {name: health.count(self.time) for name, health in self._health.items()}
 
     def step(self) -> News:

@@ -22,6 +22,7 @@ from galewatch.gateway.http.http import BACKEND, authorize, json_response, query
 from galewatch.policy import windows
 from galewatch.policy.caps import HostCap, rules_in_force
 from galewatch.policy.catalog import Key
+from galewatch.policy.pools import each_scope
 from galewatch.policy.schema import Brake, Budget, Exclusive, HoldDown, Keep, Policy, Rule, Window, bears_on
 
 SERIES_SHOWN_MAX = 8
@@ -145,7 +146,8 @@ def _describe(rule: Rule) -> str:
             f", counting only {', '.join(rule.actions)}" if rule.actions else ""
         )
     if isinstance(rule, Brake):
-        return f"{rule.condition} is clear on at least {rule.min_healthy * 100:g}% of its subjects"
+        where = "" if rule.per in ("fleet", "site") else f" in {each_scope(rule)}"
+        return f"{rule.condition} is clear on at least {rule.min_healthy * 100:g}% of its subjects{where}"
     if isinstance(rule, Window):
         return f"on the targets that it selects, {windows.in_words(rule)}"
     if isinstance(rule, Exclusive):
@@ -155,7 +157,7 @@ def _describe(rule: Rule) -> str:
         if isinstance(rule, HostCap):
             floor = f" (or, if that is more, {rule.at_least} hosts but no more than half)"
         window = f"in any {rule.within_s:g} s" if rule.within_s else "at once"
-        return f"{rule.action} on at most {rule.share * 100:g}% of the {rule.per}{floor} {window}"
+        return f"{rule.action} on at most {rule.share * 100:g}% of {each_scope(rule)}{floor} {window}"
     if isinstance(rule, Keep):
         return f"{rule.action} leaves each service at least {rule.hosts} of its hosts in service"
     same = " with the same parameters" if rule.same_params else ""

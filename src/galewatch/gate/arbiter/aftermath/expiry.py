@@ -14,6 +14,7 @@ from galewatch.gate.arbiter.targets import BudgetWindow, Departure, Spent, Targe
 from galewatch.gate.state.clock import Clock, Moment
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
+from galewatch.policy.pools import pool_label
 from galewatch.policy.schema import Budget, Target, bears_on, counted_kinds
 from galewatch.policy.world import split_key
 
@@ -29,6 +30,7 @@ class _Timed(NamedTuple):
     of: Target
     kinds: set[str]
     within_s: float
+    label: str
 
 
 class Expiry:
@@ -36,7 +38,13 @@ class Expiry:
         self._inventory_summary, self._clock, self._targets = inventory_summary, clock, targets
         actions, rules = inventory_summary.policy.actions, inventory_summary.rules
         self._timed = [
-            _Timed(name, actions[rule.action].target, counted_kinds(rule, rules.values()), rule.within_s)
+            _Timed(
+                name,
+                actions[rule.action].target,
+                counted_kinds(rule, rules.values()),
+                rule.within_s,
+                pool_label(rule),
+            )
             for name, rule in rules.items()
             if isinstance(rule, Budget) and rule.within_s
         ]
@@ -87,14 +95,16 @@ class Expiry:
         """With what is spent and still counts."""
         windows: dict[BudgetWindow, None] = {}
         counting: set[Spent] = set()
-        for name, counted, kinds, within_s in self._timed:
+        for name, counted, kinds, within_s, label in self._timed:
             if counted != of:
                 continue
             places: dict[tuple[str, str, Moment], BudgetWindow] = {}
             for one in state.spent:
                 is_its = one.rule == name or one.kind in kinds
                 if is_its and (left_s := self._left_s(one.dated, within_s, one.is_unfinished)) >= 0:
-                    places[one.kind, one.deed, one.dated] = window = BudgetWindow(name, False, one.rack)
+                    places[one.kind, one.deed, one.dated] = window = BudgetWindow(
+                        name, False, _pool_of(one, label)
+                    )
                     windows[window] = None
                     counting.add(one)
                     lefts_s.append(left_s)
@@ -125,6 +135,11 @@ class Expiry:
             return None
         lefts_s += [left_s for left_s in (budget_s, page_s) if left_s >= 0]
         return replace(departure, returned=returned, holds_budget=budget_s >= 0)
+
+
+def _pool_of(spent: Spent, label: str) -> str | None:
+    """Returns the pool in which a place still counts, or None if its target has never left."""
+    return spent.rack if spent.rack is None or label in ("", "rack") else dict(spent.pools).get(label, "")
 
 
 def _repeats(places: dict[tuple[str, str, Moment], BudgetWindow]) -> list[BudgetWindow]:

@@ -8,12 +8,12 @@ from collections import Counter
 from typing import NamedTuple
 
 from galewatch.gate.arbiter.commons import wording
+from galewatch.gate.arbiter.commons.pool_moves import PoolMoves
 from galewatch.gate.arbiter.commons.rule_tables import RuleTables
 from galewatch.gate.arbiter.commons.shares import NO_SHARE, Shares, share_row
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
-from galewatch.gate.arbiter.targets import UNTOUCHED, Targets
+from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.exchange import LAST, Ask, Block, Proposal, Ruling, Rulings, Share, Verdict, Want
-from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.state.clock import Clock
 from galewatch.native import commons as rows
 from galewatch.native.commons import ASK_ROW, NONE, RULING_ROW, WAITER_ROW
@@ -50,21 +50,18 @@ class Proposer:
         )
         self._tables = tables = RuleTables(inventory_summary)
         self._shares = Shares(inventory_summary, tables, clock)
+        self._moves = PoolMoves(self._fleet, tables, self._shares)
         self._kinds = {kind: self._compile(kind) for kind in tables.kinds}
         self._sent_shares: dict[str, Share] = {}
         self._stale_shares = set(targets.states)
         self._granted: dict[str, int] = {}
         """The slot of each target whose share the commons has raised by itself, by a grant."""
-        self._racks: dict[str, str] = {}
-        """Where each host with a place in a timed budget was last seen."""
         self._waiters: dict[Need, _Waiter] = {}
         self._sent_slots: dict[Need, int] = {}
         self._stale_waiters: set[Need] = set()
         self._asks: dict[tuple[int, int], tuple[Ask, list[int]]] = {}
         """By kind and slot, each with the budgets in which it needs another place."""
         self._ask_rows: list[bytes] = []
-        for key in targets.states:
-            self.recount(key)
 
     def _compile(self, kind: str) -> _Kind:
         rules = self._tables.rules[kind]
@@ -83,23 +80,22 @@ class Proposer:
     def recount(self, key: str) -> None:
         """Call this when a target's state has changed."""
         self._stale_shares.add(key)
-        if self._states.get(key, UNTOUCHED).windows:
-            of, target = split_key(key)
-            self._racks[key] = self._fleet.label(of, target, "rack") if of == "host" else ""
-        elif self._racks:
-            self._racks.pop(key, None)
+        if (state := self._states.get(key)) and state.former_pools:
+            self._store(key, state, self._moves.reviewed(split_key(key)[0], state))
 
-    def rack_of(self, key: str) -> str:
-        """Returns where a host under a timed budget was last counted. After a patch, ask before `follow`."""
-        return self._racks.get(key, "")
+    def _store(self, key: str, was: TargetState, state: TargetState) -> None:
+        if state is not was:
+            self._states[key] = state
 
-    def follow(self, change: InventorySummaryChange) -> None:
-        """Call this after the fleet has followed the change. A target may have another slot or pool now."""
+    def follow(self) -> None:
+        """Call this when the fleet has followed a change, and the targets that left have lost their pasts."""
         if not (self._states or self._sent_shares or self._waiters):
             return
-        for of, target in self._fleet.followed.reshaped:
-            if (key := target_key(of, target)) in self._states or key in self._sent_shares:
-                self.recount(key)
+        for (of, target), former in self._fleet.followed.relabelled.items():
+            if (state := self._states.get(key := target_key(of, target))) and former:
+                self._store(key, state, self._moves.relabelled(of, target, state, former.labels(target)))
+            if state or key in self._sent_shares:
+                self._stale_shares.add(key)
             if self._waiters:
                 needs = (Need(kind, target) for kind in self._inventory_summary.kinds_on[of])
                 self._stale_waiters.update(self._waiters.keys() & needs)

@@ -4,17 +4,20 @@ The commons and every decider compile the same policy, so they agree on each num
 """
 
 from fractions import Fraction
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 from galewatch.native.commons import BARRIER, BUDGET, EXCLUSIVE, KEEP, NONE, BudgetRow, KindRow, RuleRow
 from galewatch.native.fleet_columns import SORTS
 from galewatch.policy.caps import HostCap
+from galewatch.policy.pools import pool_label
 from galewatch.policy.schema import Brake, Budget, Exclusive, Keep, Target, bears_on, counted_kinds
 from galewatch.policy.source_labels import SITE
 from galewatch.policy.world import Needs
 
 SOURCE_RULE, DOUBT_RULE = "inventory_source", "in_doubt"
 _DENOMINATOR_MAX = 10**18
+
+T = TypeVar("T")
 
 
 class Grouping(NamedTuple):
@@ -36,11 +39,6 @@ class KindRule(NamedTuple):
     name: str
     declared: Budget | Exclusive | Keep | Barrier
     row: RuleRow
-
-
-def label_of(rule: Budget | Brake) -> str:
-    """Returns the label whose values are the rule's pools, or nothing if it has the whole fleet."""
-    return "" if rule.per == "fleet" else rule.per
 
 
 class RuleTables:
@@ -82,7 +80,7 @@ class RuleTables:
         if share.denominator > _DENOMINATOR_MAX:  # No fleet is large enough to show the difference.
             share = Fraction(int(share * _DENOMINATOR_MAX), _DENOMINATOR_MAX)
         floor, divisor = (HostCap.FLOOR, HostCap.DIVISOR) if isinstance(rule, HostCap) else (0, 0)
-        grouping = self._grouping(self.budget_sorts[name], label_of(rule))
+        grouping = self._grouping(self.budget_sorts[name], pool_label(rule))
         return BudgetRow(grouping, floor, rule.at_least, divisor, share.numerator, share.denominator)
 
     def _barriers_for(self, kind: str) -> list[KindRule]:
@@ -93,10 +91,10 @@ class RuleTables:
             return KindRule(name, barrier, RuleRow(BARRIER, number, self._grouping(of, label), spares_people))
 
         brakes = [(name, rule) for name, rule in rules if isinstance(rule, Brake) and kind in rule.actions]
-        found = [barrier_rule(name, Barrier("brake", name), label_of(rule)) for name, rule in brakes]
+        found = [barrier_rule(name, Barrier("brake", name), pool_label(rule)) for name, rule in brakes]
         selective = ((name, rule) for name, rule in brakes if rule.select)
         found += (
-            barrier_rule(DOUBT_RULE, Barrier("doubt", name), label_of(rule)) for name, rule in selective
+            barrier_rule(DOUBT_RULE, Barrier("doubt", name), pool_label(rule)) for name, rule in selective
         )
         if kind in self._needs.taking_out:
             found.append(barrier_rule(SOURCE_RULE, Barrier("source", ""), SITE))
@@ -115,10 +113,14 @@ class RuleTables:
             else:
                 row = RuleRow(KEEP, rule.hosts)
             found.append(KindRule(name, rule, row))
-        # The fleet's budgets go first, so that an alarm which fills every rack's too is one cause.
-        return sorted(
-            found, key=lambda rule: not isinstance(rule.declared, Budget) or rule.declared.per != "fleet"
-        )
+        # A declared rule is named before an implied cap. Among those, the fleet's budgets go first, so that
+        # an alarm which fills every rack's too is one cause.
+        declared = self._needs.policy.rules
+        return sorted(found, key=lambda rule: (rule.name not in declared, not _is_for_the_fleet(rule)))
+
+
+def _is_for_the_fleet(rule: KindRule) -> bool:
+    return isinstance(rule.declared, Budget) and rule.declared.per == "fleet"
 
 
 def rival_of(rule: Exclusive, kind: str) -> str:
@@ -132,7 +134,7 @@ def kinds_that_count(needs: Needs) -> set[str]:
     return needs.taking_out.union(*(counted_kinds(rule, rules) for rule in budgets))
 
 
-def _number_in(items: list[Grouping] | list[Barrier], item: Grouping | Barrier) -> int:
+def _number_in(items: list[T], item: T) -> int:
     if item not in items:
-        items.append(item)  # type: ignore[arg-type]
-    return items.index(item)  # type: ignore[arg-type]
+        items.append(item)
+    return items.index(item)

@@ -6,17 +6,19 @@ is kept twice, with shadows and without, because a real action never waits for a
 
 from array import array
 from collections import Counter
+from collections.abc import Iterator
 from functools import lru_cache
 
-from galewatch.gate.arbiter.commons.rule_tables import RuleTables, label_of
+from galewatch.gate.arbiter.commons.rule_tables import RuleTables
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
-from galewatch.gate.arbiter.targets import TargetState, deed_of
+from galewatch.gate.arbiter.targets import FormerPool, TargetState, deed_of
 from galewatch.gate.exchange import Ask, Share
 from galewatch.gate.state.clock import Clock
 from galewatch.native.commons import NONE
 from galewatch.native.fleet_columns import SORTS
 from galewatch.policy.caps import place_in
 from galewatch.policy.items import Item
+from galewatch.policy.pools import pool_label
 from galewatch.policy.schema import Budget, Target
 
 NO_SHARE = Share()
@@ -38,6 +40,13 @@ def _held_actions(state: TargetState) -> tuple[_Held, ...]:
     return held
 
 
+def _timed_places(state: TargetState) -> tuple[_Place, ...]:
+    """Lists the places in timed budgets that count wherever the target is now."""
+    return tuple(
+        [(window.rule, window.repeat, window.shadow) for window in state.windows if window.pool is None]
+    )
+
+
 class Shares:
     def __init__(self, inventory_summary: InventorySummary, tables: RuleTables, clock: Clock) -> None:
         self._inventory_summary, self._tables, self._clock = inventory_summary, tables, clock
@@ -47,12 +56,16 @@ class Shares:
 
     def of_target(self, of: Target, target: str, state: TargetState) -> Share:
         slot = self._fleet.slot_of(of, target)
-        places = tuple([(w.rule, w.repeat, w.shadow) for w in state.windows if w.rack is None])
+        places = _timed_places(state)
         pinned: tuple[tuple[str, str, bool], ...] = ()
         if state.departures or len(places) < len(state.windows):
             returned, pinned = self._pinned_places(of, None if slot is None else target, state)
             places += returned
         if slot is not None:
+            for former in self.lasting_former_pools(of, state) if state.former_pools else ():
+                if former.pool != self._fleet.label(of, target, former.label):
+                    pinned += ((former.rule, former.pool, False),) * former.real
+                    pinned += ((former.rule, former.pool, True),) * former.with_shadows
             unfinished = state.unfinished.kind if state.unfinished else ""
             if row := self._pack(of, unfinished, _held_actions(state), places):
                 return Share(slot, row, pinned)
@@ -62,23 +75,39 @@ class Shares:
         self, of: Target, unfinished: str, held: tuple[_Held, ...], more: tuple[_Place, ...]
     ) -> bytes:
         """Returns a share's row from its unfinished kind on, or nothing if the target counts for nothing."""
-        tables = self._tables
-        # Until its review after a new policy, a target may name a budget that is not for it.
-        places = {
-            place
-            for place in (*self._numbered_places(held), *more)
-            if tables.budget_sorts.get(place[0]) == of
-        }
-        real = Counter(name for name, _, is_shadow in places if not is_shadow)
-        every = Counter(name for name, _ in {place[:2] for place in places})
+        tables, counts = self._tables, self._count_places(of, held, more)
         out = [is_shadow for kind, _, is_shadow in held if kind in self._inventory_summary.taking_out]
         rival = tables.rival_numbers.get(unfinished, NONE)
-        if not (every or out or rival != NONE):
+        if not (counts or out or rival != NONE):
             return b""
-        row = [rival, False in out, bool(out), len(every)]
-        for name in sorted(every):
-            row += tables.budget_numbers[name], real[name], every[name]
+        row = [rival, False in out, bool(out), len(counts)]
+        for name, (real, with_shadows) in counts.items():
+            row += tables.budget_numbers[name], real, with_shadows
         return array("i", row).tobytes()
+
+    def _count_places(
+        self, of: Target, held: tuple[_Held, ...], more: tuple[_Place, ...]
+    ) -> dict[str, tuple[int, int]]:
+        # Until its review after a new policy, a target may name a budget that is not for it.
+        sorts = self._tables.budget_sorts
+        places = {place for place in (*self._numbered_places(held), *more) if sorts.get(place[0]) == of}
+        real = Counter(name for name, _, is_shadow in places if not is_shadow)
+        with_shadows = Counter(name for name, _ in {place[:2] for place in places})
+        return {name: (real[name], with_shadows[name]) for name in sorted(with_shadows)}
+
+    def place_counts(self, of: Target, state: TargetState) -> dict[str, tuple[int, int]]:
+        """Returns how many places move with the target in each budget, without shadows and with them."""
+        return self._count_places(of, _held_actions(state), _timed_places(state))
+
+    def lasting_former_pools(self, of: Target, state: TargetState) -> Iterator[FormerPool]:
+        """Yields the former pools in which the target still counts, each with the places that it has left."""
+        counts = self.place_counts(of, state)
+        for former in state.former_pools:
+            if former.rule in counts and former.label == pool_label(self._tables.budgets[former.rule]):
+                real, with_shadows = counts[former.rule]
+                yield former._replace(
+                    real=min(real, former.real), with_shadows=min(with_shadows, former.with_shadows)
+                )
 
     def _numbered_places(self, held: tuple[_Held, ...]) -> list[_Place]:
         """The real places are numbered first, so that each count has a place numbered 0."""
@@ -105,19 +134,19 @@ class Shares:
         others. `target` is None while it is away."""
         budgets, sorts = self._tables.budgets, self._tables.budget_sorts
         kept = {
-            (window.rule, window.rack if budgets[window.rule].per == "rack" else "", window.repeat)
+            (window.rule, "" if budgets[window.rule].per == "fleet" else window.pool, window.repeat)
             for window in state.windows
-            if window.rack is not None and sorts.get(window.rule) == of
+            if window.pool is not None and sorts.get(window.rule) == of
         }
         for departure in state.departures:
             names = *self._tables.budgets_in_force.get(departure.kind, ()), *departure.budgets
             for name in names if departure.holds_budget else ():
-                if sorts.get(name) == of and budgets[name].per == "fleet" and not budgets[name].within_s:
-                    kept.add((name, "", 0))
+                if sorts.get(name) == of and budgets[name].per != "rack" and not budgets[name].within_s:
+                    kept.add((name, dict(departure.pools).get(pool_label(budgets[name]), ""), 0))
         returned: list[_Place] = []
         pinned: list[tuple[str, str, bool]] = []
         for name, pool, repeat in sorted(kept):
-            if target is not None and pool == self._fleet.label(of, target, label_of(budgets[name])):
+            if target is not None and pool == self._fleet.label(of, target, pool_label(budgets[name])):
                 returned.append((name, repeat, False))
             else:
                 pinned += (name, pool, False), (name, pool, True)

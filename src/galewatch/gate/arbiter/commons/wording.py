@@ -6,12 +6,12 @@ A queue's name is stored in the need's case. It has all that the commons must kn
 import math
 from functools import lru_cache
 
-from galewatch.gate.arbiter.commons.rule_tables import Barrier, KindRule, label_of, rival_of
+from galewatch.gate.arbiter.commons.rule_tables import Barrier, KindRule, rival_of
 from galewatch.gate.exchange import PAGE_AFTER_S, Ask, Block
 from galewatch.native import commons as rows
+from galewatch.policy.pools import scope_of
 from galewatch.policy.schema import Budget, Exclusive, Keep
 
-FLEET = "the fleet"
 DOUBT_LOOKS_AGAIN_S = 15.0
 
 _QUEUE_FLAGS = {", shadow": rows.IS_SHADOW, ", another": rows.NEEDS_ANOTHER, ", early": rows.IS_OUT_OF_TURN}
@@ -35,10 +35,6 @@ def flags_of(queue: str) -> int:
     return sum([flag for word, flag in _QUEUE_FLAGS.items() if word in words]) if words else 0
 
 
-def scope_of(rule: Budget, pool: str) -> str:
-    return f"rack {pool}" if label_of(rule) else FLEET
-
-
 def budget_block(
     name: str, rule: Budget, pool: str, flags: int, used: int, limit: int, counted_for_s: float | None
 ) -> Block:
@@ -51,7 +47,9 @@ def budget_block(
         reason = f"{scope} has had {used} of {rule.action} in {rule.within_s:g} s, and allows {limit}"
     else:
         reason = f"{scope} has {used} under {rule.action}, and allows {limit}"
-    page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
+    # One alarm can fill every rack's budget, or every pool's, and is then one page.
+    pools = "racks" if rule.per == "rack" else "pools"
+    page_key = f"{name} {scope if rule.per in ('fleet', 'site') else pools}"
     wait_s = math.inf if counted_for_s is None else counted_for_s
     queue = queue_name(name, flags)
     return Block(name, reason, queue, wait_s, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")

@@ -8,25 +8,25 @@ counts at once. Its only stored state is the brakes' and the silent hosts.
 from array import array
 from collections.abc import Mapping, Sequence
 
-from galewatch.gate.arbiter.commons.brakes import Braking
-from galewatch.gate.arbiter.commons.braking import PoolBrakes
+from galewatch.gate.arbiter.commons.brakes import Braking, PoolBrakes, rule_of_key
 from galewatch.gate.arbiter.commons.pools import Pools
-from galewatch.gate.arbiter.commons.rule_tables import Barrier, RuleTables, label_of
-from galewatch.gate.arbiter.commons.wording import scope_of
+from galewatch.gate.arbiter.commons.rule_tables import Barrier, RuleTables
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.exchange import Proposal, Rulings
-from galewatch.gate.messages import InventorySummaryChange, open_piece
+from galewatch.gate.messages import InstancesMoved
 from galewatch.gate.output import BudgetUse
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.native.commons import CLOSED, NONE, OPEN, Counts
 from galewatch.native.fleet_columns import SORTS, UNCONFIRMED, UNSURE
+from galewatch.policy.pools import pool_label, scope_of
 from galewatch.policy.schema import Brake, Target
 from galewatch.policy.source_labels import SITE
 
 CALLED_MAX = 64
 """Of one queue at a time. Not all, or one slow answer in a storm would cost thousands of calls."""
 SOURCE_UNREAD = "the inventory's source has not been read for a minute, so nobody knows what runs there"
+_HOST, _SERVICE = SORTS.index("host"), SORTS.index("service")
 _SOURCE = Barrier("source", "")
 
 
@@ -56,7 +56,7 @@ class Commons:
             for name, rule in inventory_summary.rules.items()
             if isinstance(rule, Brake)
         }
-        for key in brakes.keys() - {key for brake in self._brakes.values() for key in brake.keys}:
+        for key in [key for key in brakes if rule_of_key(key) not in self._brakes]:
             del brakes[key]
         self._barrier_numbers = {barrier: number for number, barrier in enumerate(tables.barriers)}
         self._reasons: dict[Barrier, dict[str, str]] = {b: {} for b in tables.barriers if b.type != "brake"}
@@ -71,36 +71,42 @@ class Commons:
 
     # News
 
-    def follow(self, change: InventorySummaryChange) -> None:
+    def follow(self) -> None:
         """Call this each time that the fleet has followed a change."""
         followed, self._has_news = self._fleet.followed, True
-        for of, slots in followed.reshaped_slots.items():
-            self._place(of, slots)
-        for of, slots in followed.other_slots.items():
-            self._counts.follow(SORTS.index(of), slots)
-        for piece in change, *map(open_piece, change.packed):
-            services = [t.slot for t in piece.targets if t.of == "service" and t.slot is not None]
-            self._counts.follow(SORTS.index("service"), array("i", services))
+        for of, slots in followed.relabelled_slots.items():
+            if slots:
+                self._place(of, slots)
+            if followed.slots[of]:
+                self._counts.follow(SORTS.index(of), followed.slots[of])
         if followed.left_hosts:
             silent = bytes(len(followed.left_hosts))
-            self._counts.follow(SORTS.index("host"), array("i", followed.left_hosts.values()), silent=silent)
+            self._counts.follow(_HOST, array("i", followed.left_hosts.values()), silent=silent)
             for host in followed.left_hosts:
                 self._silent_hosts.pop(host, None)
-        if followed.reshaped:
-            hosts, self._are_doubts_stale = [target for of, target in followed.reshaped if of == "host"], True
-            self._tell_silence([host for host in hosts if host in self._silent_hosts])
+        if followed.relabelled:
+            self._are_doubts_stale = True
+            self._tell_silence(
+                [name for of, name in followed.relabelled if of == "host" and name in self._silent_hosts]
+            )
             for brake in self._brakes.values():
-                brake.follow(hosts)
+                brake.follow(followed.relabelled_slots["host"])
+
+    def follow_moves(self, moved: InstancesMoved) -> None:
+        """Call this each time that the fleet has followed moves."""
+        self._counts.follow(_HOST, array("i", moved.hosts))
+        self._counts.follow(_SERVICE, array("i", moved.services))
+        self._has_news = True
 
     def _place(self, of: Target, slots: "array[int]") -> None:
         self._counts.follow(SORTS.index(of), slots, self._pools.columns(of, slots))
 
     def hear_health(
-        self, counts: Mapping[str, tuple[int, int]], unwell: Mapping[str, Mapping[str, int]]
+        self, counts: Mapping[str, Mapping[str, tuple[int, int]]], unwell: Mapping[str, Mapping[str, int]]
     ) -> None:
         """Takes a round's `News.health` and `News.unwell`."""
-        for name, (healthy, total) in counts.items():
-            self._brakes[name].hear(healthy, total, unwell.get(name, {}))
+        for name, by_pool in counts.items():
+            self._brakes[name].hear(by_pool, unwell.get(name, {}))
 
     def hear_silent_hosts(self, silent: set[str]) -> None:
         changed = sorted(silent ^ self._silent_hosts.keys())
@@ -115,9 +121,7 @@ class Commons:
         known = self._fleet.targets["host"]
         if hosts := [host for host in hosts if host in known]:
             silent = bytes(host in self._silent_hosts for host in hosts)
-            self._counts.follow(
-                SORTS.index("host"), array("i", [known[host] for host in hosts]), silent=silent
-            )
+            self._counts.follow(_HOST, array("i", [known[host] for host in hosts]), silent=silent)
             self._has_news = True
 
     # Barriers
@@ -162,7 +166,7 @@ class Commons:
             return [Rulings(proposal.position) for proposal in proposals]
         for proposal in proposals:
             for name, pool, with_shadows, change in proposal.pinned:
-                number = self._pools.number(label_of(self._tables.budgets[name]), pool)
+                number = self._pools.number(pool_label(self._tables.budgets[name]), pool)
                 self._counts.add_places(self._tables.budget_numbers[name], number, with_shadows, change)
         fleet = self._fleet
         replies = self._counts.rule(
@@ -170,7 +174,8 @@ class Commons:
             [proposal.waiters for proposal in proposals],
             [proposal.asks for proposal in proposals],
             first_number,
-            UNCONFIRMED * bool(fleet.unconfirmed) | UNSURE * bool(fleet.unsure["service"]),
+            UNCONFIRMED * bool(fleet.having("service", "unconfirmed"))
+            | UNSURE * bool(fleet.having("service", "unsure")),
             CALLED_MAX,
         )
         self._has_news = any(reply.rulings for reply in replies)
@@ -198,7 +203,7 @@ class Commons:
         changed = set[str]()
         for number, pool, used, limit in self._counts.take_uses():
             name, rule = self._budgets[number]
-            scope = scope_of(rule, self._pools.names[label_of(rule)][pool])
+            scope = scope_of(rule, self._pools.names[pool_label(rule)][pool])
             if used:
                 use, uses = BudgetUse(name, scope, used, limit), self._uses.setdefault(scope, {})
                 if uses.get(name) != use:

@@ -1,0 +1,41 @@
+"""Named sets of slots that do not overlap, such as racks of hosts, in 12 bytes for each slot."""
+
+from array import array
+from collections.abc import Iterable
+
+
+class SlotSets:
+    """The empty name is for the slots that are in no set."""
+
+    def __init__(self) -> None:
+        self._names, self._numbers, self._members = [""], {"": 0}, [array("i")]
+        self._number_of, self._index_of = array("I"), array("I")
+        """By slot: its set's number, and its index among that set's members."""
+
+    def add_slots(self, count: int) -> None:
+        self._number_of.extend(more := array("I", [0]) * count)
+        self._index_of.extend(more)
+
+    def set_of(self, slot: int) -> str:
+        return self._names[self._number_of[slot]]
+
+    def members_of(self, name: str) -> Iterable[int]:
+        return self._members[self._numbers.get(name, 0)]
+
+    def size_of(self, name: str) -> int:
+        return len(self._members[self._numbers.get(name, 0)])
+
+    def put(self, slot: int, name: str) -> None:
+        if (number := self._numbers.get(name)) is None:
+            number = self._numbers[name] = len(self._names)
+            self._names.append(name)
+            self._members.append(array("i"))
+        if number == (former := self._number_of[slot]):
+            return
+        if former and (last := self._members[former].pop()) != slot:
+            index = self._index_of[last] = self._index_of[slot]
+            self._members[former][index] = last
+        self._number_of[slot] = number
+        if number:
+            self._index_of[slot] = len(self._members[number])
+            self._members[number].append(slot)
