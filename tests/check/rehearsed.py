@@ -382,6 +382,7 @@ def rehearse(
     undos=False,
     caps=False,
     racks=False,
+    pools=False,
     people=False,
     shadows=False,
     undated=False,
@@ -421,13 +422,14 @@ def rehearse(
         (unions, runbooks.with_unions),
         (brakes, runbooks.with_brakes),
         (racks, runbooks.with_rack_brakes),
+        (pools, runbooks.with_pools),
         (silences, runbooks.with_silences),
         (windows, partial(runbooks.with_windows, start=START)),
     ):
         policy = add(random, policy) if is_wanted else policy
     declared = (lambda policy: policy) if caps else runbooks.without_caps
     policy = declared(policy)
-    if selects or windows or brakes or holds or racks:
+    if selects or windows or brakes or holds or racks or pools:
         inventory = runbooks.with_roles(random, inventory)
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
     if holes:
@@ -470,7 +472,7 @@ def rehearse(
             restrain_together(cluster, random)
         if holds and random.random() < 0.05:
             hold_for_a_while(cluster, random)
-        if (selects and random.random() < 0.02) or (holds and random.random() < 0.1):
+        if (selects and random.random() < 0.02) or ((holds or pools) and random.random() < 0.1):
             cluster.change(runbooks.relabelling(random, cluster.fleet.inventory()))
         if absence and absence[0] < cluster.time:
             cluster.change(api.Patch(hosts=[absence[1]]))

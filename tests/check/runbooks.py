@@ -12,6 +12,7 @@ from galewatch_lab.check.policy import (
     DAYS,
     Brake,
     Budget,
+    ByLabel,
     Condition,
     HoldDown,
     Kind,
@@ -189,6 +190,16 @@ def with_rack_brakes(random, policy):
         per="rack",
     )
     return replace(policy, rules=policy.rules | {"rack_storm": brake})
+
+
+def with_pools(random, policy):
+    """Most budgets and brakes hold for each role, which patches change, and some for the only site."""
+
+    def change(rule):
+        per = random.choice([ByLabel("role")] * 3 + ["site", None])
+        return replace(rule, per=per) if per and isinstance(rule, Budget | Brake) else rule
+
+    return _changed(policy, "rules", change)
 
 
 def with_silences(random, policy):

@@ -53,6 +53,8 @@ honest_verdict_on = cache(verdict_on)
         ("caps rivals", "COMPATIBLE LIMIT_PAGES NEED_MET"),
         ("caps items", "COMPATIBLE LIMIT_PAGES NEED_MET"),
         ("racks", "COMPATIBLE LIMIT_PAGES NEED_MET"),
+        ("pools", "COMPATIBLE LIMIT_PAGES NEED_MET"),
+        ("pools brakes items", "COMPATIBLE LIMIT_PAGES NEED_MET"),
         ("shadows", "QUIET_SHADOW SHADOW"),
         ("undated", "ADMISSIBLE NEED_MET"),
         ("backlogs", "ADMISSIBLE NEED_MET"),

@@ -236,9 +236,24 @@ class Exclusive(_Declared, frozen=True, tag="exclusive"):
     actions: tuple[str, str]
 
 
+class ByLabel(_Declared, frozen=True):
+    label: str
+
+
+Per = Literal["rack", "site", "fleet"] | ByLabel
+SITE_LABEL = "galewatch.io/site"
+
+
+def pool_of(per: Per, labels: dict[str, str]) -> str | None:
+    """Returns the pool of a subject with these labels. None is the whole fleet."""
+    if per == "fleet":
+        return None
+    return labels.get(per.label if isinstance(per, ByLabel) else SITE_LABEL if per == "site" else per, "")
+
+
 class Budget(_Declared, frozen=True, tag="budget"):
     action: str
-    per: Literal["rack", "fleet"]
+    per: Per
     share: float
     at_least: int = 0
     within_s: float | None = None
@@ -287,7 +302,7 @@ class Brake(_Declared, frozen=True, tag="brake"):
     min_healthy: float
     select: tuple[str, ...] = ()
     lifts_after_s: float = 60
-    per: Literal["rack", "fleet"] = "fleet"
+    per: Per = "site"
 
 
 Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from galewatch_lab.check.evidence.evidence import Evidence
 from galewatch_lab.check.fleet import Subject
-from galewatch_lab.check.policy import Brake, covers
+from galewatch_lab.check.policy import Brake, covers, pool_of
 from galewatch_lab.check.replay.rules import Conflict
 
 RACK_HOSTS_MIN = 5
@@ -22,7 +22,7 @@ _Counts = tuple[int, int, int]
 
 @dataclass
 class _Gauge:
-    """A brake as it stands in the fleet, or in one rack."""
+    """A brake as it stands in one pool."""
 
     rule: Brake
     totals: NDArray[np.int64] = field(default_factory=lambda: np.zeros(3, np.int64))
@@ -44,7 +44,7 @@ class Brakes:
         self._evidence, self._noticed_by = evidence, noticed_by
         self.rules: dict[str, Brake] = {}
         self._gauges: dict[tuple[str, str | None], _Gauge] = {}
-        """By rule and rack."""
+        """By rule and pool."""
         self._counted: dict[tuple[str, Subject], tuple[_Gauge, _Counts]] = {}
         self._stale: set[Subject] = set()
         self.begin()
@@ -53,10 +53,7 @@ class Brakes:
         """Under each new policy."""
         fleet, policy = self._evidence.epoch
         self.rules = {name: rule for name, rule in policy.rules.items() if isinstance(rule, Brake)}
-        self._gauges = {
-            (name, None): _Gauge(rule) for name, rule in self.rules.items() if rule.per == "fleet"
-        }
-        self._counted = {}
+        self._gauges, self._counted = {}, {}
         self.touch(subject for of in fleet.ids for subject in fleet.subjects(of))
 
     def touch(self, subjects: Iterable[Subject]) -> None:
@@ -75,6 +72,8 @@ class Brakes:
             needed, lifts = Fraction(str(gauge.rule.min_healthy)) * total, time + gauge.rule.lifts_after_s
             was = gauge.is_low, gauge.may_be_low
             gauge.is_low, gauge.may_be_low = most < needed, least < needed or not total
+            if not total:  # It blocks, but is a new brake once it has subjects again.
+                gauge.holds_until = -math.inf
             if gauge.is_too_small:
                 gauge.is_low, gauge.may_be_low, gauge.holds_until = False, False, -math.inf
             if gauge.is_low and (time < gauge.holds_until or not was[1]):
@@ -92,13 +91,12 @@ class Brakes:
             before[0].totals -= before[1]
         counts = self._health(self.rules[name], subject)
         if counts[0]:
-            gauge = self._gauges.setdefault(self._key(name, subject.id), _Gauge(self.rules[name]))
+            gauge = self._gauges.setdefault(self._key(name, subject), _Gauge(self.rules[name]))
             gauge.totals += counts
             self._counted[name, subject] = gauge, counts
 
-    def _key(self, name: str, target: str | None) -> tuple[str, str | None]:
-        host = self._evidence.epoch.fleet.hosts.get(target or "")
-        return name, host.rack if host and self.rules[name].per == "rack" else None
+    def _key(self, name: str, subject: Subject) -> tuple[str, str | None]:
+        return name, pool_of(self.rules[name].per, self._evidence.epoch.fleet.labels_of(subject))
 
     def _health(self, rule: Brake, subject: Subject) -> _Counts:
         epoch = self._evidence.epoch
@@ -111,16 +109,17 @@ class Brakes:
             sum(f.is_healthy(surely=True) for f in folds),
         )
 
-    def blocked(self, name: str, target: str | None, time: float) -> None:
-        """Notes that a decision about this target names this rule."""
-        if name in self.rules and (gauge := self._gauges.get(self._key(name, target))) and gauge.is_low:
+    def blocked(self, name: str, subject: Subject, time: float) -> None:
+        """Notes that a decision about this subject names this rule."""
+        if name in self.rules and (gauge := self._gauges.get(self._key(name, subject))) and gauge.is_low:
             gauge.holds_until = time + gauge.rule.lifts_after_s
 
     def conflicts(self, kind: str, subject: Subject, position: int, time: float) -> Iterator[Conflict]:
         for name in self.rules:
-            if (gauge := self._gauges.get(self._key(name, subject.id))) is None or gauge.is_too_small:
+            gauge = self._gauges.get(self._key(name, subject)) or _Gauge(self.rules[name])
+            if gauge.is_too_small:
                 continue
-            is_sure = gauge.is_low or time < gauge.holds_until
+            is_sure = gauge.is_low or time < gauge.holds_until or not gauge.totals[0]
             if covers(gauge.rule, kind) and (is_sure or gauge.may_be_low or position < gauge.may_hold_to):
                 why = f"at most {gauge.totals[1]} of {gauge.totals[0]} are healthy, or too few were lately"
                 yield Conflict(name, gauge.rule, why, is_sure)

@@ -429,7 +429,7 @@ class Replay:
         world = self._world
         self.needs.close(self._position, staying=policy.actions)
         world.evidence.adopt(policy, self._position)
-        world.ledger.epoch = world.epoch
+        world.ledger.adopt(world.epoch)
         world.brakes.begin()
         self._recount([])
         for (number, variant), newest in self._lapsing.items():
@@ -442,16 +442,16 @@ class Replay:
     def _apply(self, patch: Patch) -> None:
         world, fleet, named = self._world, self._world.epoch.fleet, subjects_in(patch)
         near = {each for subject in named for each in world.ledger.near(subject)}
-        racks = {one: fleet.hosts[one.id].rack for one in named if one.type == "host" and fleet.knows(one)}
         has_overrides = any(condition.overrides for condition in world.policy.conditions.values())
-        labels = {one: fleet.labels_of(one) for one in named if has_overrides and fleet.knows(one)}
+        relabelled = (subject for subject in named if has_overrides or subject in world.ledger.of)
+        labels = {subject: fleet.labels_of(subject) for subject in relabelled if fleet.knows(subject)}
         touched = fleet.apply(patch)
         self._recount(named)
         self._turned_at.update(dict.fromkeys(named, self._time))
         near.update(each for subject in named for each in world.ledger.near(subject))
         for subject in named:
             if not fleet.knows(subject):
-                world.ledger.forget(subject, self._position, self._time, racks.get(subject))
+                world.ledger.forget(subject, self._position, self._time, labels.get(subject, {}))
                 self._at(
                     self._log.first_at(self._time + DEPARTED_COUNTS_S), _Step.REVIEW, self._review_around
                 )
@@ -466,7 +466,9 @@ class Replay:
         for notice in world.evidence.follow(touched._replace(replaced=own), self._position):
             self._notice(notice)
         for subject in filter(fleet.knows, labels):
-            self._review_soon(world.evidence.relabel(subject, labels[subject], self._position))
+            world.ledger.relabelled(subject, labels[subject], self._time)
+            if has_overrides:
+                self._review_soon(world.evidence.relabel(subject, labels[subject], self._position))
         # A change of a silent host's instances can put it back in service, or take it out.
         hosts = {Subject("host", host) for host in touched.hosts}
         for subject in sorted(filter(fleet.knows, {*named, *hosts} & world.ledger.of.keys())):
@@ -523,13 +525,13 @@ class Replay:
         is_granted = decision.outcome in ("act", "merged")
         if request and is_granted and (subject := epoch.subject_of(request.kind, request.target)):
             self._trials.requested(epoch.policy.remedy(request.kind, request.params), subject)
-        if decision.outcome == "blocked":
-            self._world.brakes.blocked(decision.rule, decision.about, self._time)
+        about = epoch.subject_of(decision.kind or "", decision.about or "")
+        if decision.outcome == "blocked" and about:
+            self._world.brakes.blocked(decision.rule, about, self._time)
         if request is None:
-            subject = epoch.subject_of(decision.kind or "", decision.about or "")
-            if subject and self._share.has(subject.id):
-                self.needs.decided(decision, subject)
-                self.checks.set_aside(decision, subject)
+            if about and self._share.has(about.id):
+                self.needs.decided(decision, about)
+                self.checks.set_aside(decision, about)
         elif decision.outcome == "merged" and (subject := epoch.subject_of(request.kind, request.target)):
             remedy = epoch.policy.remedy(request.kind, request.params)
             if self._share.has(subject.id):
@@ -681,16 +683,12 @@ class Replay:
             self._at(self._position, _Step.REVIEW, partial(self._review, subject, "unblocked", self._time))
 
     def _review_around(self, *subjects: Subject) -> None:
-        """With their neighbours, or with all if a budget of the fleet's has filled up or come free."""
+        """With their neighbours, or with all if a budget that spans racks may have filled up or come free."""
         ledger, affected = self._world.ledger, self.needs.admissible
-        budgets = (
-            r for r in ledger.epoch.policy.rules.values() if isinstance(r, Budget) and r.per == "fleet"
-        )
-        before, self._room = (
-            self._room,
-            [ledger.has_room(rule, None, self._time) for rule in budgets],
-        )
-        if self._room == before:
+        budgets = [rule for rule in ledger.epoch.policy.rules.values() if isinstance(rule, Budget)]
+        has_room = [ledger.room(rule, None, self._time) > 0 for rule in budgets if rule.per == "fleet"]
+        before, self._room = self._room, has_room
+        if self._room == before and all(rule.per in ("fleet", "rack") for rule in budgets):
             affected = affected & {each for subject in subjects for each in ledger.neighbours(subject)}
         for each in sorted({*subjects, *affected}):
             self._review(each, "unblocked", self._time)

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Literal, NamedTuple
@@ -18,11 +18,13 @@ from galewatch_lab.check.policy import (
     Item,
     Keep,
     Params,
+    Per,
     Rate,
     Remedy,
     Rule,
     Window,
     covers,
+    pool_of,
 )
 from galewatch_lab.check.reading.log import ROUNDING_S
 
@@ -59,8 +61,8 @@ class Taken:
     """Another kind's undo has returned its host to service since."""
     spent_at: float | None = None
     """When its symptom went, if it has no undo."""
-    left_rack: str | None = None
-    """Where its host was when it left."""
+    left_labels: dict[str, str] = field(default_factory=dict)
+    """Those that its target had when it left."""
     ended: float = math.inf
     """Budgets and rates count their time from here."""
 
@@ -133,6 +135,16 @@ class _Recent(NamedTuple):
     """The times that would give the same, from the first and up to the second."""
 
 
+class _Move(NamedTuple):
+    """A target changed pool while it had places in a budget, so it keeps as many in the pool that it left."""
+
+    budget: str
+    per: Per
+    pool: str | None
+    subject: Subject
+    actions: list[Taken]
+
+
 class Ledger:
     def __init__(self, epoch: Epoch, is_silent: Callable[[Subject], bool]) -> None:
         self.epoch, self._is_silent = epoch, is_silent
@@ -151,13 +163,32 @@ class Ledger:
         self.left_in_force: dict[Subject, list[Taken]] = defaultdict(list)
         """For each subject that has left, the actions that nothing has undone or resolved."""
 
+        self._moves: list[_Move] = []
+
+    def adopt(self, epoch: Epoch) -> None:
+        """Places that were left behind end with their budget, or if it is divided in another way."""
+        self.epoch, rules = epoch, epoch.policy.rules
+        self._moves = [
+            move for move in self._moves if getattr(rules.get(move.budget), "per", None) == move.per
+        ]
+
+    def relabelled(self, subject: Subject, before: dict[str, str], time: float) -> None:
+        for name, rule in self.epoch.policy.rules.items() if subject in self.of else ():
+            if not isinstance(rule, Budget) or (left := pool_of(rule.per, before)) == self._pool(
+                rule, subject
+            ):
+                continue
+            if actions := self._counted(rule, subject, time, surely=False):
+                self._moves.append(_Move(name, rule.per, left, subject, actions))
+
     def recount(self, kind: str) -> None:
         """Call it when an action of that kind commits or ends."""
         self._recents.pop(kind, None)
 
-    def forget(self, subject: Subject, position: int, time: float, rack: str | None = None) -> None:
+    def forget(self, subject: Subject, position: int, time: float, labels: dict[str, str]) -> None:
         """One that leaves takes its past with it, but for what is unfinished, a person's wish, and its place
         in the budgets."""
+        self._moves = [move for move in self._moves if move.subject != subject]
         if standing := self.of.get(subject):
             wished = sorted(standing.recovered.keys() - standing.unapproved)
             self.of[subject] = Standing(
@@ -171,7 +202,7 @@ class Ledger:
                 retractions=standing.retractions,
             )
             for taken in standing.counted:
-                taken.orphaned, taken.left_rack = True, rack
+                taken.orphaned, taken.left_labels = True, labels
                 if self.holding[taken.remedy].get(subject.id) is taken:
                     self.maybe_over.discard(self.holding[taken.remedy].pop(subject.id))
                     if self.epoch.policy.undo_of(taken.action.kind) and taken not in standing.unfinished:
@@ -208,10 +239,10 @@ class Ledger:
                     continue
                 case Budget():
                     again = self._takes_another_place(rule, kind, subject, params, time, by_operator)
-                    if why := self._budget(rule, subject, time, again):
+                    if why := self._budget(name, rule, subject, time, again):
                         # A target that counts against the budget already takes no more of it.
                         binding = again or subject.id not in self._users(rule, time, surely=False)
-                        binding &= self._budget(rule, subject, time, again, surely=True) is not None
+                        binding &= self._budget(name, rule, subject, time, again, surely=True) is not None
                 case Keep():
                     if why := self._keep(rule, subject) if rule.action == kind else None:
                         binding = self._keep(rule, subject, surely=True) is not None
@@ -253,48 +284,100 @@ class Ledger:
     # With `surely`, an action counts only if its symptom surely lasts. Without, it counts if that may.
 
     def _budget(
-        self, rule: Budget, subject: Subject, time: float, is_repeat: bool, surely: bool = False
+        self, name: str, rule: Budget, subject: Subject, time: float, is_repeat: bool, surely: bool = False
     ) -> str | None:
-        rack = self.epoch.fleet.hosts[subject.id].rack if rule.per == "rack" else None
-        if self.has_room(rule, rack, time, subject.id, surely, is_repeat):
+        pool = self._pool(rule, subject)
+        left_behind = self._left_behind(name, rule, pool, time, surely)
+        if self.room(rule, pool, time, subject.id, surely, is_repeat) > left_behind:
             return None
-        return f"it is used up in {rack or 'the fleet'}"
+        return f"it is used up in {'the fleet' if pool is None else pool or 'the pool with no name'}"
 
-    def has_room(
+    def _pool(self, rule: Budget, subject: Subject) -> str | None:
+        return None if rule.per == "fleet" else pool_of(rule.per, self.epoch.fleet.labels_of(subject))
+
+    def _members(self, rule: Budget, pool: str | None) -> Collection[str]:
+        fleet, target = self.epoch.fleet, self.epoch.policy.actions[rule.action].target
+        if pool is None:
+            return fleet.ids[target]
+        if rule.per == "rack":
+            return fleet.hosts_in[pool]
+        return {subject.id for subject in fleet.subjects(target) if self._pool(rule, subject) == pool}
+
+    def _left_behind(self, name: str, rule: Budget, pool: str | None, time: float, surely: bool) -> int:
+        """Counts the places of the targets that have moved out of a pool.
+
+        One surely lasts while an action from before the move does. It may last while the target has any.
+        """
+        kept = defaultdict[Subject, int](int)
+        for move in self._moves:
+            if (move.budget, move.pool) == (name, pool) and self._pool(rule, move.subject) != pool:
+                now = self._counted(rule, move.subject, time, surely)
+                lasting = [taken for taken in now if taken in move.actions or not surely]
+                count = min(self._place_count(rule, move.actions), self._place_count(rule, lasting))
+                kept[move.subject] = max(kept[move.subject], count)
+        return sum(kept.values())
+
+    def _counted(self, rule: Budget, subject: Subject, time: float, surely: bool) -> list[Taken]:
+        """Returns the actions by which a target has places in a budget."""
+        if rule.within_s:
+            return [
+                taken for taken in self._recent(rule, time) if taken.subject == subject and not taken.orphaned
+            ]
+        holders = (
+            taken for kind in self._sharing_budget(rule) for taken in self.holders_of(kind, subject.id)
+        )
+        return [taken for taken in holders if taken.subject == subject and self._counts(taken, surely)]
+
+    def _place_count(self, rule: Budget, actions: list[Taken]) -> int:
+        if not rule.within_s:
+            return len({self._place_of(rule, taken.remedy) for taken in actions})
+        repeated = [taken.action.kind for taken in self._runs(rule, actions)]
+        return bool(actions) + len(repeated) - len(set(repeated))
+
+    def room(
         self,
         rule: Budget,
-        rack: str | None,
+        pool: str | None,
         time: float,
         candidate: str | None = None,
         surely: bool = False,
         is_repeat: bool = False,
-    ) -> bool:
-        """The `candidate` is among the hosts that the budget is a share of, even if it is not ready."""
+    ) -> int:
+        """Returns at least 1 if a place is free, but for those that targets have left behind in the pool.
+
+        The `candidate` is among the hosts that the budget is a share of, even if it is not ready.
+        """
         fleet, target = self.epoch.fleet, self.epoch.policy.actions[rule.action].target
-        pool = fleet.ids[target] if rack is None else fleet.hosts_in[rack]
+        members = self._members(rule, pool)
         unready = fleet.unready_hosts - {candidate} if target == "host" else ()
-        absent = sum(host in pool and not self._is_taken_out(host, not surely) for host in unready)
-        limit = rule.limit(len(pool) - absent)
-        if rule.within_s and sum(len(self.commits[kind]) for kind in self._sharing_budget(rule)) < limit:
-            return True
+        absent = sum(host in members and not self._is_taken_out(host, not surely) for host in unready)
+        limit = rule.limit(len(members) - absent)
+        spare = limit - sum(len(self.commits[kind]) for kind in self._sharing_budget(rule))
+        if rule.within_s and pool is None and spare > 0:  # This spares a large run from counting.
+            return spare
+
+        def is_here(taken: Taken) -> bool:
+            return (
+                pool_of(rule.per, taken.left_labels) == pool
+                if taken.orphaned
+                else taken.subject.id in members
+            )
+
         users = self._users(rule, time, surely)
-        if rule.within_s and rack is not None:
-            recent = self._recent(rule, time)
-            users = {
-                t.subject.id for t in recent if (t.left_rack == rack if t.orphaned else t.subject.id in pool)
-            }
-        used = len(users) if rack is None or rule.within_s else sum(host in users for host in pool)
-        if rack is None and not rule.within_s:
+        if rule.within_s and pool is not None:
+            users = {taken.subject.id for taken in self._recent(rule, time) if is_here(taken)}
+        used = len(users) if pool is None or rule.within_s else sum(member in users for member in members)
+        if rule.per != "rack" and not rule.within_s:
             # A name has one place, however often its host has left and come back.
             kinds, departed = self._sharing_budget(rule), self.departed.items()
             lasting = (each for each, end in departed if time < end and self._counts(each, surely))
-            left = {each.subject.id for each in lasting if each.action.kind in kinds}
-            used += sum(host not in users and host != candidate for host in left)
+            left = {each.subject.id for each in lasting if each.action.kind in kinds and is_here(each)}
+            used += sum(not (host in members and (host in users or host == candidate)) for host in left)
         again = candidate in users and (rule.within_s or self._holds(rule.action, candidate or "", False))
         places = self._places(rule, surely).items()
-        used += sum(len(held) - 1 for target, held in places if rack is None or target in pool)
+        used += sum(len(held) - 1 for target, held in places if pool is None or target in members)
         used += self._repeats(rule, time, users)
-        return used - bool(again and not is_repeat) < limit
+        return limit - used + bool(again and not is_repeat)
 
     def _takes_another_place(
         self, rule: Budget, kind: str, subject: Subject, params: Params, time: float, by_operator: bool
@@ -302,7 +385,8 @@ class Ledger:
         """Whether the target has a place in the budget, and this action would give it one more."""
         if rule.within_s:
             is_retry = by_operator and self._last_failed(subject, kind, params)
-            return (subject, kind) in self._runs(rule, time) and not is_retry
+            runs = self._runs(rule, self._recent(rule, time))
+            return any((run.subject, run.action.kind) == (subject, kind) for run in runs) and not is_retry
         held = self._places(rule, surely=False).get(subject.id)
         return held is not None and self._place_of(rule, self.epoch.policy.remedy(kind, params)) not in held
 
@@ -323,15 +407,17 @@ class Ledger:
 
     def _repeats(self, rule: Budget, time: float, users: Collection[str]) -> int:
         """Counts the actions within a budget's time that followed one of their kind on the same target."""
-        runs = [run for run in self._runs(rule, time) if run[0].id in users]
+        recent = self._runs(rule, self._recent(rule, time)) if rule.within_s else ()
+        runs = [(run.subject, run.action.kind) for run in recent if run.subject.id in users]
         return len(runs) - len(set(runs))
 
-    def _runs(self, rule: Budget, time: float) -> list[tuple[Subject, str]]:
-        """Lists what a budget with `within_s` counts. A rollback is of another deploy, so it repeats none."""
+    def _runs(self, rule: Budget, recent: Iterable[Taken]) -> list[Taken]:
+        """Lists which of a timed budget's actions can be repeats. A rollback is always of another deploy."""
+        kinds = self.epoch.policy.actions
+        if all(kinds[name].reverts_deploy_within_s for name in self._sharing_budget(rule)):
+            return []
         alike: dict[object, list[Taken]] = defaultdict(list)
-        names = self._sharing_budget(rule) if rule.within_s else ()
-        kinds = (name for name in names if not self.epoch.policy.actions[name].reverts_deploy_within_s)
-        for taken in (each for kind in kinds for each in self._recent_of(kind, rule, time).actions):
+        for taken in recent:
             if taken.effect != "none":
                 tries = alike[
                     taken.subject, taken.orphaned, taken.action.kind, frozenset(taken.action.params.items())
@@ -339,7 +425,7 @@ class Ledger:
                 if taken.is_requested and tries and tries[-1].effect == "some":
                     tries.pop()  # A person's retry stands in for the failure.
                 tries.append(taken)
-        return [(taken.subject, taken.action.kind) for tries in alike.values() for taken in tries]
+        return [taken for tries in alike.values() for taken in tries]
 
     def _last_failed(self, subject: Subject, kind: str, params: Params) -> bool:
         alike = (t for t in self.of[subject].counted if (t.action.kind, t.action.params) == (kind, params))
@@ -434,7 +520,9 @@ class Ledger:
         near = {rival for kind in kinds for _, rival in rivals(self.epoch, kind, subject)}
         if subject.type == "host":
             near |= fleet.sharing_a_service(subject, "host")
-            near.update(Subject("host", host) for host in fleet.hosts_in[fleet.hosts[subject.id].rack])
+            left = (move.pool for move in self._moves if move.subject == subject and move.per == "rack")
+            racks = {fleet.hosts[subject.id].rack, *filter(None, left)}
+            near.update(Subject("host", host) for rack in racks for host in fleet.hosts_in[rack])
         return near
 
 

@@ -230,6 +230,10 @@ def _with_limits(run: Run, places: _Places, history: History) -> tuple[Policy, s
     kinds, rules, contested = run.policy.actions, dict(run.policy.rules), set[Target]()
     taken = Counter(kinds[a.kind].target for _, a in history.acts.values() if not kinds[a.kind].undoes)
     for name, rule in run.policy.rules.items():
+        if isinstance(rule, Budget) and rule.per not in ("fleet", "rack"):
+            raise InvalidInput(
+                f"a run with a budget for each site or label, as {name} is, must be read back whole"
+            )
         if isinstance(rule, Budget) and rule.per == "fleet":
             target = kinds[rule.action].target
             limit = max(rule.at_least, share_of(rule.share, places.always_counted[target]))
