@@ -32,7 +32,7 @@ def host(name, pool):
 
 
 class Pools(Rig):
-    """Hosts `a0` to `a3` are in the pool and the site `a`, and likewise for `b`. Those of `x` have no label."""
+    """Hosts `a0` to `a3` are in the pool and the site `a`, and so for `b`. Those of `x` have no label."""
 
     def __init__(self, rule):
         tenants = [{"id": "t", "labels": {"pool": "a", SITE: "a"}}]
