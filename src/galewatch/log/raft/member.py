@@ -241,10 +241,12 @@ class Member:
         self._upkeep.tick()
         self._health.tick()
         self._settle_role()
-        calm = (
-            not self.leads and self._rejoin.done and state.now - state.leader_heard_at < settings.calm_beat_s
-        )
-        rest_s = settings.calm_beat_s if calm else settings.beat_s
+        if isinstance(self._role, Leader):
+            rest_s = settings.beat_s * max(1, math.ceil(self._role.idle_s / settings.beat_s - 0.01))
+        elif self._rejoin.done and state.now - state.leader_heard_at < settings.calm_beat_s:
+            rest_s = settings.calm_beat_s
+        else:
+            rest_s = settings.beat_s
         self._tick_due_at = state.now + rest_s
         return rest_s
 
