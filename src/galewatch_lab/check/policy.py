@@ -476,6 +476,7 @@ REFERENCE = Policy(
             [Premise("service_errors", "firing")],
             [LookAlike("the old version is no better", failing_before_deploy="service_errors")],
             reverts_deploy_within_s=900,
+            second_group=True,
         ),
         "throttle_tenant": Kind(
             "tenant",
