@@ -14,6 +14,7 @@ import socket
 import ssl
 import threading
 from collections import deque
+from collections.abc import Iterable
 from typing import NamedTuple, cast
 
 from galewatch.cluster.config import LocalMachine, Machine, Port
@@ -24,6 +25,8 @@ _HEADER_BYTES = 8
 """The header is twice the message's length, plus one for a control message."""
 _AT_ONCE = int(socket.MSG_DONTWAIT)
 _CIPHERTEXT_BYTES = 256 << 10
+_ENCRYPTED_AT_ONCE_BYTES_MAX = 128 << 10
+"""For a larger message, waking the helper thread costs the caller less than encrypting it."""
 
 
 class Message(NamedTuple):
@@ -32,13 +35,20 @@ class Message(NamedTuple):
     """It is for the process, and not for the part that runs in it."""
 
 
+class _Unsent(NamedTuple):
+    pieces: list[bytes | memoryview]
+    encryption: "_Encryption | None"
+    """It is given if the pieces have yet to be encrypted."""
+
+
 class _Encryption:
-    """TLS apart from its socket, so that another thread may send what this one has encrypted."""
+    """TLS apart from its socket, so that one thread may wait to send while another reads."""
 
     def __init__(self, context: ssl.SSLContext, server: str | None) -> None:
         """`server` is the host that was dialled, or None on the side that accepts."""
         self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self.session = context.wrap_bio(self.incoming, self.outgoing, server is None, server)
+        self._in_use = threading.Lock()
 
     async def shake_hands(self, connection: socket.socket) -> None:
         loop = asyncio.get_running_loop()
@@ -50,17 +60,19 @@ class _Encryption:
                 await loop.sock_sendall(connection, self.outgoing.read())
                 self._feed(await loop.sock_recv(connection, _CIPHERTEXT_BYTES))
 
-    def encrypt(self, *pieces: bytes) -> bytes:
-        for piece in filter(None, pieces):
-            self.session.write(piece)
-        return self.outgoing.read()
+    def encrypt(self, pieces: Iterable[bytes | memoryview]) -> bytes:
+        with self._in_use:
+            for piece in filter(None, pieces):
+                self.session.write(piece)
+            return self.outgoing.read()
 
     def read_into(self, room: memoryview, connection: socket.socket) -> int:
-        while True:
-            try:
-                return self.session.read(len(room), room)  # type: ignore[return-value]
-            except ssl.SSLWantReadError:
-                self._feed(connection.recv(_CIPHERTEXT_BYTES, _AT_ONCE))
+        with self._in_use:
+            while True:
+                try:
+                    return self.session.read(len(room), room)  # type: ignore[return-value]
+                except ssl.SSLWantReadError:
+                    self._feed(connection.recv(_CIPHERTEXT_BYTES, _AT_ONCE))
 
     def _feed(self, ciphertext: bytes) -> None:
         if not ciphertext:
@@ -71,14 +83,16 @@ class _Encryption:
 class Channel:
     """Neither sending nor reading ever waits. Only one thread may use a channel at a time.
 
-    What the socket has no room for is left to a helper thread. That backlog needs no limit of its own,
-    because the history limits how much of the log is under way.
+    What the socket has no room for, or would take long to encrypt, is left to a helper thread. That backlog
+    needs no limit of its own, because the history limits how much of the log is under way.
     """
 
     def __init__(self, connection: socket.socket, encryption: _Encryption | None = None) -> None:
         self._socket, self._encryption = connection, encryption
         connection.setblocking(True)
-        self._backlog, self._backlog_lock, self._is_closed = deque[memoryview](), threading.Lock(), False
+        self._backlog, self._sending = deque[_Unsent](), threading.Condition(threading.Lock())
+        self._helper: threading.Thread | None = None
+        self._is_closed = False
         self._header = bytearray(_HEADER_BYTES)
         self._body: bytearray | None = None
         self._unfilled = memoryview(self._header)
@@ -88,35 +102,52 @@ class Channel:
 
     def send(self, content: bytes, is_control: bool = False) -> None:
         """If the other end has gone, the message is dropped, and the next `read` says so."""
-        pieces = [(2 * len(content) + is_control).to_bytes(_HEADER_BYTES), content]
-        with self._backlog_lock:
+        pieces: list[bytes | memoryview] = [(2 * len(content) + is_control).to_bytes(_HEADER_BYTES), content]
+        with self._sending:
             if self._is_closed:
                 return
-            if self._encryption:
-                pieces = [self._encryption.encrypt(*pieces)]
-            sent, is_sender_running = 0, bool(self._backlog)
-            if not is_sender_running:
-                with contextlib.suppress(OSError):  # Unless it was only full, the sender meets it again.
-                    sent = self._socket.sendmsg(pieces, (), _AT_ONCE)
-            for piece in pieces:
-                if sent < len(piece):
-                    self._backlog.append(memoryview(piece)[sent:])
-                sent = max(0, sent - len(piece))
-            if self._backlog and not is_sender_running:
-                threading.Thread(target=self._send_backlog, daemon=True).start()
+            if self._backlog or (self._encryption and len(content) > _ENCRYPTED_AT_ONCE_BYTES_MAX):
+                self._leave_to_helper(_Unsent(pieces, self._encryption))
+            elif rest := self._send_at_once(
+                [self._encryption.encrypt(pieces)] if self._encryption else pieces
+            ):
+                self._leave_to_helper(_Unsent(rest, None))
+
+    def _send_at_once(self, pieces: list[bytes | memoryview]) -> list[bytes | memoryview]:
+        """Returns what the socket did not take. If it has broken, the helper meets that error again."""
+        sent, rest = 0, list[bytes | memoryview]()
+        with contextlib.suppress(OSError):
+            sent = self._socket.sendmsg(pieces, (), _AT_ONCE)
+        for piece in pieces:
+            if sent < len(piece):
+                rest.append(memoryview(piece)[sent:])
+            sent = max(0, sent - len(piece))
+        return rest
+
+    def _leave_to_helper(self, unsent: _Unsent) -> None:
+        self._backlog.append(unsent)
+        self._sending.notify()
+        if self._helper is None:
+            self._helper = threading.Thread(target=self._send_backlog, daemon=True)
+            self._helper.start()
 
     def _send_backlog(self) -> None:
-        while True:
-            try:
-                self._socket.sendall(self._backlog[0])
-            except OSError:  # Both ends must learn of it, and nothing may follow half a message.
-                self._shut_down()
-            with self._backlog_lock:
-                self._backlog.popleft()
-                if not self._backlog:
+        with self._socket:
+            while True:
+                with self._sending:
+                    self._sending.wait_for(lambda: self._backlog or self._is_closed)
                     if self._is_closed:
-                        self._socket.close()
-                    return
+                        return
+                self._send_slowly(*self._backlog[0])
+                with self._sending:
+                    self._backlog.popleft()
+
+    def _send_slowly(self, pieces: list[bytes | memoryview], encryption: _Encryption | None) -> None:
+        try:
+            for piece in [encryption.encrypt(pieces)] if encryption else pieces:
+                self._socket.sendall(piece)
+        except OSError:  # Both ends must learn of it, and nothing may follow half a message.
+            self._shut_down()
 
     def read(self, bytes_max: int | None = None) -> Message | None:
         """Returns the next message if all of it has come. Raises `EOFError` once the channel has broken."""
@@ -148,10 +179,11 @@ class Channel:
 
     def close(self) -> None:
         """Whatever has not been sent is lost."""
-        with self._backlog_lock:
+        with self._sending:
             self._is_closed = True
             self._shut_down()
-            if not self._backlog:  # Otherwise the sender still uses the descriptor.
+            self._sending.notify()
+            if self._helper is None:  # Otherwise the helper closes the socket, once it has stopped using it.
                 self._socket.close()
 
     def _shut_down(self) -> None:
