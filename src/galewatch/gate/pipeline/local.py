@@ -26,9 +26,7 @@ from galewatch.gate.pipeline.api import (
     settle,
 )
 from galewatch.gate.query_handlers import DealerQueryHandlers
-from galewatch.gate.shard.shard import readable
 from galewatch.gate.transport import DEALER, Address
-from galewatch.log import passes
 from galewatch.log.entries import Entry
 from galewatch.policy.world import World
 from galewatch.wire.methods import Method, Rep, Req
@@ -44,7 +42,7 @@ HEAVY_STATEMENTS = 5000
 
 class _Dealt(NamedTuple):
     run: Run
-    unpacking: asyncio.Future[Samples | None] | None
+    unpacking: asyncio.Future[Samples | None]
 
 
 class _Asked(NamedTuple):
@@ -71,11 +69,7 @@ class LocalPipeline:
         self._is_stopped = False
 
     def deal(self, run: Run) -> None:
-        """A pass's frames are unpacked while the passes before it are folded, unless the gate may have died
-        on them."""
-        unpack = partial(readable, run.entries)  # The gate fails on an unreadable frame in its turn.
-        events = sum(entry.count for entry in run.entries)
-        self._queue.put_nowait(_Dealt(run, None if run.is_alone else passes.begin(unpack, events)))
+        self._queue.put_nowait(_Dealt(run, run.begin_unpacking()))
 
     def ask(self, parts: Sequence[Address], method: Method[Req, Rep], request: Req) -> Replies[Rep]:
         self._queue.put_nowait(_Asked(parts, method, request, replies := Replies[Rep](len(parts))))
@@ -91,7 +85,7 @@ class LocalPipeline:
                     task.add_done_callback(self._answering.discard)
                 await asyncio.sleep(0)
                 continue
-            run, samples = queued.run, await queued.unpacking if queued.unpacking else None
+            run, samples = queued.run, await queued.unpacking
             heavy = heavy_entries(samples, self._gate.world) if samples else set()
             for entries in apart_from(run.entries, heavy) if heavy else [run.entries]:
                 if entries[0].index in heavy:

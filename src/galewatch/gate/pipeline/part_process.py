@@ -3,8 +3,10 @@
 It keeps nothing on disk but its share of seals, and mends nothing. After an error it tells the history.
 """
 
+import asyncio
 import gc
 import sys
+from collections import deque
 from typing import Any, NoReturn
 
 from galewatch.cluster.config import LocalMachine
@@ -80,22 +82,31 @@ async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
             else:
                 plumbing.peers.send(part, encode(request), is_control=True)
 
-    def follow(command: Run | Request | Sealed) -> None:
+    async def follow(command: Run | Request | Sealed) -> None:
         match command:
             case Run(entries, is_set_aside=True):
+                unpacking.clear()
                 queries.publish(dealer.set_aside(*entries))
             case Run(entries):
-                queries.publish(dealer.apply(entries, Samples.read(entries)))
+                samples = await unpacking.pop(entries[0].index) if entries[0].index in unpacking else None
+                if following := next((run for run in waiting if isinstance(run, Run)), None):
+                    unpacking[following.entries[0].index] = following.begin_unpacking()
+                queries.publish(dealer.apply(entries, samples or Samples.read(entries)))
             case Request():
                 pass_on(command)
             case Sealed(log_index):
                 transport.sent.forget_before(log_index)
 
+    waiting = deque[Run | Request | Sealed]()
+    unpacking: dict[int, asyncio.Future[Samples | None]] = {}
+    """A dealer that is behind has its next pass unpacked on a thread. The key is that pass's first index."""
     pulse.limit_to(LIMITS)
     while True:
         plumbing.place = dealer.clock.position, dealer.clock.time
-        await plumbing.until(lambda: plumbing.commands)
-        follow(control.decode_command(plumbing.commands.popleft().content))
+        await plumbing.until(lambda: waiting or plumbing.commands)
+        while plumbing.commands:
+            waiting.append(control.decode_command(plumbing.commands.popleft().content))
+        await follow(waiting.popleft())
 
 
 async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
