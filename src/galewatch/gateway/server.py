@@ -165,11 +165,12 @@ async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
 
     @functools.lru_cache(1)
     def sizes(series: int, zones_machines: int) -> tuple[int, int]:
-        """The gateways here, and a gate's shards if its member is a machine like this one."""
+        """The gateways here, and a gate's shards if its zone's machines are like this one."""
         as_member = dataclasses.replace(
             local_machine, machine=msgspec.structs.replace(local_machine.machine, holds_log=True)
         )
-        shards = sizing.processes(as_member, series, share=zones_machines == 1).shards
+        spare_cores = (zones_machines - 1) * sizing.usable_cores(local_machine) / 2  # Workers take the rest.
+        shards = sizing.processes(as_member, series, zones_machines == 1, spare_cores).shards
         share = zones_machines == 1 if local_machine.machine.holds_log else 1 / max(1, zones_machines - 1)
         return sizing.processes(local_machine, series, share).gateways, max(1, shards)
 

@@ -10,6 +10,7 @@ import contextlib
 from collections.abc import Iterator
 from copy import copy
 from functools import partial
+from random import Random
 from typing import Any, NamedTuple
 from unittest import mock
 
@@ -22,14 +23,17 @@ from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output
 from galewatch.gate.records import RULES, Report, unpack_record
 from galewatch.gate.server.fold import GateFold, Pass
+from galewatch.gate.transport import Layout
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested
 from galewatch_compat.reopen import MarkedRows, Reopening
 from galewatch_lab.simulation import later_release
 from galewatch_lab.simulation.process import current
+from galewatch_lab.simulation.shard_deaths import MortalShards
 from galewatch_lab.simulation.timeline import Broken, Timeline
 
 _SAMPLED_SHARE = 0.05
+_SHARD_DEATH_CHANCE = 0.005
 _DECIDERS = 1, 1, 2, 3, 8
 _LAYOUTS = 0, 0, 0, 0, 1, 2, 3
 """A gate draws its number of shards at each start."""
@@ -187,11 +191,17 @@ def check_voters(era: Era) -> None:
 
 
 def check_partitions(era: Era, timeline: Timeline) -> None:
+    """Any message between the parts may be held up, and any shard may die and be replaced."""
     (whole := Gate(shards=0)).apply(era.entries)
     for shards in 1, timeline.rng.randint(2, 8):
-        split = Gate(shards=shards)
+        rng = Random(timeline.rng.getrandbits(32))
+        carrier = MortalShards(None, Layout(shards, rng.randint(1, 3)), rng, _SHARD_DEATH_CHANCE)
+        split = carrier.gate
         while (done := split.clock.index) < len(era.entries):
             split.apply(era.entries[done : done + timeline.rng.randint(1, 200)])
+            if split.round_index == split.clock.index:
+                carrier.seal()
+        timeline.marks["gate: a shard was replaced"] += carrier.deaths
         ours, theirs = ((one.digest, one.memory.totals, one.memory.pages) for one in (split, whole))
         if ours != theirs or not (whole.has_waiting or split.checkpoint() == whole.checkpoint()):
             raise Broken(f"partitions differ: {shards} shards decide or keep otherwise than a whole gate")
