@@ -30,7 +30,7 @@ from galewatch.wire.rpc import Link, Method, NotSent
 
 logger = logging.getLogger(__name__)
 
-FAR_BEHIND_S = 8.0
+FAR_BEHIND_S = 6.0
 """A worker that changes gates must load its beliefs again, so it bears with a shorter delay."""
 SILENT_AFTER_S = 1.5
 """A gate that takes this long to say that it is alive is left. A busy one takes a tenth of that."""
@@ -174,22 +174,30 @@ class GateClient:
             self._watches[gate.name] = asyncio.create_task(watch())
 
     async def leave_if_far_behind(self) -> None:
-        """Gives this machine's gate `FAR_BEHIND_S` to reach the log's present head. If it does not, and
-        another gate is current, `ask` turns to that one. In an overload none is, and moving would add to the
-        load."""
-        gate, deadline = self._current, time.monotonic() + FAR_BEHIND_S
+        """Makes `ask` turn to another gate, if this machine's takes over `FAR_BEHIND_S` to come to where that
+        one stands now. In an overload no gate is current, and moving would only add to the load."""
+        gate = self._current
         with contextlib.suppress(Unavailable):
             head = (await self._log.barrier()).index
+            if await self._has_reached(gate, head, SILENT_AFTER_S) or not await self._current_beside(gate):
+                return
+            deadline = time.monotonic() + FAR_BEHIND_S
             while time.monotonic() < deadline:
                 if gate != self._current or await self._has_reached(gate, head, SILENT_AFTER_S):
                     return
                 await asyncio.sleep(_PROBE_AFTER_S)
-            for other in [member for member in self._members if member != gate]:
-                if await self._has_reached(other, (await self._log.barrier()).index, _CURRENT_WITHIN_S):
-                    logger.warning("the gate of %s is far behind, so it uses %s's", gate.name, other.name)
-                    self._current = other
-                    self._link(gate).close()  # That ends the calls that still wait for it.
-                    return
+            if other := await self._current_beside(gate):
+                logger.warning("the gate of %s is far behind, so it uses %s's", gate.name, other.name)
+                self._current = other
+                self._link(gate).close()  # That ends the calls that still wait for it.
+
+    async def _current_beside(self, gate: Machine) -> Machine | None:
+        """Returns the nearest other gate that has reached the log's head."""
+        head = (await self._log.barrier()).index
+        for other in self._members:
+            if other != gate and await self._has_reached(other, head, _CURRENT_WITHIN_S):
+                return other
+        return None
 
     async def _has_reached(self, gate: Machine, index: int, timeout_s: float) -> bool:
         with contextlib.suppress(Unavailable):
