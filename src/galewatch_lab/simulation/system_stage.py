@@ -97,7 +97,7 @@ def system_stage(timeline: Timeline, follows_a_source: bool = False) -> Iterator
             mock.patch("galewatch.gateway.http.garbage.gc")
         )  # Runs must repeat: see `simulate`.
         stack.enter_context(mock.patch("galewatch.log.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6])))
-        stack.enter_context(mock.patch.object(backend, "founding", _with_named_actuator))
+        stack.enter_context(mock.patch.object(backend, "first_settings", _with_named_actuator))
         stack.callback(later_release.install, False)
         yield stage
 
