@@ -64,12 +64,14 @@ class PassOutcome(msgspec.Struct, omit_defaults=True, gc=False):
 
 
 class CatalogRevision(NamedTuple):
-    """A patch or a new policy, as those who name and number series must hear of it."""
+    """A new policy, a patch or a run of moves, as those who name and number series must hear of it."""
 
+    first_index: int
     log_index: int
+    """These are of its first entry and of its last."""
+    time: float
     catalog_version: int
-    touched: Touched | None
-    """None for a policy."""
+    edit: Touched | Policy
 
 
 class Heading(msgspec.Struct, frozen=True, gc=False):

@@ -10,6 +10,7 @@
 
 enum { BLANK = -1, UNSEEN = -2 };  // In place of a rank. Only a live instance that is being compared is unseen.
 enum { IS_UPDATE = 1, HAS_ONLY_HOSTS = 2, FOLLOWS = 4 };
+enum { HEAD = 4, LISTS = 5 };  // The numbers at the head of a request, and the lists that answer it.
 enum { NO_BLANK_SLOT = -1, OUT_IS_TOO_SHORT = -2, BAD_REQUEST = -3 };
 
 typedef struct {
@@ -149,6 +150,12 @@ static int compare(const void *a, const void *b) {
     return (*(const int64_t *)a > *(const int64_t *)b) - (*(const int64_t *)a < *(const int64_t *)b);
 }
 
+static int64_t width_of(const int64_t *request) { return request[1] & HAS_ONLY_HOSTS ? 1 : 3; }
+
+static const int64_t *after(const int64_t *request) {
+    return request + HEAD + request[2] * width_of(request) + request[3];
+}
+
 // A rank goes in the upper half, so that those which leave can be put in their old order.
 static void mark_unseen(Map *map, List *unseen, int64_t slot) {
     if (slot == BLANK) return;
@@ -158,16 +165,16 @@ static void mark_unseen(Map *map, List *unseen, int64_t slot) {
 
 // Gives one service its instances, or with IS_UPDATE changes only those that the request names.
 //
-//   request   service, flags, how many are given, | host, id, is ready + 2 * (wanted slot + 1) |..., removed ids...
+//   request   service, flags, how many are given and removed, | host, id, is ready + 2 * (wanted slot + 1) |..., ids...
 //   `out`     four counts, an outcome, left..., joined..., with another readiness..., newly named..., given...
 //
 // With HAS_ONLY_HOSTS each instance is just its host, and is ready. With FOLLOWS the outcome is that of
 // `placement_follow`. It returns the length of `out`, or a negative number and has then changed nothing.
-int64_t map_place(Map *map, const int64_t *request, int64_t length) {
-    int64_t service = request[0], flags = request[1], count = request[2], width = flags & HAS_ONLY_HOSTS ? 1 : 3;
-    const int64_t *given = request + 3, *removed = given + count * width, *end = request + length;
+int64_t map_place(Map *map, const int64_t *request) {
+    int64_t service = request[0], flags = request[1], count = request[2], width = width_of(request);
+    const int64_t *given = request + HEAD, *removed = given + count * width, *end = after(request);
     const Adjacency *by_service = map->placement->by_service;
-    if (service < 0 || service >= map->service_slots || removed > end) return BAD_REQUEST;
+    if (service < 0 || service >= map->service_slots) return BAD_REQUEST;
     const int64_t *before = by_service->items + by_service->starts[service], had = by_service->counts[service];
     if (5 + 2 * had + 6 * count > map->out_length) return OUT_IS_TOO_SHORT;
     int64_t lacking = count - map->blank_count;
@@ -220,4 +227,49 @@ int64_t map_place(Map *map, const int64_t *request, int64_t length) {
     }
     memcpy(map->out, (int64_t[]){left.count, joined.count, readied.count, named.count, outcome}, 5 * sizeof outcome);
     return out_end - map->out;
+}
+
+// Asks for what `map_place` will read, so that the cache misses of many requests overlap. Returns the most
+// instances that they can list.
+int64_t map_prefetch(const Map *map, const int64_t *requests, int64_t length) {
+    const Adjacency *by_service = map->placement->by_service, *by_host = map->placement->by_host;
+    int64_t most = 0;
+    for (const int64_t *request = requests; request < requests + length; request = after(request)) {
+        int64_t service = request[0], width = width_of(request);
+        if (service < 0 || service >= map->service_slots) return BAD_REQUEST;
+        most += by_service->counts[service] + request[2];
+        __builtin_prefetch(map->first_of_service + service);
+        __builtin_prefetch(by_service->items + by_service->starts[service]);
+        for (const int64_t *given = request + HEAD; given < request + HEAD + request[2] * width; given += width) {
+            __builtin_prefetch(bucket_of(map, service, given[0], width == 1 ? 0 : given[1]));
+            __builtin_prefetch(by_host->starts + given[0]);
+            __builtin_prefetch(by_host->counts + given[0]);
+        }
+    }
+    for (const int64_t *request = requests; request < requests + length; request = after(request)) {
+        if (!by_service->counts[request[0]]) continue;
+        int64_t slot = by_service->items[by_service->starts[request[0]]];
+        const void *cells[] = {map->services + slot, map->hosts + slot, map->ids + slot,  map->retired_at + slot,
+                               map->ranks + slot,    map->ready + slot, map->next_in_bucket + slot};
+        for (size_t at = 0; at < sizeof cells / sizeof *cells; at++) __builtin_prefetch(cells[at]);
+    }
+    return most;
+}
+
+// Follows one request after another, of which none has FOLLOWS. `lists` has room for `most` items of each of the
+// five lists of `map_place`, which it joins. For each request, `ends` gets their five lengths so far.
+int64_t map_place_all(Map *map, const int64_t *requests, int64_t length, int64_t *lists, int64_t most, int64_t *ends) {
+    int64_t lengths[LISTS] = {0}, count = 0;
+    for (const int64_t *request = requests; request < requests + length; request = after(request), count++) {
+        int64_t outcome = map_place(map, request);
+        if (outcome < 0) return outcome;
+        int64_t *items = map->out + 5;
+        for (int list = 0; list < LISTS; list++) {
+            List some = {items, list == LISTS - 1 ? request[2] : map->out[list]};
+            append(lists + list * most + lengths[list], some);
+            items += some.count;
+            *ends++ = lengths[list] += some.count;
+        }
+    }
+    return count;
 }

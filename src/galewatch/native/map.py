@@ -26,7 +26,9 @@ _name = kernel("map_name", c_void_p, c_int64, c_int64, c_int64, c_int64, brief=T
 _name_all = kernel("map_name_all", c_void_p, c_void_p, c_int64)
 _release = kernel("map_release", c_void_p, c_void_p, c_int64, brief=True)
 _retired_of = kernel("map_retired_of", c_void_p, c_int64, brief=True)
-_place = kernel("map_place", c_void_p, c_char_p, c_int64, brief=True)
+_place = kernel("map_place", c_void_p, c_char_p, brief=True)
+_prefetch = kernel("map_prefetch", c_void_p, c_char_p, c_int64, brief=True)
+_place_all = kernel("map_place_all", c_void_p, c_char_p, c_int64, c_void_p, c_int64, c_void_p, brief=True)
 
 Placed = tuple[list[int], list[int], list[int], list[int], list[int]]
 """The slots of the instances that left, that joined, that stayed with another readiness, that were blank
@@ -159,7 +161,7 @@ class InstanceMap:
     def place(self, request: list[int]) -> Placed:
         """Changes one service's instances. `map_place` describes the request."""
         packed = array("q", request).tobytes()
-        while (length := _place(self._address, packed, len(request))) < 0:
+        while (length := _place(self._address, packed)) < 0:
             self._mend(length)
         out = self._out[:length].tolist()
         joined = 5 + out[0]
@@ -169,6 +171,25 @@ class InstanceMap:
         if out[4]:  # The lists of instances must first be moved to a larger array.
             self._placement.follow(out[5:readied], out[readied:named])
         return out[5:joined], out[joined:readied], out[readied:named], out[named:given], out[given:]
+
+    def place_all(self, requests: list[int]) -> tuple[Placed, list[list[int]]]:
+        """Takes requests one after another, which must be of different services. Returns their lists joined,
+        and for each request where its part of each list ends."""
+        packed, length = array("q", requests).tobytes(), len(requests)
+        if (most := _prefetch(self._address, packed, length)) < 0:
+            self._mend(most)
+        while self._native.out_length < 5 + 6 * most:
+            self._lengthen_out()
+        lists, ends = np.empty((5, most), np.int64), np.empty((length // 4, 5), np.int64)
+        pointers = address(lists, np.int64, 0), most, address(ends, np.int64, 0)
+        if (count := _place_all(self._address, packed, length, *pointers)) < 0:
+            self._mend(count)
+        by_request = ends[:count].tolist()
+        left, joined, readied, named, given = (
+            lists[at, :end].tolist() for at, end in enumerate(by_request[-1])
+        )
+        self._placement.follow(left + joined, readied)
+        return (left, joined, readied, named, given), by_request
 
     def _mend(self, outcome: int) -> None:
         if outcome != _OUT_IS_TOO_SHORT:

@@ -27,6 +27,9 @@ from galewatch.policy.slots import Numbering, SlotAllocator
 TARGETS: tuple[Target, ...] = get_args(Target)
 _ALL = slice(None)
 
+EXTRAS = [name for name in Service.__struct_fields__[5:] if name != "instances"]
+"""A service's optional fields, but for its instances. Each is false if it was not given."""
+
 COLUMNS: dict[str, Subject] = {
     "group": "service",
     "tenant": "service",
@@ -365,10 +368,13 @@ class Topology(Mapping[str, Service]):
         return found
 
     def set_depends_on(self, service: int, names: tuple[str, ...]) -> None:
-        old = self.depends_on.pop(service, ())
+        if (old := self.depends_on.get(service, ())) == names:
+            return
         if names:
             self.depends_on[service] = names
-        if old != names and "dependants" in self.__dict__:
+        else:
+            del self.depends_on[service]
+        if "dependants" in self.__dict__:
             for name in set(old):
                 self.dependants[name].remove(service)
                 if not self.dependants[name]:
@@ -507,28 +513,33 @@ class Topology(Mapping[str, Service]):
     # The inventory, as it was given
 
     def __getitem__(self, name: str) -> Service:
-        slot, columns = self.targets["service"][name], self.columns
+        slot = self.targets["service"][name]
         instances = tuple(map(self._instance, self.ranked(slot))) if slot in self.listed else None
-        return Service(
-            id=name,
-            group=self.groups[columns["group"].item(slot)],
-            tenant=self.catalog.tenants[columns["tenant"].item(slot)],
-            hosts=tuple(map(self._host_of, self.ranked(slot))) if instances is None else hosts_of(instances),
-            version=self.versions[slot],
-            depends_on=self.depends_on.get(slot, ()),
-            aliases=dict(self.aliases.of_services.held.get(name, {})),
-            gone=self.gone.get(slot, ()),
-            instances=instances,
-            protected=name in self.protected["service"],
-            rollout=self.rollouts.get(slot),
-            templates=self.templates.get(slot, {}),
-            version_by_label=slot in self.version_by_label,
-            namespace=self.namespaces.get(slot),
-            unconfirmed=slot in self.unconfirmed,
-            unlisted=name in self.unlisted["service"],
-            redundant=slot in self.redundant,
-            pool=self.pools.get(slot),
-            labels=self.labels["service"].get(name, {}),
+        hosts = tuple(map(self._host_of, self.ranked(slot))) if instances is None else hosts_of(instances)
+        group, tenant = (
+            self.groups[self.service_groups[slot]],
+            self.catalog.tenants[self.service_tenants[slot]],
+        )
+        extras = dict(zip(EXTRAS, self.extras(slot), strict=True))
+        return Service(name, group, tenant, hosts, self.versions[slot], instances=instances, **extras)
+
+    def extras(self, slot: int) -> tuple[Any, ...]:
+        """Returns a service's `EXTRAS`."""
+        name = self.catalog.services[slot]
+        return (
+            self.depends_on.get(slot, ()),
+            dict(self.aliases.of_services.held.get(name, ())),
+            self.gone.get(slot, ()),
+            name in self.protected["service"],
+            self.rollouts.get(slot),
+            self.templates.get(slot, {}),
+            slot in self.version_by_label,
+            self.namespaces.get(slot),
+            slot in self.unconfirmed,
+            name in self.unlisted["service"],
+            slot in self.redundant,
+            self.labels["service"].get(name, {}),
+            self.pools.get(slot),
         )
 
     def _instance(self, slot: int) -> Instance:

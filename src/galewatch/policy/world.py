@@ -320,13 +320,16 @@ class World(Needs):
         (FirstPatcher if touched.is_first else Patcher)(topology, touched).apply(patch, new_groups)
         if not topology.is_brief:
             list_targets(topology, touched)
-        if self.memo:
-            self.memo.follow(touched)
         joined, left = touched.joined["instance"], touched.left["instance"]
         # Which instance an event is about depends on which are present, so frames must say what they knew.
         if joined or touched.named or touched.grew or touched.is_first or any(map(topology.is_listed, left)):
             self.catalog.version += 1
-        self._mark("instance", left, joined)
+        self.follow_presence(touched)
+
+    def follow_presence(self, touched: Touched) -> None:
+        if self.memo:
+            self.memo.follow(touched)
+        self._mark("instance", touched.left["instance"], touched.joined["instance"])
         for of in TARGETS if touched.described else ():
             self._mark(of, touched.left[of], touched.joined[of])
 

@@ -20,6 +20,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.dealer import names
 from galewatch.gate.dealer.names import RecentNames
 from galewatch.gate.gate import Gate
+from galewatch.gate.state.controls import Controls
 from galewatch.gateway.backend.names import Names, read_whole
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head, Latest
@@ -184,7 +185,7 @@ def test_aliases_are_told_before_marks_confirm_them_and_numbers_only_after(rig, 
 def test_a_copy_skips_no_patch_however_late_the_heads_and_marks_come(rig, monkeypatch, seed):
     rng, gates = random.Random(seed), OneGate(rig, monkeypatch)
     copy, heads = Names(gates), [gates.head()]
-    copy.settings = object()  # The stand-in tells none.
+    copy.settings = SimpleNamespace(controls=Controls())  # The stand-in tells none.
     for step in range(60):
         rig.patch(hosts=hosts(f"x{step}-", 1))
         heads.append(gates.head())

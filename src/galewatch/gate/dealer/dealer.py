@@ -56,7 +56,7 @@ class Dealer:
         self.state, self.clock, self.roster = state, state.clock, state.roster
         self._shards, self._arbiter, self._editor = shards, arbiter, Editor(world, state.clock, shards)
         self._lasting = state_diff.ChangeTracker({"memory": state}, _WORKING, {})
-        self._patches = Patches(state, self._editor, arbiter, self._lasting)
+        self._patches = Patches(state, self._editor, shards, arbiter, self._lasting)
         self.decides_after = 0
         """Up to this index another release had the log, and this one only catches up with it."""
         self.stepwise: Sequence[rounds.Span] = ()
@@ -138,6 +138,7 @@ class Dealer:
         return self._end_pass()
 
     def _end_pass(self) -> Dealt:
+        self._patches.commit()
         clock, world, dealt, groups = self.clock, self.world, self._editor.take_dealt(), None
         self._patches.tell_verdicts()
         if world.groups != self._groups:
@@ -206,6 +207,7 @@ class Dealer:
         if is_routine and type(record) is records.Change:  # This is only a shorter way, for most entries.
             self._change(record)
             return
+        self._patches.commit()
         if entry.kind is Kind.TICK and entry.payload:
             self._tell(commands.NewEra(entry.payload.hex()))
         if entry.index <= self.decides_after and isinstance(record, records.Join | records.Report):
@@ -405,7 +407,8 @@ class Dealer:
     def _change(self, change: records.Change) -> None:
         self.has_waiting, flags = True, self._control_flags
         if self._patches.take(change, flags, must_stand=self.clock.index <= self.decides_after):
-            self._share_seats()
+            if self._placements != self.roster.placements:
+                self._share_seats()
             if flags.is_halted:
                 self._ask(commands.Inquire())  # A veto counts from when its target left.
 

@@ -106,7 +106,7 @@ class Editor:
         closed = self.world.free_dropped_signals(policy, self._clock.time) if frees_signals else None
         self.world = self.world.with_policy(policy)
         self._shards.follow_policy(self.world)
-        self._note(None, closed)
+        self._note(policy, closed)
         return bool(closed)
 
     def follow_patch(self, patch: Patch, numbering: Numbering | None = None) -> Touched:
@@ -116,8 +116,9 @@ class Editor:
         self._note(touched, touched.closed)
         return touched
 
-    def _note(self, touched: Touched | None, closed: ClosedEpoch | None) -> None:
-        self.dealt.revisions.append(CatalogRevision(self._clock.index, self.world.catalog.version, touched))
+    def _note(self, edit: Touched | Policy, closed: ClosedEpoch | None) -> None:
+        index, time = self._clock.index, self._clock.time
+        self.dealt.revisions.append(CatalogRevision(index, index, time, self.world.catalog.version, edit))
         if closed:
             self.dealt.closed_catalogs.append(closed)
 

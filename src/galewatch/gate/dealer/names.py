@@ -23,11 +23,10 @@ from galewatch.gate import api
 from galewatch.gate.output import CatalogRevision
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.catalog import CATALOG_BULK, SUBJECTS, Naming
-from galewatch.policy.inventory import Patch
 from galewatch.policy.leavers import Whose
-from galewatch.policy.schema import Subject, Target
+from galewatch.policy.schema import Policy, Subject, Target
 from galewatch.policy.topology import Touched
-from galewatch.policy.world import Edit, World
+from galewatch.policy.world import World
 
 CHANGES_KEPT_MIN, SERIES_PER_CHANGE_KEPT = 100_000, 8
 """Changes are counted in subjects. A gateway that is further behind gets everything afresh, which takes the
@@ -50,7 +49,6 @@ class NamesSource(Protocol):
 
 class Edited(Protocol):
     revisions: list[CatalogRevision]
-    edits: list[Edit]
 
 
 class Told(NamedTuple):
@@ -73,7 +71,7 @@ class _Revision(NamedTuple):
     """A `Renumbering`, encoded once for all gateways. None if only a whole catalog can tell it, as after
     an edit of the policy's signals."""
     subjects: list[tuple[Target, str]]
-    """Those that were given whole or removed, and hosts that have other aliases."""
+    """Those that joined, left or changed in themselves, and hosts that have other aliases."""
     renamed: list[tuple[str, str]]
     leavers: list[Whose]
     weight: int
@@ -96,14 +94,15 @@ class RecentNames:
 
     def publish(self, output: Edited) -> None:
         """Patches that only use the catalog's room are joined, as far as they are of one round."""
-        edits = (edit for edit in output.edits for part in (edit.policy, edit.patch) if part)
-        run: list[tuple[CatalogRevision, Edit]] = []
-        for revision, edit in zip(output.revisions, edits, strict=True):
-            stands_alone = not (touched := revision.touched) or touched.grew or touched.closed
-            if run and (stands_alone or edit.time != run[0][1].time):
+        run: list[CatalogRevision] = []
+        for revision in output.revisions:
+            stands_alone = (
+                isinstance(edit := revision.edit, Policy) or edit.grew or edit.closed or edit.is_first
+            )
+            if run and (stands_alone or revision.time != run[0].time):
                 self._add(run)
                 run = []
-            run.append((revision, edit))
+            run.append(revision)
             if stands_alone:
                 self._add(run)
                 run = []
@@ -114,33 +113,34 @@ class RecentNames:
             dropped = self._revisions.popleft()
             self._since, self._weight = dropped.log_index, self._weight - dropped.weight
 
-    def _add(self, run: list[tuple[CatalogRevision, Edit]]) -> None:
-        ((first_index, _, first), edit), (self.changed_index, version, _) = run[0], run[-1][0]
-        subjects, renamed, leavers = list[tuple[Target, str]](), list[tuple[str, str]](), list[Whose]()
-        patches = [revision.touched for revision, _ in run if revision.touched]
-        for touched, (_, each) in zip(patches, run, strict=False):
-            if (touched.renamed or not touched.is_only_moves) and each.patch:
-                subjects += _subjects_of(each.patch, touched)
-                renamed += touched.renamed
-                leavers += touched.leavers
+    def _add(self, run: list[CatalogRevision]) -> None:
+        (first_index, _, time, _, first), (_, self.changed_index, _, version, _) = run[0], run[-1]
+        patches = [revision.edit for revision in run if isinstance(revision.edit, Touched)]
+        renamed = [pair for touched in patches for pair in touched.renamed]
         self._renamed.extend(map(itemgetter(1), renamed))
-        self._renamed_at.extend([edit.time] * len(renamed))
-        if first and first.is_first:
+        self._renamed_at.extend([time] * len(renamed))
+        if patches and patches[0].is_first:
             # Gateways get it whole. Its names lie all over the decoded inventory, and would keep that.
             self._revisions.clear()
             self._since, self._weight = first_index, 0
             return
-        numbering = _renumbering(version, patches) if patches else self._after_policy(version, edit)
+        subjects = [target for touched in patches for target in (*touched.described, *touched.realiased)]
+        leavers = [whose for touched in patches for whose in touched.leavers]
+        numbering = (
+            self._after_policy(version, first)
+            if isinstance(first, Policy)
+            else _renumbering(version, patches)
+        )
         encoded, weight = None, len(run) + len(subjects) + len(renamed)
         if numbering:
             encoded = msgspec.Raw(_encode(numbering))
             weight += sum(map(len, (*numbering.joined.values(), *numbering.left.values())))
-        place = first_index, self.changed_index, edit.time
+        place = first_index, self.changed_index, time
         self._revisions.append(_Revision(*place, encoded, subjects, renamed, leavers, weight))
         self._weight += weight
 
-    def _after_policy(self, version: int, edit: Edit) -> api.Renumbering | None:
-        old, new = self._policy, edit.policy or self._policy
+    def _after_policy(self, version: int, policy: Policy) -> api.Renumbering | None:
+        old, new = self._policy, policy
         self._policy = new
         is_same = list(old.signals.items()) == list(new.signals.items()) and old.labels == new.labels
         # Any policy may begin an epoch, by freeing the numbers of signals that an earlier one dropped.
@@ -206,16 +206,6 @@ def _whole(world: World, aliases: api.AllAliases | None) -> Callable[[], bytes]:
     present, policy = np.packbits(world.present).tobytes(), world.policy
     content = capture(api.WholeCatalog(world.catalog, present, policy.signals, policy.labels, aliases), _BULK)
     return lambda: zstandard.compress(b"".join(content), 1)
-
-
-def _subjects_of(patch: Patch, touched: Touched) -> list[tuple[Target, str]]:
-    subjects = list(touched.realiased)
-    for service in patch.services:
-        subjects.append(("service", service.id))
-    if not touched.is_only_moves:
-        subjects += [("host", name) for name in (*(host.id for host in patch.hosts), *patch.remove.hosts)]
-        subjects += [("service", name) for name in patch.remove.services]
-    return subjects
 
 
 def _renumbering(version: int, patches: list[Touched]) -> api.Renumbering:

@@ -11,6 +11,7 @@ from galewatch.gate.shard.shard import LastLook, readable
 from galewatch.gate.state.clock import Clock
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
+from galewatch.policy.patching.mover import Moved
 from galewatch.policy.schema import Policy
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
@@ -29,6 +30,9 @@ class ShardSet(PartLink[ShardCommand, ShardReply], Protocol):
     def follow_policy(self, world: World) -> None: ...
 
     def follow_patch(self, patch: Patch, touched: Touched) -> None: ...
+
+    def follow_move(self, moved: Moved, time: float, steady: float) -> None:
+        """It is called only if the world's topology is brief."""
 
     def after_round(self) -> None: ...
 
@@ -70,6 +74,9 @@ class LocalShard(ShardSet):
 
     def follow_patch(self, patch: Patch, touched: Touched) -> None:
         self._end.shard.follow(touched, self._last_look)
+
+    def follow_move(self, moved: Moved, time: float, steady: float) -> None:
+        raise AssertionError("a shard that shares the world must see each patch by itself")
 
     def after_round(self) -> None:
         return

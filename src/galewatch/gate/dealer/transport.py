@@ -22,6 +22,7 @@ from galewatch.gate.state.clock import Clock
 from galewatch.gate.transport import Layout, Transport, owner_of, partitions_of
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
+from galewatch.policy.patching.mover import Moved
 from galewatch.policy.schema import Policy
 from galewatch.policy.slices.audience import ByPartition, reads_across
 from galewatch.policy.slices.cutter import Cutter
@@ -78,6 +79,12 @@ class ShardTransport:
     def follow_patch(self, patch: Patch, touched: Touched) -> None:
         for number, cut in self._cutter.cut(patch, touched).items():
             self._tell_one(number, commands.ApplyPatch(cut))
+
+    def follow_move(self, moved: Moved, time: float, steady: float) -> None:
+        place = commands.Reach(moved[0], time, steady)
+        for number, cut in self._cutter.cut_move(moved).items():
+            self._reached[number] = place
+            self._commands[number] += place, commands.ApplyPatch(cut)
 
     def after_round(self) -> None:
         if self._has_new_policy:

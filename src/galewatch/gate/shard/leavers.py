@@ -76,6 +76,10 @@ def _instances_named(patch: Patch, topology: Topology) -> Iterator[int]:
         if name in services:
             yield from topology.ranked(services[name])
     for update in patch.updates:
-        slots = topology.slots_by_id(services[update.service]) if update.service in services else {}
-        ids = *update.remove, *(one.id for one in update.instances)
-        yield from (slots[one] for one in ids if one in slots)
+        ids = (
+            (*update.remove, *(instance.id for instance in update.instances))
+            if update.service in services
+            else ()
+        )
+        slots = (topology.with_id(services[update.service], id_) for id_ in ids)
+        yield from (slot for slot in slots if slot is not None)

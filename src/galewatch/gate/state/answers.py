@@ -51,41 +51,39 @@ class OrderAnswers:
             return refusal(error)
 
     def _answer(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
-        if not (order.key or (isinstance(order, records.Change) and order.producer is not None)):
-            return self._obeyed(order, obey)
-        receipts, is_patch = self._receipts, isinstance(order, records.Change)
-        fingerprint = str(content_hash(order if is_patch else _as_sent(order)))
+        if not order.key:
+            return self._obeyed(obey)
+        receipts, fingerprint = self._receipts, str(content_hash(_as_sent(order)))
         name, content = _name_and_content(order) or (fingerprint, 0)
-        refused_as = None if is_patch else _fingerprint_if_refused(order)
+        refused_as = _fingerprint_if_refused(order)
         if receipt := (receipts.get(refused_as) if refused_as else None) or receipts.get(name):
             if receipt.content != content:
                 raise _name_is_taken(order, receipt.answer)
             return receipt.answer
         if receipt := receipts.get(fingerprint):
             return receipt.answer
-        for once_kept in () if is_patch else _as_once_kept(order):
+        for once_kept in _as_once_kept(order):
             if receipt := receipts.get(str(content_hash(once_kept))):
                 return receipt.answer
-        answer = self._obeyed(order, obey)
+        answer = self._obeyed(obey)
         if answer.error:
             name, content = refused_as or fingerprint, 0
         elif isinstance(order, records.Intent):
             if not order.outcome:
                 return answer  # The gateway may yet refuse it.
             answer = replace(answer, message=order.outcome)
-        receipts[name], limit = Receipt(content, answer), PATCH_RECEIPTS_MAX if is_patch else RECEIPTS_MAX
-        if (excess := len(receipts) - limit) > is_patch * PATCH_RECEIPTS_DROPPED_AT_ONCE:
-            for oldest in list(islice(receipts, excess)):
-                del receipts[oldest]
+        receipts[name] = Receipt(content, answer)
+        if len(receipts) > RECEIPTS_MAX:
+            _keep_newest(receipts, RECEIPTS_MAX)
         return answer
 
-    def _obeyed(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
+    def _obeyed(self, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
         try:
-            answer = replace(obey() or OrderAnswer(), position=self._clock.position)
+            answer, position = obey(), self._clock.position
         except InvalidInput as error:
             return refusal(error)
-        self.has_obeyed = not answer.error
-        return answer
+        self.has_obeyed = not (answer and answer.error)
+        return replace(answer, position=position) if answer else OrderAnswer(position=position)
 
 
 class PatchAnswers(OrderAnswers):
@@ -95,17 +93,31 @@ class PatchAnswers(OrderAnswers):
         super().__init__(state.clock, state.patch_receipts)
         self._state = state
 
-    def _obeyed(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
-        if not isinstance(order, records.Change) or (producer := order.producer) is None:
-            return super()._obeyed(order, obey)
-        numbers = self._state.last_numbers
-        last = numbers.get(producer) or dormant.last_number(self._state.dormant_producers, producer)
-        # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
-        if order.seq != last + 1:
-            refused = out_of_turn(producer, order.seq, last, len(numbers) >= PRODUCERS_MAX)
-            raise Refusal(refused.code, refused.message)
-        if not (answer := super()._obeyed(order, obey)).error:
+    def _answer(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
+        assert isinstance(order, records.Change)
+        if (producer := order.producer) is None and not order.key:
+            return self._obeyed(obey)
+        receipts, numbers, content = self._receipts, self._state.last_numbers, 0
+        name = fingerprint = str(content_hash(order))
+        if producer is not None:
+            name, content = patch_name(producer, order.seq), xxhash.xxh3_64_intdigest(order.patch)
+            if (receipt := receipts.get(name)) and receipt.content != content:
+                raise Refusal("conflict", f"batch {order.seq} of producer {producer!r} had other content")
+        if receipt := receipts.get(name) or receipts.get(fingerprint):
+            return receipt.answer
+        if producer is not None:
+            last = numbers.get(producer) or dormant.last_number(self._state.dormant_producers, producer)
+            # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
+            if order.seq != last + 1:
+                refused = out_of_turn(producer, order.seq, last, len(numbers) >= PRODUCERS_MAX)
+                raise Refusal(refused.code, refused.message)
+        if (answer := self._obeyed(obey)).error:
+            name, content = fingerprint, 0
+        elif producer is not None:
             self._count(producer, order.seq)
+        receipts[name] = Receipt(content, answer)
+        if len(receipts) > PATCH_RECEIPTS_MAX + PATCH_RECEIPTS_DROPPED_AT_ONCE:
+            _keep_newest(receipts, PATCH_RECEIPTS_MAX)
         return answer
 
     def _count(self, producer: str, seq: int) -> None:
@@ -121,6 +133,11 @@ class PatchAnswers(OrderAnswers):
                 receipts.pop(patch_name(oldest, old + 1), None)
 
 
+def _keep_newest(receipts: dict[str, Receipt], count: int) -> None:
+    for oldest in list(islice(receipts, len(receipts) - count)):
+        del receipts[oldest]
+
+
 def patch_name(producer: str, seq: int) -> str:
     return f"{seq} {producer}"
 
@@ -130,18 +147,14 @@ def action_name(key: str) -> str:
 
 
 def _name_and_content(order: records.Order) -> tuple[str, int] | None:
-    match order:
-        case records.Change(producer=str(producer)):
-            return patch_name(producer, order.seq), xxhash.xxh3_64_intdigest(order.patch)
-        case records.Request():
-            content = order.kind, order.target, order.params, order.override_hold_down
-            return action_name(order.key), content_hash(content)
-    return None
+    if not isinstance(order, records.Request):
+        return None
+    return action_name(order.key), content_hash(
+        (order.kind, order.target, order.params, order.override_hold_down)
+    )
 
 
 def _name_is_taken(order: records.Order, first: OrderAnswer) -> Refusal:
-    if isinstance(order, records.Change):
-        return Refusal("conflict", f"batch {order.seq} of producer {order.producer!r} had other content")
     return Refusal(
         "conflict", f"the key {order.key!r} was used for another action: decision {first.decision}"
     )

@@ -17,26 +17,26 @@ def place_service(
     topology: Topology, slot: int, service: Service, flags: int, touched: Touched, is_move: bool
 ) -> None:
     """`is_move` says that the service is in the inventory both before and after the patch."""
-    hosts, instances = topology.targets["host"], service.instances
-    if instances is not None:
-        request = [slot, flags, len(instances), *_in_full(topology, slot, instances)]
-    elif service.gone or topology.slots.dictated:
-        gone = set(service.gone)
-        entries = [Instance("", host, ready=host not in gone) for host in service.hosts]
-        request = [slot, flags, len(entries), *_in_full(topology, slot, entries)]
-    else:
-        request = [slot, flags | HAS_ONLY_HOSTS, len(service.hosts), *map(hosts.__getitem__, service.hosts)]
-    _place(topology, request, instances or (), touched, is_move)
-    if instances is None:
+    _place(
+        topology,
+        request_for_service(topology, slot, service, flags),
+        service.instances or (),
+        touched,
+        is_move,
+    )
+    set_listed(topology, slot, service)
+
+
+def set_listed(topology: Topology, slot: int, service: Service) -> None:
+    if service.instances is None:
         topology.listed.discard(slot)
     else:
         topology.listed.add(slot)
 
 
 def place_update(topology: Topology, slot: int, update: Update, flags: int, touched: Touched) -> None:
-    instances, catalog = update.instances, topology.catalog
-    request = [slot, flags | IS_UPDATE, len(instances), *_in_full(topology, slot, instances)]
-    left, joined = _place(topology, [*request, *map(hash, update.remove)], instances, touched, True)
+    request, catalog = request_for_update(topology, slot, update, flags), topology.catalog
+    left, joined = _place(topology, request, update.instances, touched, is_move=True)
     if left and (aliases := topology.aliases.of_services.held.get(update.service)):
         # The service's list of instances may have yet to follow the patch.
         known = *topology.instances["service"].list_of(slot), *joined
@@ -45,6 +45,22 @@ def place_update(topology: Topology, slot: int, update: Update, flags: int, touc
         }
         staying = {alias: host for alias, host in aliases.items() if host in hosts}
         give_aliases(topology, update.service, staying, touched)
+
+
+def request_for_service(topology: Topology, slot: int, service: Service, flags: int) -> list[int]:
+    """Returns what `map_place` takes. It raises `KeyError` for a host that is not in the inventory."""
+    if (instances := service.instances) is None:
+        if not (service.gone or topology.slots.dictated):
+            hosts = map(topology.targets["host"].__getitem__, service.hosts)
+            return [slot, flags | HAS_ONLY_HOSTS, len(service.hosts), 0, *hosts]
+        gone = set(service.gone)
+        instances = tuple(Instance("", host, ready=host not in gone) for host in service.hosts)
+    return [slot, flags, len(instances), 0, *_in_full(topology, slot, instances)]
+
+
+def request_for_update(topology: Topology, slot: int, update: Update, flags: int) -> list[int]:
+    given, counts = _in_full(topology, slot, update.instances), (len(update.instances), len(update.remove))
+    return [slot, flags | IS_UPDATE, *counts, *given, *map(hash, update.remove)]
 
 
 def _in_full(topology: Topology, service: int, instances: Sequence[Instance]) -> list[int]:
@@ -67,18 +83,15 @@ def _place(
     census = None if topology.is_brief else topology.census(service)
     left, joined, readied, named, given = topology.slots.instances.place(request)
     ids, changed = catalog.instance_ids, readied
-    if listed:
-        if reversioned := _describe(topology, listed, given, joined, touched):
-            changed = list(dict.fromkeys(readied + reversioned))
-    else:
-        for slot in joined:
-            topology.instance_versions[slot] = None
+    for slot in joined:
+        topology.instance_versions[slot] = None
+    has_ids = listed or service in topology.listed
+    if has_ids and (reversioned := follow_texts(topology, service, listed, left, joined, given, touched)):
+        changed = list(dict.fromkeys(readied + reversioned))
     if not (left or joined or changed):
         return left, joined
     for slot in named:
         touched.named.append(Naming("instance", slot, (service, catalog.instance_hosts[slot], ids[slot])))
-    if listed or (left and ids[left[0]]):
-        _rename(topology, catalog.services[service], left, joined, touched)
     touched.left["instance"] += left
     touched.joined["instance"] += joined
     if readied:
@@ -94,13 +107,20 @@ def _place(
     return left, joined
 
 
-def _describe(
-    topology: Topology, listed: Sequence[Instance], slots: list[int], joined: list[int], touched: Touched
+def follow_texts(
+    topology: Topology,
+    service: int,
+    listed: Sequence[Instance],
+    left: list[int],
+    joined: list[int],
+    given: list[int],
+    touched: Touched,
 ) -> list[int]:
-    """Sets the ids, versions and aliases of listed instances. Returns those that have a new version."""
+    """Sets the ids, versions and aliases of instances that have been placed. `given` has the slots of those
+    that are `listed`. Returns the instances that stay with another version."""
     catalog, versions, held = topology.catalog, topology.instance_versions, topology.aliases.of_services.held
     ids, newcomers, reversioned = catalog.instance_ids, set(joined), []
-    for slot, instance in zip(slots, listed, strict=False):
+    for slot, instance in zip(given, listed, strict=False):
         if slot in newcomers and not ids[slot]:
             catalog.assign_id(slot, instance.id)
         if versions[slot] != instance.version:
@@ -110,18 +130,13 @@ def _describe(
             versions[slot] = instance.version and sys.intern(instance.version)
         if instance.aliases or slot in held:
             give_aliases(topology, slot, dict.fromkeys(instance.aliases, instance.host), touched)
-    return reversioned
-
-
-def _rename(topology: Topology, service: str, left: list[int], joined: list[int], touched: Touched) -> None:
-    """Takes their aliases from the instances that left, and notes the ids whose meaning has changed."""
-    ids, held = topology.catalog.instance_ids, topology.aliases.of_services.held
     for slot in left:
         if slot in held:
             give_aliases(topology, slot, {}, touched)
     for slot in left + joined:
         if id_ := ids[slot]:
-            touched.renamed[service, id_] = None
+            touched.renamed[catalog.services[service], id_] = None
+    return reversioned
 
 
 def _recount(

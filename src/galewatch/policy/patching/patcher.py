@@ -16,19 +16,12 @@ from galewatch.policy.patching.instances import give_aliases, place_service, pla
 from galewatch.policy.schema import Target
 from galewatch.policy.sites.names import UNNAMED
 from galewatch.policy.source_labels import SITE
-from galewatch.policy.topology import TARGETS, Topology, Touched, shared
+from galewatch.policy.topology import EXTRAS, TARGETS, Topology, Touched, shared
 
 NO_GROUP = "default"
 """It reasons about hosts and tenants while there is no service."""
 
-extras_of = attrgetter(
-    *(
-        one
-        for one in Service.__struct_fields__
-        if one not in ("id", "group", "tenant", "hosts", "version", "instances")
-    )
-)
-"""A service's optional fields, but for its instances. Each is false if it was not given."""
+extras_of = attrgetter(*EXTRAS)
 NO_EXTRAS = extras_of(Service("", "", "", (), ""))
 
 Key = TypeVar("Key")
@@ -229,14 +222,16 @@ class Patcher:
             give_aliases(topology, service.id, service.aliases, self._touched)
 
     def _update(self, update: Update) -> None:
-        topology, slot = self._topology, self._targets["service"][update.service]
+        self.update_description(slot := self._targets["service"][update.service], update)
+        place_update(self._topology, slot, update, self._flags, self._touched)
+
+    def update_description(self, slot: int, update: Update) -> None:
         if update.version is not UNSET:
             self._set_version(slot, update.version)
         if update.rollout is not UNSET:
             self._set_rollout(slot, update.rollout)
         if update.templates is not UNSET:
             self._set_templates(slot, update.templates)
-        place_update(topology, slot, update, self._flags, self._touched)
 
     def _set_templates(self, service: int, templates: dict[str, str]) -> None:
         topology = self._topology

@@ -12,6 +12,7 @@ import numpy as np
 from galewatch.native.deal import DealRoutes, Route
 from galewatch.policy.catalog import SUBJECTS, Numbers, lengthened
 from galewatch.policy.inventory import Patch
+from galewatch.policy.patching.mover import Moved
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slices import opening
 from galewatch.policy.slices.audience import Audience, Bits, consumers_in, reads_across
@@ -160,7 +161,8 @@ class Cutter:
             or touched.lost_aliases
             or touched.displaced
         ):
-            return self._pass_on(patch, touched.joined["instance"])
+            name = patch.services[0].id if patch.services else patch.updates[0].service
+            return self._pass_on(patch, self.world.targets["service"][name], touched.joined["instance"])
         if not (service_count or remove.services or is_reshaped):
             self._follow_shared(touched)
             cut = Cut(patch, upheaval=CatalogChange(named=touched.named))
@@ -179,10 +181,13 @@ class Cutter:
                 cuts[consumer].displaced.append((service, id_))
         return dict(cuts)
 
-    def _pass_on(self, patch: Patch, joined: list[int]) -> dict[int, Cut]:
+    def cut_move(self, moved: Moved) -> dict[int, Cut]:
+        _, patch, service, joined, _, touched = moved
+        return self.cut(patch, touched) if touched else self._pass_on(patch, service, joined)
+
+    def _pass_on(self, patch: Patch, service: int, joined: list[int]) -> dict[int, Cut]:
         """Most patches are about one service that keeps its readers. They all get the same cut."""
-        name = patch.services[0].id if patch.services else patch.updates[0].service
-        readers = self._of_services[self.world.targets["service"][name]]
+        readers = self._of_services[service]
         for instance in joined:
             self._of_instances[instance] = readers
         return dict.fromkeys(consumers_in(readers), Cut(patch, joined))

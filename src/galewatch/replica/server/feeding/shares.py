@@ -21,6 +21,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.api import FeedUpdate, WorkerSeat
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.deal import CONSUMERS_MAX
+from galewatch.policy.patching.mover import Mover
 from galewatch.policy.slices.audience import ByGroup, consumers_in
 from galewatch.policy.slices.cut import Cut
 from galewatch.policy.slices.cutter import Cutter
@@ -185,8 +186,19 @@ class WorkerShares:
         for table in self._tables:
             table.begin(run)
         are_deciders_new = False
+        mover = None
         for edit in update.edits:
+            if isinstance(edit, Edit) and edit.patch and not edit.policy:
+                if not (mover and mover.next_position == edit.position and mover.time == edit.time):
+                    self._commit(mover)
+                    self._route_before(edit.position)
+                    mover = Mover(self._world, edit.position, edit.time)
+                if mover.stage(edit.patch):
+                    continue
+            self._commit(mover)
+            mover = None
             are_deciders_new |= self._follow(edit)
+        self._commit(mover)
         if update.edits:
             self._graph.follow(rewiring := self._rewirer.take())
             for table in self._tables:
@@ -205,10 +217,22 @@ class WorkerShares:
         moved, world = len(set(seat.groups) ^ set(share.groups)), self._world
         return moved * len(world.targets["service"]) > MOVED_SERVICES_MAX * len(world.groups)
 
+    def _route_before(self, position: int) -> None:
+        for table in self._tables:
+            table.dealing.route_before(position)
+
+    def _commit(self, mover: Mover | None) -> None:
+        if not (mover and mover.patches):
+            return
+        for moved in mover.commit():
+            for table in self._tables:
+                for number, cut in table.cutter.cut_move(moved).items():
+                    table.steps[number].append(BeliefStep(moved[0], mover.time, cut))
+        self._rewirer.note(mover.patches[0], mover.touched)
+
     def _follow(self, edit: Edit | Retracted) -> bool:
         """Returns whether some hosts or tenants may have other deciders."""
-        for table in self._tables:
-            table.dealing.route_before(edit.position)
+        self._route_before(edit.position)
         if isinstance(edit, Retracted):
             for table in self._tables:
                 table.give_all(BeliefStep(edit.position, 0, retracted=edit))
