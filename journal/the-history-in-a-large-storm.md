@@ -49,7 +49,7 @@ On `galewatch bench hard-storm --scale 0.3 --duration 30`, one run each:
 | Before | 17 | 2,542 | 2.85 | 2.08 | 0.76 | 15% |
 | **One member is spared** | 94 | 1,713 | 1.88 | 1.41 | 0.47 | 10% |
 
-The second run's load made more reserves step in, so the gain on a quiet host should be no smaller. Small marks compress only about four times. The tiled storm's compress 17 times, but its tiles are copies, so that flatters them.
+The loads differ, so take the gain as rough. What is left above one member is probably reserves that step in. Small marks compress only about four times. The tiled storm's compress 17 times, but its tiles are copies, so that flatters them.
 
 I rejected sparing one of the pair that confirmed last. Gates learn of a new pair at different times, so two could each have believed themselves spared, and have confirmed a step whose rows are nowhere.
 
@@ -60,4 +60,4 @@ I rejected sparing one of the pair that confirmed last. Gates learn of a new pai
   Executors, discovery and metrics all ask for the whole of it. Each needs a question of its own, with a limit or only counts.
 - A worker's feed opens with every target's standing, in one step of about 4 µs a target.
 - A gate that marks again while its last mark is on its way repeats that mark's rows, in case it is lost.
-- An action's whole target is a row at its commit, its claim and its end. A table of its own for unfinished actions would save about a third of the rows.
+- An action's whole target is a row at its commit, its claim and its end. A table of its own for unfinished actions might save a third of the rows, by a guess.
