@@ -18,6 +18,7 @@ A decider now fills a `Result`, and the *coordinator*, which runs beside the com
 | Forgetting ranks | Each partition forgets its longest idle, by a stored position, and has its own floor | The lowest rank first, which needs no position. But a target's first action has the lowest rank, so actions under way would go first |
 | Pages | A decider sends a source's requests when their keys change. The coordinator takes a round's changes in the order of their sources | The order in which they were made, which depends on the layout |
 | Outages | Deciders keep excuses, and report each beginning and end. The coordinator groups them, and asks the deciders what only they know | Having the coordinator follow every open slot and action, to know whether a culprit is being remedied. That is work for each decision, for the sake of a rare page |
+| A bad deploy under an outage | While any real outage is open, the decider asks whether one covers the service, and pages a round later if none does | Telling deciders the culprits, which I built first. Each decider then needs the whole fleet's placements and dependencies. And always asking, which delayed or changed the pages of 44 stored logs |
 | Lost series | A decider reports those of its own that no rollback explains, and the coordinator words all pages about silence | |
 | Seals | A section for each partition, with each table sorted by key | The order of insertion, which a restore in another layout cannot keep |
 
@@ -35,7 +36,7 @@ Of 373 logs, 14 differed in more than the numbers and order of decisions. No dec
 | 10 | The page of a host's or a dependency's outage comes one round later | The culprit's decider is first asked whether it is being remedied |
 | 5 | A shared page names another of its sources | Sources that come in one round now join in sorted order. In one, a source left and another joined in one round, and the page now stands through that, where it was resolved and raised again |
 
-One log is in both rows.
+One log is in both rows. Asking whether an outage covers a service later moved two pages in one log by a round.
 
 ## Seals
 

@@ -15,7 +15,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.evidence.causes import Culprit
 from galewatch.gate.exchange import Proposal, Rulings
 from galewatch.gate.messages import PatchVerdicts
 from galewatch.gate.records import Hold
@@ -89,7 +88,6 @@ class Opening(_Message, frozen=True):
     holds: list[HoldRow]
     page_keys: dict[str, list[str]]
     """The keys that each of its sources of pages gives."""
-    covering: list[Culprit]
 
 
 class Briefing(_Message, frozen=True):

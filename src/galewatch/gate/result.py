@@ -15,6 +15,7 @@ from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import EncodedRows
 from galewatch.gate.view_changes import ViewChanges
 from galewatch.policy.schema import Target
+from galewatch.policy.world import Need
 
 
 class PageChange(NamedTuple):
@@ -51,8 +52,10 @@ class OutageNews(msgspec.Struct, frozen=True, omit_defaults=True):
 
     recovered: list[tuple[Culprit, float]] = []
     """The culprits that are well again, and since when. Their excuses end."""
-    covering: list[Culprit] | None = None
-    """The culprits whose pages cover the services that they touch. None if they are as before."""
+    has_real_outages: bool = False
+    """Whether any outage holds back a real rollback. Without one, no service is covered."""
+    covered: dict[Need, bool] = {}
+    """For each of the last round's `Result.about_to_page`: whether an outage's page covers its service."""
     asked: list[Culprit] = []
     """The hosts and services that are about to page, unless this round's results say they are remedied."""
 
@@ -73,6 +76,8 @@ class Result(msgspec.Struct, omit_defaults=True, gc=False):
     """By service, with None for an excuse that has ended."""
     remedied: list[Culprit] = []
     """Those of `OutageNews.asked` on which an action is being decided, is under way, or has just ended."""
+    about_to_page: list[Need] = []
+    """The bad deploys that will page, unless the next `OutageNews` says that they are covered."""
     losses: list[Loss] = []
     """Those of this round's `SilenceNews.while_firing` that are its own, and that no rollback explains."""
     open_slots: int = 0

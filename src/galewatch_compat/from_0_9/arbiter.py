@@ -15,9 +15,6 @@ def divide_the_arbiter(state: dict[str, Any]) -> None:
     ranks = state["memory"].get("totals", {}).pop("ranks", {})
     arbiter["ranks"] = {name: [rank, at - len(ranks)] for at, (name, rank) in enumerate(ranks.items())}
     outages = {"by_name": arbiter.pop("outages", {}), "excused": {}}
-    outages["covering"] = {
-        name: outage["culprit"] for name, outage in outages["by_name"].items() if not outage.get("is_shadow")
-    }
     for key, target in sorted(arbiter["targets"].items()):
         if "excuse" in target and (excuse := msgspec.convert(target["excuse"], Excuse)).stands:
             outages["excused"][split_key(key)[1]] = msgspec.to_builtins(Excused(excuse.culprit, excuse.kind))

@@ -4,7 +4,6 @@ from functools import partial
 
 import msgspec
 
-from galewatch.evidence.causes import Culprit
 from galewatch.evidence.deploys.losses import Loss
 from galewatch.evidence.deploys.redeploys import Repeat
 from galewatch.evidence.premises import AGENT
@@ -63,7 +62,6 @@ class Arbiter:
         memory: DeciderMemory,
         state: ArbiterState,
         pages: PageRequests,
-        covering: list[Culprit],
         earlier: "Arbiter | None" = None,
     ) -> None:
         """`earlier` is the arbiter of the policy before, if this one follows it."""
@@ -91,7 +89,7 @@ class Arbiter:
         self._outcome_checks = OutcomeChecks(
             summary, clock, targets, cases, Ladders(summary, targets, cases, plans, rules)
         )
-        self.excuses = excuses = Excuses(summary, clock, targets, cases, covering)
+        self.excuses = excuses = Excuses(summary, clock, targets, cases)
         unremedied = Unremedied(summary, clock, targets, plans, rules, excuses, state.bad_deploys)
         self.slots = Slots(
             summary,
@@ -128,7 +126,7 @@ class Arbiter:
             edits.follow_policy(old, policy, self.state.targets, self.expiry)
             self.holds.table.lift_kinds(kinds_lacking(old, policy))
         summary = InventorySummary(policy, fleet)
-        new = Arbiter(summary, self._memory, self.state, self.pages, self.excuses.covering, self)
+        new = Arbiter(summary, self._memory, self.state, self.pages, self)
         new.targets.acts, new.targets.judged = self.targets.acts, self.targets.judged
         new.retitled, new.cases.asked = self.retitled, self.cases.asked
         new.losses, new.excuses.changes = self.losses, self.excuses.changes

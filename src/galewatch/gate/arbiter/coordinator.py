@@ -162,6 +162,7 @@ class Coordinator:
         self.outages.follow(
             {service: excused for result in results for service, excused in result.excuses.items()},
             {culprit for result in results for culprit in result.remedied},
+            [need for result in results for need in result.about_to_page],
         )
 
     def _pass_on(self, results: Sequence[Result]) -> None:

@@ -11,7 +11,6 @@ The coordinator hears of each excuse that begins or ends, and groups them by cul
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -31,6 +30,7 @@ WELL_S = 60.0
 EXCUSE_S_MAX = 3600.0
 """A culprit that has gone silent is never seen healthy, so the replicas are asked again."""
 REMEDY_HELPS_IN_S = 60.0
+_NO_NEWS = OutageNews()
 
 
 class Excuses:
@@ -40,15 +40,13 @@ class Excuses:
         clock: Clock,
         targets: Targets,
         cases: Cases,
-        covering: Iterable[Culprit],
     ) -> None:
-        """`covering` is what `OutageNews.covering` last said."""
         self._inventory_summary, self._clock = inventory_summary, clock
         self._targets, self._cases = targets, cases
-        self.covering = list(covering)
         self.changes: dict[str, Excused | None] = {}
         """The excuses that have begun or ended in this round, by service."""
-        self._asked: list[Culprit] = []
+        self._news, self._about_to_page = _NO_NEWS, dict[Need, None]()
+        """These two are of this round."""
         self._excused = defaultdict[Culprit, set[str]](set)
         """The keys of the targets that each culprit excuses."""
         for key, state in targets.states.items():
@@ -71,13 +69,21 @@ class Excuses:
             for key in sorted(self._excused.get(culprit, ())):
                 if excuse := self._targets[key].excuse:
                     self._end(key, excuse, healthy_from)
-        if news.covering is not None:
-            self.covering = news.covering
-        self._asked = news.asked
+        self._news = news
+        self._cases.due.update(need for need in news.covered if need in self._cases.by_need)
 
-    def touch(self, service: str) -> bool:
-        """Returns whether some outage's page covers the service."""
-        return any(self._inventory_summary.fleet.touches(culprit, service) for culprit in self.covering)
+    def may_be_covered(self, need: Need) -> bool:
+        """Returns whether an outage's page may cover the service. Only the coordinator knows the whole fleet,
+        so unless it has said so in this round, it is asked, and the need is due again with its answer."""
+        if not self._news.has_real_outages:
+            return False
+        if need not in self._news.covered:
+            self._about_to_page[need] = None
+        return self._news.covered.get(need, True)
+
+    def take_about_to_page(self) -> list[Need]:
+        needs, self._about_to_page = list(self._about_to_page), {}
+        return needs
 
     def review_target(self, key: str) -> float:
         """Ends or drops the target's excuse if need be. Returns when to look again."""
@@ -117,8 +123,8 @@ class Excuses:
 
     def take_remedied(self) -> list[Culprit]:
         """Answers this round's `OutageNews.asked`. Another decider's target is never remedied here."""
-        asked, self._asked = self._asked, []
-        return [culprit for culprit in asked if self._is_being_remedied(culprit)]
+        news, self._news = self._news, _NO_NEWS
+        return [culprit for culprit in news.asked if self._is_being_remedied(culprit)]
 
     def _is_being_remedied(self, culprit: Culprit) -> bool:
         of: Target = "host" if culprit.kind == "host" else "service"

@@ -7,7 +7,8 @@ only shadows.
       ▲────────a new excuse─────────┘
 
 This reads no target's state. A host or a service that is being remedied needs no page, so before one pages,
-the deciders are asked about it in `OutageNews`, and answer in that round's results.
+the deciders are asked about it in `OutageNews`, and answer in that round's results. The other way round,
+a decider asks whether an outage covers a service before that service's bad deploy pages.
 """
 
 import heapq
@@ -27,6 +28,7 @@ from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.state_diff import refill
 from galewatch.gate.timers import NEVER
+from galewatch.policy.world import Need
 
 WITNESSES_MIN = 2
 WITNESS_LASTS_S = 10.0
@@ -64,8 +66,8 @@ class OutageState(msgspec.Struct):
     by_name: dict[str, Outage] = {}
     excused: dict[str, Excused] = {}
     """The excuses that stand, by service."""
-    covering: dict[str, Culprit] = {}
-    """What `OutageNews.covering` last said, by name. A decider that opens a seal starts from this."""
+    about_to_page: dict[Need, None] = {}
+    """The bad deploys that wait for the next `OutageNews.covered`."""
     to_ask: dict[str, Culprit] = {}
     """The culprits that have just been blamed, for the next `OutageNews.asked`."""
 
@@ -106,20 +108,25 @@ class Outages:
 
     def take_news(self) -> OutageNews:
         """Returns what the deciders must hear in this round."""
-        state, covering = self._state, None
-        if not (self._rows or state.covering):
+        state = self._state
+        if not (self._rows or state.about_to_page):
             return _NO_NEWS
-        real = {name: outage.culprit for name, outage in self._rows.items() if not outage.is_shadow}
-        if real != state.covering:
-            refill(state.covering, real)
-            covering = list(real.values())
+        real = [outage.culprit for outage in self._rows.values() if not outage.is_shadow]
+        covered = {
+            need: any(self._fleet.touches(culprit, need.target) for culprit in real)
+            for need in state.about_to_page
+        }
         self._asked = list(dict.fromkeys([*self._waiting, *state.to_ask.values()]))
         recovered, self._recovered, self._waiting = self._recovered, [], []
         state.to_ask.clear()
-        return OutageNews(recovered, covering, self._asked)
+        refill(state.about_to_page, {})
+        return OutageNews(recovered, bool(real), covered, self._asked)
 
-    def follow(self, excuses: dict[str, Excused | None], remedied: Collection[Culprit]) -> None:
+    def follow(
+        self, excuses: dict[str, Excused | None], remedied: Collection[Culprit], about_to_page: Iterable[Need]
+    ) -> None:
         """Takes what all deciders say at the end of a round."""
+        self._state.about_to_page.update(dict.fromkeys(sorted(about_to_page)))
         opened = []
         for service, excused in sorted(excuses.items()):
             self._put_excuse(service, excused)

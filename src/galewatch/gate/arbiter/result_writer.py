@@ -51,6 +51,7 @@ class ResultWriter:
             finished=arbiter.notices.take_finished(),
             excuses=arbiter.excuses.take_changes(),
             remedied=arbiter.excuses.take_remedied(),
+            about_to_page=arbiter.excuses.take_about_to_page(),
             losses=arbiter.losses,
             open_slots=len(cases.open),
             blocked=cases.blocked,

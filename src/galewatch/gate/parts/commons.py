@@ -71,7 +71,7 @@ class CommonsPart(LockstepPart):
             lockstep.HoldRow(name, held, controls.set_at.get(name, 0))
             for name, held in controls.holds.items()
         ]
-        shared, covering = self._shared(), list(self._state.outages.covering.values())
+        shared = self._shared()
         page_keys = keys_of_deciders(memory.pages).items()
         for decider in self._deciders:
             holds = [row for row in rows if self._concerns(decider.number, row.standing[0].hold)]
@@ -80,7 +80,7 @@ class CommonsPart(LockstepPart):
                 for source, keys in page_keys
                 if self._decider_of(target_in(source)) == decider.number
             }
-            self._send(decider, lockstep.Opening(shared, holds, own, covering))
+            self._send(decider, lockstep.Opening(shared, holds, own))
         yield from ()
 
     def _follow_policy(self, policy: Policy) -> None:

@@ -49,9 +49,7 @@ class DeciderPart(LockstepPart):
         self._results = ResultWriter(checkpoint.watch_decider(state))
         (from_commons,) = yield from self._gather(_COMMONS)
         self.memory.open(from_commons)
-        self.arbiter = Arbiter(
-            summary, self.memory, state, PageRequests(from_commons.page_keys), from_commons.covering
-        )
+        self.arbiter = Arbiter(summary, self.memory, state, PageRequests(from_commons.page_keys))
 
     def _follow(self, command: ArbiterCommand) -> bool:
         memory = self.memory

@@ -113,7 +113,7 @@ class Unremedied:
             return [], NEVER  # A slot ends within seconds, and a block has its own page.
         objection = self._rules.objection(need, by_person=False)
         is_held = objection is not None and not objection.page_key  # By a person, who then knows.
-        if is_held or (not status.is_stalled and self._excuses.touch(need.target)):
+        if is_held or (not status.is_stalled and self._excuses.may_be_covered(need)):
             return [], time + FAILING_S
         self._rows[need] = row = self._row(need, case, release, expires)
         return [row.cause(need)], NEVER
