@@ -19,7 +19,7 @@ def with_caps(policy: Policy) -> Policy:
     for kind in policy.actions:
         pooled = kept if kind in kept else {kind}
         budgets = [rule for rule in rules.values() if isinstance(rule, Budget) and rule.action in pooled]
-        if any(rule.per == "fleet" or rule.share == 1 for rule in budgets):
+        if any(rule.per in ("fleet", "site") or rule.share == 1 for rule in budgets):
             continue
         if implied := _cap(policy, kind, max((rule.share for rule in budgets), default=0)):
             word, cap = implied
