@@ -1,6 +1,7 @@
 """The packed columns hold what a `dict` would, however slots and sizes come and go."""
 
 import random
+from array import array
 
 import pytest
 
@@ -20,6 +21,11 @@ def test_blobs_keep_each_slots_last_value(seed):
         blobs[slot] = expected[slot] = draw.randbytes(
             draw.choice([0, draw.randrange(40), draw.randrange(2000)])
         )
+    for _ in range(20):
+        slots, lengths = draw.sample(range(SLOTS), 100), [draw.randrange(200) for _ in range(100)]
+        lists = [draw.randbytes(4 * length) for length in lengths]
+        blobs.put_lists(array("i", slots).tobytes(), array("i", lengths).tobytes(), b"".join(lists))
+        expected |= zip(slots, lists, strict=True)
     assert {slot: blobs[slot] for slot in expected} == expected
 
 

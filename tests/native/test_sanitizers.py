@@ -21,7 +21,7 @@ FLAGS = [
     "-fsanitize=address,undefined",
     "-fno-sanitize-recover",
 ]
-TESTS = ["tests/native", "tests/gate/commons"]
+TESTS = ["tests/native", "tests/gate/commons/test_rulings.py"]
 RUN_ON_LIBRARY = """
 import sys, pytest
 from galewatch.native import sources

@@ -5,13 +5,20 @@ A target costs some tens of bytes here, where Python objects would cost hundreds
 
 import ctypes
 from array import array
-from collections import defaultdict
 from collections.abc import Callable
+from ctypes import c_char_p, c_int64, c_void_p
+
+import numpy as np
+
+from galewatch.native.library import kernel
 
 PRESENT, UNLISTED, UNREADY, UNCONFIRMED, UNSURE, REDUNDANT = (1 << bit for bit in range(6))
 SORTS = "host", "tenant", "service"
 NO_STAND_IN = -1
-_WORD = 8
+_WORD, _SIZE_CLASSES, _SPARE_BYTES = 8, 256, 4096
+
+_put = kernel("blobs_put", c_void_p, c_int64, c_char_p, c_int64, brief=True)
+_put_lists = kernel("blobs_put_lists", c_void_p, c_char_p, c_char_p, c_int64, c_char_p, brief=True)
 
 
 class Blobs:
@@ -20,45 +27,46 @@ class Blobs:
     def __init__(self, on_move: Callable[[], None]) -> None:
         """`on_move` is called when the arena has a new address."""
         self._arena, self._spans, self._on_move = bytearray(_WORD), array("I"), on_move
-        self._words_used = 0
-        self._free = defaultdict[int, "array[int]"](lambda: array("I"))
+        self._layout = array("q", [0]) * (4 + _SIZE_CLASSES)
+        """The `Arena` of `fleet_columns.c`."""
+        self._address = self._layout.buffer_info()[0]
+        self._publish()
+
+    def _publish(self) -> None:
+        self._layout[:3] = array("q", [*self.addresses, len(self._arena) // _WORD])
 
     def add_slots(self, count: int) -> None:
-        self._spans.frombytes(bytes(2 * self._spans.itemsize * count))
+        self._spans.extend(array("I", [0, 0]) * count)
+        self._publish()
+
+    def _grow(self, size: int) -> None:
+        self._arena += bytes(size + _SPARE_BYTES)
+        self._publish()
+        self._on_move()
 
     def __getitem__(self, slot: int) -> bytearray:
         start = _WORD * self._spans[2 * slot]
         return self._arena[start : start + self._spans[2 * slot + 1]]
 
     def __setitem__(self, slot: int, blob: bytes) -> None:
-        spans, size = self._spans, len(blob)
-        if (former_size := spans[2 * slot + 1]) != size:
-            spans[2 * slot + 1] = size
-            if (words := _words_for(size)) != (former_words := _words_for(former_size)):
-                if former_words:
-                    self._free[former_words].append(spans[2 * slot])
-                spans[2 * slot] = self._allocate(words)
-        start = _WORD * spans[2 * slot]
-        self._arena[start : start + size] = blob
+        if not 0 <= 2 * slot < len(self._spans):
+            raise IndexError(f"there is no slot {slot}")
+        while missing := _put(self._address, slot, blob, len(blob)):
+            self._grow(_WORD * missing)
 
-    def _allocate(self, words: int) -> int:
-        if free := self._free.get(words):
-            return free.pop()
-        start, self._words_used = self._words_used, self._words_used + words
-        if (missing := _WORD * self._words_used - len(self._arena)) > 0:
-            self._arena += bytes(missing + 4096)
-            self._on_move()
-        return start
+    def put_lists(self, slots: bytes, lengths: bytes, lists: bytes) -> None:
+        """Gives each of the slots its list. All three have 32-bit numbers, and the lists lie end to end."""
+        if not slots:
+            return
+        is_whole = len(lengths) == len(slots) and len(lists) == 4 * np.frombuffer(lengths, np.uint32).sum()
+        if not is_whole or 2 * int(np.frombuffer(slots, np.uint32).max()) >= len(self._spans):
+            raise IndexError("the lists do not fit their slots")
+        while missing := _put_lists(self._address, slots, lengths, len(slots) // 4, lists):
+            self._grow(_WORD * missing + len(lists))
 
     @property
     def addresses(self) -> tuple[int, int]:
         return ctypes.addressof(ctypes.c_char.from_buffer(self._arena)), self._spans.buffer_info()[0]
-
-
-def _words_for(size: int) -> int:
-    """Rounds up to one of eight sizes for each power of two, so that freed room is likely to fit again."""
-    words = (size + _WORD - 1) // _WORD
-    return words if words <= 16 else -(-words >> (spare := words.bit_length() - 4)) << spare
 
 
 class SortColumns:
@@ -93,6 +101,13 @@ class FleetColumns:
         else:
             columns.reaches.add_slots(count)
         self._publish()
+
+    def set_serving_hosts(self, services: bytes, counts: bytes) -> None:
+        """Both are columns of 32-bit numbers."""
+        if services:
+            np.frombuffer(self.serving_hosts, np.intc)[np.frombuffer(services, np.intc)] = np.frombuffer(
+                counts, np.intc
+            )
 
     def join_ring(self, service: int, member: int) -> None:
         """Puts a service in the ring of stand-ins that has this member, which may be the service itself."""

@@ -128,11 +128,8 @@ class FleetSummary:
 
     def follow_moves(self, moved: InstancesMoved) -> None:
         """Copies the new columns. No target joins, leaves or is relabelled, and `followed` stays as it is."""
-        serving_hosts, reaches, start = self.columns.serving_hosts, self.columns.sorts["host"].reaches, 0
-        for slot, count in zip(array("i", moved.services), array("i", moved.serving_hosts), strict=True):
-            serving_hosts[slot] = count
-        for slot, count in zip(array("i", moved.hosts), array("i", moved.instance_counts), strict=True):
-            reaches[slot] = moved.placed[start : (start := start + 4 * count)]
+        self.columns.set_serving_hosts(moved.services, moved.serving_hosts)
+        self.columns.sorts["host"].reaches.put_lists(moved.hosts, moved.instance_counts, moved.placed)
 
     def _follow_target(self, target: TargetSummary) -> None:
         of, name, slot = target.of, target.name, target.slot
