@@ -452,6 +452,13 @@ BUGS = [
         },
     ),
     Bug(
+        "refund a pool when a host is relabelled",
+        "pools",
+        "a pool was overdrawn",
+        "gate/arbiter/commons/shares.py",
+        {"* former.real": "* 0"},
+    ),
+    Bug(
         "overdraw a budget",
         "system",
         "P2 COMPATIBLE",

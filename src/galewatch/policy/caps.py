@@ -1,9 +1,9 @@
 """The caps that hold even if a policy does not declare them.
 
 One false alarm can ask for an action on every target. So each kind that takes something out of service has a
-budget for the fleet, which follows from what the kind does. A declared budget for the fleet replaces it.
-One for each rack, site or pool only raises its share, since "one host in each rack" is every host if the
-racks are small.
+budget for each site, which follows from what the kind does. A declared budget for the fleet or for each site
+replaces it. One for each rack or label only raises its share, since "one host in each rack" is every host if
+the racks are small.
 """
 
 from typing import ClassVar
@@ -13,7 +13,11 @@ from galewatch.policy.schema import Action, Budget, Policy, Rule, counted_kinds,
 from galewatch.policy.verbs import switch_of
 
 
-class HostCap(Budget, frozen=True, tag="budget"):
+class Cap(Budget, frozen=True, tag="budget"):
+    """A budget that the policy implies."""
+
+
+class HostCap(Cap, frozen=True, tag="budget"):
     """An implied cap on how many hosts are out of service. A host is out once, whatever the parameters."""
 
     FLOOR: ClassVar[int] = 1
@@ -32,14 +36,14 @@ def _cap_for(kind: str, policy: Policy, pool_share: float) -> tuple[str, Budget]
     if action.undoes or action.stays_in_service or _scales_up(verb, action) or pool_share == 1:
         return None
     if action.target == "host":
-        return "host_budget", HostCap(kind, "fleet", max(0.15, pool_share), at_least=5, page=True)
+        return "host_budget", HostCap(kind, "site", max(0.15, pool_share), at_least=5, page=True)
     if action.reverts_deploy_within_s or (action.target, verb) == ("service", "rollback_deploy"):
-        return "rollback_budget", Budget(kind, "fleet", 0.1, at_least=4, within_s=900.0, page=True)
+        return "rollback_budget", Cap(kind, "site", 0.1, at_least=4, within_s=900.0, page=True)
     if action.target == "tenant" and (has_undo or switch_of(kind, action)):
-        return "throttle_budget", Budget(kind, "fleet", 0.25, at_least=2, page=True)
+        return "throttle_budget", Cap(kind, "site", 0.25, at_least=2, page=True)
     # With no undo, the disruption lasts until the action has settled. A deleted pod's symptom goes at once.
     within_s = None if has_undo else max(1.0, action.settling_s)
-    return "disruption_budget", Budget(kind, "fleet", 0.25, at_least=5, within_s=within_s, page=True)
+    return "disruption_budget", Cap(kind, "site", 0.25, at_least=5, within_s=within_s, page=True)
 
 
 def _scales_up(verb: str, action: Action) -> bool:
@@ -52,7 +56,7 @@ def implied_caps(policy: Policy) -> dict[str, Budget]:
     capped, pool_shares = set[str](), dict[str, float]()
     for budget in (rule for rule in rules if isinstance(rule, Budget)):
         for kind in counted_kinds(budget, rules):
-            if budget.per == "fleet":
+            if budget.per in ("fleet", "site"):
                 capped.add(kind)
             else:
                 pool_shares[kind] = max(budget.share, pool_shares.get(kind, 0))

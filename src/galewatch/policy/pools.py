@@ -1,5 +1,6 @@
 """The pools into which a budget or a brake divides the fleet, by its `per`."""
 
+from galewatch.policy.caps import Cap
 from galewatch.policy.schema import Brake, Budget, PerLabel, Policy
 from galewatch.policy.source_labels import SITE
 
@@ -18,15 +19,22 @@ def scope_of(rule: Budget | Brake, pool: str) -> str:
     """Names one of the rule's pools for people."""
     if isinstance(rule.per, PerLabel):
         return f"pool {rule.per.label}={pool}" if pool else f"the pool without {rule.per.label}"
-    if rule.per == "site" and not pool:
-        return "the unnamed site"
-    return "the fleet" if rule.per == "fleet" else f"{rule.per} {pool}"
+    if is_whole_fleet(rule, pool):
+        return "the fleet"
+    return f"{rule.per} {pool}" if pool else "the unnamed site"
+
+
+def is_whole_fleet(rule: Budget | Brake, pool: str) -> bool:
+    """An implied cap speaks of the unnamed site as the fleet, since most fleets have no other site."""
+    return rule.per == "fleet" or (isinstance(rule, Cap) and not pool)
 
 
 def each_scope(rule: Budget | Brake) -> str:
     """Names all of the rule's pools for people."""
     if isinstance(rule.per, PerLabel):
         return f"each pool by {rule.per.label}"
+    if isinstance(rule, Cap):
+        return "the fleet"
     return "each site" if rule.per == "site" else f"the {rule.per}"
 
 

@@ -20,6 +20,7 @@ from galewatch_lab.simulation.holds import run_with_holds
 from galewatch_lab.simulation.joining import JoiningStage
 from galewatch_lab.simulation.log_stage import LogStage
 from galewatch_lab.simulation.nemesis import RECOVERY_S, Nemesis
+from galewatch_lab.simulation.pools import run_with_pools
 from galewatch_lab.simulation.restores import restore_at_random
 from galewatch_lab.simulation.restraints import run_with_restraints
 from galewatch_lab.simulation.retention import RetentionStage
@@ -48,6 +49,7 @@ class Scope(enum.StrEnum):
     ROUGH_RUNBOOKS = "rough-runbooks"
     HOLDS = "holds"
     RESTRAINTS = "restraints"
+    POOLS = "pools"
     EPISODES = "episodes"
 
 
@@ -73,6 +75,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         Scope.ROUGH_RUNBOOKS,
         Scope.HOLDS,
         Scope.RESTRAINTS,
+        Scope.POOLS,
         Scope.EPISODES,
     ):
         return _restore(timeline, seed, scope)
@@ -118,6 +121,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
             entries = run_with_holds(timeline)
         elif scope is Scope.RESTRAINTS:
             entries = run_with_restraints(timeline)
+        elif scope is Scope.POOLS:
+            entries = run_with_pools(timeline)
         elif scope is Scope.ROUGH_RUNBOOKS:
             entries = run_a_rough_runbook(timeline)
         else:

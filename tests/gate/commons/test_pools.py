@@ -7,6 +7,7 @@ from galewatch.gate.gate import Gate
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.source_labels import SITE
+from galewatch_lab.simulation.run import Scope, simulate
 from tests.gate.rig import Rig
 
 POLICY = """format: 1
@@ -140,6 +141,16 @@ def test_the_fleet_keeps_its_cap_and_the_declared_rule_is_named_first():
     assert rig.block_on("drain", "a1").rule == "rule"
 
 
+def test_each_site_has_the_implied_cap_to_itself():
+    text = POLICY.format(rule="type: hold_down, seconds: 1").replace("uncapped", "# uncapped").encode()
+    rig = Rig(text, {"hosts": [host(name, name[0]) for name in HOSTS], "tenants": [], "services": []})
+    for name in "a0", "a1", "x0", "x1":
+        rig.request("drain", name)
+    assert rig.block_on("drain", "a2").page_key == "host_budget site a"
+    assert rig.block_on("drain", "x2").page_key == "host_budget the fleet"
+    assert rig.block_on("drain", "b0") is None
+
+
 @pytest.mark.parametrize(
     ("per", "problem"),
     [("{label: rack}", "per: rack"), ("zone", "zone"), ("{label: ''}", "label"), ("{}", "label")],
@@ -147,3 +158,7 @@ def test_the_fleet_keeps_its_cap_and_the_declared_rule_is_named_first():
 def test_a_bad_pool_is_refused_by_name(per, problem):
     with pytest.raises(InvalidInput, match=problem):
         parse_policy(POLICY.format(rule=ONE_A_POOL.replace("{label: pool}", per)).encode())
+
+
+def test_a_simulated_life_overdraws_no_pool_and_restores_alike():
+    assert simulate(Scope.POOLS, 2).failure is None

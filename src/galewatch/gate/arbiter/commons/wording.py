@@ -9,7 +9,7 @@ from functools import lru_cache
 from galewatch.gate.arbiter.commons.rule_tables import Barrier, KindRule, rival_of
 from galewatch.gate.exchange import PAGE_AFTER_S, Ask, Block
 from galewatch.native import commons as rows
-from galewatch.policy.pools import scope_of
+from galewatch.policy.pools import is_whole_fleet, scope_of
 from galewatch.policy.schema import Budget, Exclusive, Keep
 
 DOUBT_LOOKS_AGAIN_S = 15.0
@@ -52,7 +52,9 @@ def budget_block(
     page_key = f"{name} {scope if rule.per in ('fleet', 'site') else pools}"
     wait_s = math.inf if counted_for_s is None else counted_for_s
     queue = queue_name(name, flags)
-    return Block(name, reason, queue, wait_s, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
+    return Block(
+        name, reason, queue, wait_s, page_key, page_after_s, is_fleet_wide=is_whole_fleet(rule, pool)
+    )
 
 
 def other_block(rule: KindRule, ask: Ask, cause: int, mention: str, pool: str) -> Block:
