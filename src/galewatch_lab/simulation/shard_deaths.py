@@ -7,8 +7,7 @@ from unittest import mock
 
 from galewatch.capture import Sections, sections_in
 from galewatch.gate import checkpoint
-from galewatch.gate.dealer import successors
-from galewatch.gate.dealer.transport import ShardTransport
+from galewatch.gate.dealer.transport import ShardTransport, opening_at_seal
 from galewatch.gate.gate import Gate
 from galewatch.gate.parts import assembly
 from galewatch.gate.parts.shard import ShardPart
@@ -36,10 +35,8 @@ class MortalShards(ShufflingCarrier):
     def seal(self) -> None:
         """From now on a successor starts here. No round may be open."""
         self._saved, self._sealed_at = sections_in(self.gate.checkpoint()), self.gate.clock.index
-        standing = assembly.encode(
-            successors.standing_commands(cast(ShardTransport, self.gate.dealer._shards))
-        )
-        self._to_shards.mark_seal(self._sealed_at, dict.fromkeys(self._layout.shard_addresses, standing))
+        standing = assembly.encode(cast(ShardTransport, self.gate.dealer._shards).standing_commands())
+        self._to_shards.mark_seal(self._sealed_at, dict.fromkeys(self._layout.shard_addresses, standing), 0)
         self._to_shards.forget_before(self._sealed_at)
         self._sent_at_seal = self._sent.copy()
 
@@ -69,7 +66,7 @@ class MortalShards(ShufflingCarrier):
         self.parts[shard] = part = ShardPart(self._layout, self._saved, self.sender(shard))
         if self._sealed_at is not None:
             world = checkpoint.dealers_state(self._saved)[0]
-            if opening := successors.opening_at_seal(world, self._layout, shard.number):
+            if opening := opening_at_seal(world, self._layout, shard.number):
                 part.receive(DEALER, assembly.copy_as_sent(DEALER, shard, opening))
         for content in self._to_shards.since(self._sealed_at, shard):
             part.receive(DEALER, assembly.decode(DEALER, shard, content))

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.gate.dealer import successors
+from galewatch.gate.dealer.transport import ShardTransport
 from galewatch.gate.messages import ShardBatch
 from galewatch.gate.pipeline import replay
 from galewatch.gate.pipeline.replay import RepeatFilter, SentMessages
@@ -31,7 +31,7 @@ def test_shards_that_die_and_replay_change_no_mark_or_seal(seed):
 FLAWS = {
     "a receiver takes repeats": (RepeatFilter, "is_new", lambda *_: True),
     "a successor is not told what stands": (
-        successors,
+        ShardTransport,
         "standing_commands",
         lambda _: ShardBatch(None, [], False),
     ),
@@ -47,10 +47,10 @@ def test_a_planted_flaw_in_replacing_a_shard_is_caught(monkeypatch, flaw):
 
 
 def test_the_dealer_forgets_whole_stretches_beyond_its_limit_and_never_replays_a_part_of_one(monkeypatch):
-    monkeypatch.setattr(replay, "BYTES_MAX", 10)
+    monkeypatch.setattr(replay, "BYTES_MIN", 10)
     sent = SentMessages()
     sent.add(SHARD, b"opening")
-    sent.mark_seal(5, {SHARD: b"standing"})
+    sent.mark_seal(5, {SHARD: b"standing"}, fleet_series=0)
     sent.add(SHARD, b"a")
     assert sent.since(None, SHARD) == [b"opening", b"a"]
     sent.add(SHARD, b"more")
@@ -60,6 +60,6 @@ def test_the_dealer_forgets_whole_stretches_beyond_its_limit_and_never_replays_a
     for sealed_at in None, 5:
         with pytest.raises(Unavailable, match="too much of the log"):
             sent.since(sealed_at, SHARD)
-    sent.mark_seal(9, {})
-    sent.add(SHARD, b"c")
-    assert sent.since(9, SHARD) == [b"c"]
+    sent.mark_seal(9, {}, fleet_series=1)
+    sent.add(SHARD, b"a larger fleet has more room")
+    assert sent.since(9, SHARD) == [b"a larger fleet has more room"]

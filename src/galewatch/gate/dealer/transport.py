@@ -35,12 +35,25 @@ def shares_of(shards: int) -> list[range]:
     return [partitions_of(number, shards) for number in range(shards)]
 
 
+def _shares_under(policy: Policy, shards: int) -> list[range]:
+    return shares_of(1 if reads_across(policy) else shards)
+
+
+def opening_at_seal(world: World, layout: Layout, number: int) -> commands.OpenShard | None:
+    """Returns the opening that a dealer with this world would send to one shard, or None if that idles."""
+    shares = _shares_under(world.policy, layout.shards)
+    if number >= len(shares):
+        return None
+    cutter = Cutter(world, ByPartition(dict(enumerate(shares))))
+    return commands.OpenShard(list(shares[number]), list(cutter.opening(number)), None)
+
+
 class ShardTransport:
     """The dealer's `ShardSet`."""
 
     def __init__(self, world: World, layout: Layout, transport: Transport) -> None:
         self._transport, self._shards = transport, (shards := layout.shard_addresses)
-        self._shares, world.topology.is_brief = self._shares_under(world.policy), True
+        self._shares, world.topology.is_brief = _shares_under(world.policy, layout.shards), True
         self._cutter = Cutter(world, ByPartition(dict(enumerate(self._shares))))
         self._dealing = Dealing(Samples.read([]), self._cutter)
         self._commands: list[list[ShardCommand]] = [[] for _ in shards]
@@ -89,7 +102,7 @@ class ShardTransport:
     def after_round(self) -> None:
         if self._has_new_policy:
             self._has_new_policy = False
-            self._share_out(self._shares_under(self._cutter.world.policy))
+            self._share_out(_shares_under(self._cutter.world.policy, len(self._shards)))
 
     def salvage(self, entry: Entry) -> bool:
         try:
@@ -105,9 +118,7 @@ class ShardTransport:
             self._deal_votes(command.report)
             return
         if isinstance(command, commands.PlacementChanged | commands.WorkerLiveness | commands.Halt):
-            if isinstance(
-                command, commands.PlacementChanged
-            ):  # It has the attendance too, and an older one may not fit it.
+            if isinstance(command, commands.PlacementChanged):  # It says who is live, for the new workers.
                 self._standing.pop(commands.WorkerLiveness, None)
             self._standing[type(command)] = command
         elif isinstance(command, commands.ExamineAll):
@@ -161,8 +172,9 @@ class ShardTransport:
 
     # Shares
 
-    def _shares_under(self, policy: Policy) -> list[range]:
-        return shares_of(1 if reads_across(policy) else len(self._shards))
+    def standing_commands(self) -> ShardBatch:
+        """Returns what a shard must be told besides its opening, if it starts from a seal of this moment."""
+        return ShardBatch(None, [self._place, *self._standing.values()], wants_findings=False)
 
     def _share_out(self, shares: list[range]) -> None:
         if shares == self._shares:

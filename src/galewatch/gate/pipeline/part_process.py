@@ -12,10 +12,9 @@ from typing import Any, NoReturn
 from galewatch.cluster.config import LocalMachine
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import checkpoint
-from galewatch.gate.dealer import successors
 from galewatch.gate.dealer.arbiter_link import ArbiterLink
 from galewatch.gate.dealer.dealer import Dealer
-from galewatch.gate.dealer.transport import ShardTransport
+from galewatch.gate.dealer.transport import ShardTransport, opening_at_seal
 from galewatch.gate.gate import blank_checkpoint
 from galewatch.gate.parts import assembly
 from galewatch.gate.parts.assembly import encode
@@ -42,8 +41,8 @@ async def serve(local_machine: LocalMachine) -> NoReturn:
 class _DealersTransport:
     """It keeps what it has sent to the shards, and sends that again to any successor."""
 
-    def __init__(self, plumbing: Plumbing) -> None:
-        self._peers, self._inputs, self.sent = plumbing.peers, plumbing.inputs, SentMessages()
+    def __init__(self, plumbing: Plumbing, fleet_series: int) -> None:
+        self._peers, self._inputs, self.sent = plumbing.peers, plumbing.inputs, SentMessages(fleet_series)
         self._peers.on_greeting = self._bring_up
 
     def send(self, to: Address, message: Any) -> None:
@@ -63,8 +62,8 @@ class _DealersTransport:
 
 
 async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
-    layout, transport = start.layout, _DealersTransport(plumbing)
     world, state = checkpoint.dealers_state(plumbing.sealed(start))
+    layout, transport = start.layout, _DealersTransport(plumbing, world.live_series)
     shards = ShardTransport(world, layout, transport)
     dealer = Dealer(world, state, shards, ArbiterLink(world, layout, transport, shards.flush))
     dealer.decides_after, dealer.stepwise = start.epoch.decides_after, start.epoch.stepwise
@@ -74,8 +73,8 @@ async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
 
     def pass_on(request: Request) -> None:
         if request.method == WRITE_SHARE.name:
-            preambles = dict.fromkeys(layout.shard_addresses, encode(successors.standing_commands(shards)))
-            transport.sent.mark_seal(dealer.clock.index, preambles)
+            preambles = dict.fromkeys(layout.shard_addresses, encode(shards.standing_commands()))
+            transport.sent.mark_seal(dealer.clock.index, preambles, dealer.world.live_series)
         for part in request.parts:
             if part == DEALER:
                 plumbing.begin(request, handlers)
@@ -121,7 +120,7 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
 
     part = assembly.open_part(address, layout, saved := plumbing.sealed(start), send, blank_checkpoint)
     if start.resume_point.sealed_at is not None:  # The dealer's opening was for an earlier seal.
-        if opening := successors.opening_at_seal(checkpoint.dealers_state(saved)[0], layout, address.number):
+        if opening := opening_at_seal(checkpoint.dealers_state(saved)[0], layout, address.number):
             gc.collect()  # The whole fleet is held in cycles.
             part.receive(DEALER, opening)
         del opening

@@ -11,8 +11,13 @@ from collections.abc import Mapping
 from galewatch.errors import Unavailable
 from galewatch.gate.transport import Address
 
-BYTES_MAX = 1 << 30
-"""Beyond this the dealer forgets its oldest messages, and a shard's death may restart the whole gate."""
+BYTES_PER_SERIES, BYTES_MIN, BYTES_MAX = 1000, 256 << 20, 4 << 30
+"""That is room for a hard storm between two seals. Beyond it the dealer forgets its oldest messages, and a
+shard's death may restart the whole gate."""
+
+
+def _room_for(fleet_series: int) -> int:
+    return max(BYTES_MIN, min(BYTES_PER_SERIES * fleet_series, BYTES_MAX))
 
 
 class _Stretch:
@@ -25,22 +30,23 @@ class _Stretch:
 class SentMessages:
     """The dealer's encoded messages to its shards."""
 
-    def __init__(self) -> None:
+    def __init__(self, fleet_series: int = 0) -> None:
         self._stretches: dict[int | None, _Stretch] = {None: _Stretch({})}
         """By the index of the seal that each follows, the oldest first. None stands for the gate's start."""
-        self._size = 0
+        self._size, self._room = 0, _room_for(fleet_series)
 
     def add(self, shard: Address, message: bytes) -> None:
         if newest := next(reversed(self._stretches.values()), None):
             newest.messages[shard].append(message)
             newest.size += len(message)
             self._size += len(message)
-        while self._size > BYTES_MAX:
+        while self._size > self._room:
             self._forget_oldest()
 
-    def mark_seal(self, log_index: int, preambles: Mapping[Address, bytes]) -> None:
+    def mark_seal(self, log_index: int, preambles: Mapping[Address, bytes], fleet_series: int) -> None:
         """Each shard's preamble tells a successor what still holds here, and is in no seal."""
         self._stretches[log_index] = _Stretch(preambles)
+        self._room = _room_for(fleet_series)
 
     def forget_before(self, log_index: int) -> None:
         while self._stretches and (next(iter(self._stretches)) or 0) < log_index:

@@ -1,0 +1,86 @@
+# A gate's parts on any machine of its zone
+
+**The problem.** In the last storm at ten times, on 15 machines of 8 cores, the members were full while the other machines were 40% idle. A gate's processes were its children, joined by socket pairs, so they could run nowhere else.
+Small and large gates also ran different code: two followers, two query routers, and an arbiter that was called directly in one and blocked on pipes in the other. Deciders would have needed a third of each.
+
+Figures are CPU time, from replays of a recorded hard storm (tiled where it says four times), on a shared host at load averages of 40 to 90. **Nothing here had run on separate machines when this was written.**
+
+## One path
+
+Shards, deciders and the commons are state machines that never block (`gate/transport.py`). One table says which roles talk, and in what types (`gate/parts/assembly.py`). The queue in one process, the channels between processes and the test's shuffling carrier are all built from it.
+So the deciders, which were written at the same time, ran as processes without a line of plumbing of their own.
+
+The history drives one `Pipeline`: passes and requests go in, in order, and progress comes out. A seal is now a request in both, where the small gate used to capture itself in the middle of its follower.
+
+| Change, by itself | Measure | Before | After |
+|---|---|---|---|
+| The arbiter behind the queue, in one process | Storm, ms a second, raced twice | 790 and 574 | 790 and 573 |
+| | Ordinary load | 138 and 101 | 137 and 103 |
+| | Peak MB | 393 | 392 |
+
+That first change moved the sections of a checkpoint into another order. A new cluster's first mark holds a blank checkpoint, so its marks differed, though no section and no decision did.
+
+**One difference stays.** The plan was to delete `LocalShard`, which shares the dealer's `World`, and to give a small gate one slice of everything. That was built and raced, with no encoding:
+
+| One process, at today's size | Ordinary, ms a second | Storm | Peak MB |
+|---|---|---|---|
+| The shard shares the world | 106 | 530 | 230 |
+| The shard has a slice of everything | 120 | 581 | 262 |
+
+Each patch is then applied twice, and the fleet is held twice. That is 10 to 13% more CPU and 14% more memory, which a small cluster must not pay. The plan had assumed a dealer with no `World`, and the dealer kept one. So `LocalShard` stays, at 35 lines, and so does a small worker's `WholeStream`, for the same reason.
+
+## Between machines
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Who starts a part | The supervisor of its machine, on the member too, so there is one way | A gate process on every machine, which would cost each small machine 60 to 100 MB |
+| Ports | One for each machine. The dialler names a process, and the supervisor hands it the socket before TLS begins | A port for each part, which does not fit a machine's 20. Or relaying through the member, whose cores are what is short |
+| The stream | `wire/channel.py`: TLS in memory, over a socket that is polled | `asyncio` streams, which a dealer cannot use while it waits for a verdict in the middle of a pass |
+| A remote part's seal files | It compresses and hashes them, and the member stores them | Files on its own disk. A vote for a seal would no longer say that one disk has all of it, and backups, repair and the archive rely on that |
+| Progress | A heartbeat four times a second | Shared memory, which ends at the machine |
+| When a machine is lost | Its supervisor and all its parts are silent for four looks of a second | `TCP_USER_TIMEOUT`, which also fires on a sound receiver that is in a long step. Or the parts' silence alone, for the same reason |
+
+The rivals in the last column were reasoned about, and not built.
+
+Placement uses no measurement. It adds up what each process needs in a hard storm, from the fleet's size, and gives each shard to the machine that would then be least busy (`pipeline/placement.py`). Measured load would move shards in the middle of storms, when a move costs the most.
+At ten times on three machines of 8 cores, that puts 4 and 3 shards on the two other machines, and leaves the member its dealer, 3 deciders and the commons.
+
+### What the network costs the dealer
+
+The dealer sends its shards 25 bytes an event, or 59 MB a second in a storm at four times. That is 150 MB a second at ten times, and the dealer's thread is then about three quarters full without it.
+
+| Change, by itself | Cost to the dealer's thread | At ten times |
+|---|---|---|
+| Plain TCP | 0.23 to 0.28 ms a MB | 4% of a core |
+| TLS, encrypted as it is sent | 0.89 ms a MB | 13% |
+| TLS, with messages over 128 kB encrypted on the channel's helper thread (kept) | 0.05 ms a MB, and 0.78 on the helper | 1% |
+| Rows compacted, as for far workers (not kept) | 56 ms a second more at four times, for half the bytes | 14% |
+
+The helper's figure is from a benchmark in which nothing else wanted the interpreter, so it leaves out the cost of handing that over. Compacting is the next step if the link, or the kernel's cost of sending, proves tighter than the thread. It should then be done on the helper.
+A dealer that is behind also unpacks its next pass on a thread, as a small gate always did. That can take at most the 14% of its work that unpacking is, and was not measured by itself.
+
+## One dealer for a zone, or one on every machine
+
+This is the dealer's thread with 7 shards, at four times, in ms a second:
+
+| Work | Ordinary | Storm | With a dealer on each of M machines |
+|---|---|---|---|
+| Unpacking frames | 8.8 | 43.0 | Every dealer does all of it |
+| Routing rows | 9.1 | 46.6 | All |
+| Applying patches to the `World` | 22.4 | 60.7 | All |
+| Reading records, votes, the roster, and the deciders' commands | 35.6 | 93.0 | Most |
+| Cutting patches, splitting rows, encoding | 11.1 | 57.2 | Divided by M |
+| **All** | 87 | 301 | 78 and 255 on each of five |
+
+| Bytes, in a storm at four times | MB a second |
+|---|---|
+| The log's entries (tiled, and so compressed better than real ones, which would be 16) | 10 |
+| The dealer to all its shards | 59 |
+| Shards to the deciding parts | 2.3 |
+| The commons to the history | 3.5 |
+
+So a dealer on every machine would **not relieve the dealer's thread**: four fifths of its work is needed whichever shards it feeds. That thread fills at about 13 times in a storm either way, and M dealers would cost M times the CPU and M copies of the `World`.
+What it would relieve is **the member's link**. The member would send M − 1 copies of the log in place of the dealt rows, which is fewer bytes while M is under five, and far fewer if machines pass the log on. The feeder sends the workers about as much again, and repeats the same unpacking, routing and patches. Joining those two saves more than dividing either.
+
+The way past 13 times is to make the first four rows divide. Gateways could pack frames by partition, so that a dealer passes columns on unopened, and each shard routes its own. Patches need a cheaper `World`, or the map.
+These figures are from before the dealer took a round's patches in one loop.

@@ -1,0 +1,48 @@
+# Replacing one shard, and leaving a gate that is behind
+
+**The problem.** Any part's death restarted the whole gate from its seal. That also closed the feeder's feed, so every worker of the zone loaded its beliefs again. With shards on every machine of a zone, any machine's death would have done the same.
+
+## The rule
+
+A shard is a function of its seal and of the dealer's messages since. So the dealer keeps the bytes that it has sent each shard since the last seal that this member wrote. A successor loads the seal, cuts its own slice from the seal's `World`, and gets those bytes again.
+It then repeats what its predecessor said. Each receiver counts messages, and skips as many as it has had (`pipeline/replay.py`). A shard's count at the seal comes back with its share of that seal.
+The same step moves a shard to a machine that has joined or returned, just after a seal, when there is little to replay.
+
+| Rival | Why not |
+|---|---|
+| The successor jumps to the present | The deciders need its news of every round between, or the marks would differ |
+| The dealer keeps each shard's opening from the seal | Cutting them takes 0.12 s a shard at four times, in the dealer's thread at every seal. The successor does it once, for one |
+| A second dealer reads the log again for the successor | It needs the commons' past verdicts, and a second `World` on a machine that has just taken on more work |
+| The kept messages go to a file | In a storm that is 150 MB a second at ten times, on the disk whose syncs the log waits for |
+
+None of these was built.
+
+| At four times, CPU seconds before replay begins | |
+|---|---|
+| One of three shards: the `World` 0.23, its slice 0.12, its partitions 0.19 | 0.5 |
+| A whole gate with three shards and two deciders, built in one process | 7.6 |
+
+On real processes at a thirtieth of today's size, with a load average of 60 to 90, a replaced shard had caught up 1.8 to 2.3 s after it was found to be lost (three times), and a moved one after 3.1 and 3.5 s. Most of that is starting Python. Finding a silent machine takes 4 s more.
+
+## What it does not give
+
+- **The zone's gate stands still until the successor has caught up,** since deciders need every shard's news each round. The other zones confirm decisions meanwhile. Replay takes the shard's own CPU time since the seal, which in a storm may be half of the time that has passed.
+- **The kept messages cost the dealer memory.** At ten times that is 0.5 GB between two ordinary seals, and 2.5 GB around a hard storm. The limit was first 1 GiB, which is 7 s of that storm. It is now 1 kB a series, from 256 MiB to 4 GiB, and beyond it a shard's death restarts the whole gate. A dealer that passed frames on unopened would keep only the log's own bytes.
+- A dealer's, a decider's or the commons' death restarts the whole gate. A decider could be replayed in the same way, if the shards and the commons kept what they had sent it. That was left out because they share the member, unless it lacks the cores.
+- A shard that dies again before it has passed the point of its first death restarts the whole gate too. That is how an entry that kills shards is still found and set aside.
+
+## Tests
+
+`tests/gate/layouts/test_shard_deaths.py` kills shards at random messages, with whatever they had yet to send or read, and requires the marks and seals of one process. The simulator does the same with each run's log.
+The test's first version never ended: a repeated message could bring another death, and so another replay.
+
+## A gate that is behind took its zone's votes away
+
+With two gates paused, their zones' workers made no call for 42 s. There were two causes, both in `gate/client.py`:
+
+- A member's workers never used another gate.
+- Any other worker left a gate that was down or silent, but not one that answered "behind". It would leave its feeder only once *its own* gate had reached the head, which was the very thing that did not happen. So it waited until that gate restarted from a later seal, up to a minute on.
+
+Now a worker that is not voting gives its gate 6 s to come to where another gate already stands, and then uses that other. In an overload no gate is current, so nobody moves.
+The first version asked only whether another gate was current at the end of the wait. In a chaos run, gates that had started a few seconds apart then made members' workers change gates six times before any load came. The feeder also keeps to its own gate, since coming back would close every worker's share.
+A move still costs the worker a load of its beliefs, and a member's worker pays that again when it returns.
