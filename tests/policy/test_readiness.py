@@ -2,6 +2,7 @@
 
 import re
 
+import msgspec
 import pytest
 
 from galewatch.gate import records
@@ -219,4 +220,5 @@ def test_a_policy_that_declares_no_cap_gets_the_defaults(declared, last):
     for tenant in "t0", "t1", "t2":
         rig.send("quota_used", 2, 2, 2, tenant=tenant)
     assert [rig.vote("throttle_tenant", f"t{n}")[-1] for n in range(3)] == ["act", "act", last]
-    assert rig.gate.world.rules["rollback_budget"] == Rig().gate.world.policy.rules["rollback_budget"]
+    cap, declared = rig.gate.world.rules["rollback_budget"], Rig().gate.world.policy.rules["rollback_budget"]
+    assert msgspec.structs.asdict(cap) == msgspec.structs.asdict(declared) | {"per": "site"}
