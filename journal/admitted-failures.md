@@ -129,7 +129,7 @@ The rest of that file was read but not checked lead by lead. Nor were the remark
 |---|---|---|
 | A label that changes every second sample makes no run, and no `crowded` page | Tried | **Open, bug 3260.** Ten minutes of bad samples gave neither. Counting a series as a stranger until its run is whole would page for any host whose disks go bad in turn, so it needs a second count in the stored record |
 | An edit of a signal's `of` forgets which series fired | Tried | **Bug 3261, fixed** by refusing that edit while an action or a veto awaits the recovery. Pointing the condition at another signal of another sort is still allowed, and the manual says what it means. Before, a healthy disk cleared the host, while the bad one rests between the thresholds. The labels do not say which new series stands for the old, so every one would have to owe a run |
-| An early deploy under a service's short name is lost | Tried | **Open, bug 3262.** The name may be another namespace's, and the waiting room does not keep the namespace |
+| An early deploy under a service's short name is lost | Tried | **Bug 3262, fixed** by [holding back](sites.md#short-names), since the name may be another namespace's |
 | Two look-alikes that an edit merges lose the first one's doubt | Tried | It no longer happens, for a listed host or one that has yet to join |
 | An early fact is lost when its signal is renamed | Has a test | Fixed: `test_a_look_alike_is_carried_through_a_rename_of_its_signal` |
 | A timed budget counts targets, so two hosts were rebooted 30 times | Tried | Fixed: `test_each_repeat_of_an_action_takes_a_place_in_a_timed_budget` |

@@ -11,7 +11,7 @@ Invariants:
 import contextlib
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import TypeVar
 
 import numpy as np
@@ -68,9 +68,11 @@ class Observations(Readings):
         gives_hints: bool = False,
         numbers: FleetNumbers = SAME,
         stands_alone: bool = True,
+        partitions: Container[int] = range(PARTITIONS),
     ) -> None:
         """`numbers` is for a world that is only a slice of the fleet. A fold that `stands_alone` goes by its
-        own surveys, and any other is given the whole fleet's."""
+        own surveys, and any other is given the whole fleet's. It awaits the services of its `partitions`."""
+        self._partitions = partitions
         self.rations, self.stands_alone = Rations(), stands_alone
         super().__init__(Tables(world, gives_hints), self.rations, numbers)
         self._observations: Readings = weakref.proxy(
@@ -87,7 +89,9 @@ class Observations(Readings):
         """Makes the parts that last as long as a policy."""
         policy, observations, changes = self.world.policy, self._observations, self._changes
         self._book, self.facts, self.deploys = book, book.facts, Deploys(observations, changes)
-        self._statements = Statements(observations, changes, book, self.deploys, self._waiting, self._absent)
+        self._statements = Statements(
+            observations, changes, book, self.deploys, self._waiting, self._absent, self._partitions
+        )
         self._wanted_clear = {
             policy.conditions[premise.condition].signal
             for action in policy.actions.values()

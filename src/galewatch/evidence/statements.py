@@ -1,7 +1,7 @@
 """Takes facts and deploy notices to their series, or keeps them for subjects that the inventory lacks."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 import msgspec
 import numpy as np
@@ -16,7 +16,15 @@ from galewatch.evidence.deploys.releases import UNKNOWN, DeployNotice
 from galewatch.evidence.facts import facts, renames
 from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.facts.book import FactBook
-from galewatch.evidence.facts.early import EARLY_S_MAX, Early, WaitingRoom, partition_of_key, spellings
+from galewatch.evidence.facts.early import (
+    EARLY_S_MAX,
+    Early,
+    WaitingRoom,
+    key_of_copy,
+    may_be_short_name,
+    partition_of_key,
+    spellings,
+)
 from galewatch.evidence.facts.facts import Facts
 from galewatch.evidence.frames.provenance import CLUSTER_MARK, SCRAPE, UNDATED
 from galewatch.evidence.frames.samples import Samples
@@ -25,7 +33,7 @@ from galewatch.evidence.readings import Readings
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY, Key, needed_names
 from galewatch.policy.schema import Subject
-from galewatch.policy.sites.names import entry_at
+from galewatch.policy.sites.names import entry_at, prefix_of
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
@@ -43,7 +51,9 @@ class Statements:
         deploys: Deploys,
         waiting: WaitingRoom,
         absent: Absentees,
+        partitions: Container[int],
     ) -> None:
+        self._partitions = partitions
         self._observations, self._changes, self._book, self._deploys = observations, changes, book, deploys
         self._world, self._waiting, self._absent = observations.world, waiting, absent
         self._subjects_of_facts: set[Subject] = {"host"}  # A host that is renamed takes its instances' along.
@@ -71,6 +81,11 @@ class Statements:
         key: Key | None = samples.strays.get(position) if series == STRAY else self._key_of(series)
         if not (key and (declared := world.policy.signals.get(key[0]))):
             return None
+        if declared.role != "sample" and (service := (needed := needed_names(key, declared.of))[1]):
+            if series == STRAY and may_be_short_name(service):
+                self._keep_copy(key_of_copy(needed, service), key[0], event)
+            if partition_of_key(needed) not in self._partitions:
+                return None
         if declared.role == "fact" and (renamed := renames.series_by_alias(key, world)) != STRAY:
             self._state(renamed, event, position)
         elif declared.role == "deploy":
@@ -93,6 +108,12 @@ class Statements:
         elif declared.query and not any(key[1:]):  # This is the end of an answer. See `ingest/queries.py`.
             self._end_answer(key[0], site_spoken_for(samples.stray_instances.get(position)), event)
         return None
+
+    def _keep_copy(self, copy: Key, signal: str, event: Early) -> None:
+        if signal == self._world.deploy_signal:
+            self._waiting.add_notice(copy, event)
+        elif holding := self._book.holding.get(signal):
+            self._waiting.add(copy, event, holding)
 
     def _end_answer(self, signal: str, site: str, end: Early) -> None:
         observations, position, spared_from = self._observations, end.position, end.sent_ts
@@ -218,5 +239,21 @@ class Statements:
             unkept, events = self._waiting.admit(key, self._world, time)
             if more := (*kept, *unkept, *(() if own else doubts)):
                 self.set_facts(series, facts.merged(own, more), position)
+            if are_new and key[1]:
+                self._doubt_short_name(series, key, key[1], position, time)
             for event in events:
                 self._state(series, event, position)
+
+    def _doubt_short_name(self, series: int, key: Key, service: str, position: int, time: float) -> None:
+        """What was said of `cart` before `shop/cart` joined may have been about it, or about a namesake."""
+        topology = self._world.topology
+        prefix = prefix_of(topology.sites.name_at("service", topology.targets["service"][service]))
+        namespace, _, name = service.removeprefix(prefix).rpartition("/")
+        if not namespace:
+            return
+        copy, holding = key_of_copy(key, prefix + name), self._book.holding.get(key[0], ())
+        if key[0] == self._world.deploy_signal:
+            for hole in self._waiting.holes_by_short_name(copy, topology.version_of(service), time):
+                self._deploys.hole(series, hole, position)
+        elif doubts := self._waiting.doubts_by_short_name(copy, self._world, holding, time):
+            self.set_facts(series, facts.merged(self._book.facts.get(series, ()), doubts), position)

@@ -2,6 +2,9 @@
 
 Each signal has its own room, so that a scraper of other services' versions pushes out no fact. Subjects with
 a look-alike have a second, so that only others' look-alikes push one out. Services wait by partition.
+
+An event that names `cart` may also be about a `shop/cart` that has yet to join, in another partition. So it
+has a copy in a room that every shard keeps. A copy is never taken as evidence, and can only hold back.
 """
 
 import math
@@ -38,6 +41,8 @@ EACH_MAX = 4
 EVENTS_MAX = 32
 """Of one subject. Those that hold an action back may be as many as a listed subject's variants."""
 NAME_CHARACTERS_MAX = 1024
+_BY_SHORT_NAME = "\0short name"
+"""After a signal's name, it names the room of the copies."""
 
 
 class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -99,7 +104,16 @@ class Dropped(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 def partition_of_key(key: Key) -> int:
     """Every shard hears the facts of hosts and tenants, since one host may take another's place."""
-    return partition_of("service", key[1]) if key[1] else COMMON
+    return partition_of("service", key[1]) if key[1] and not key[0].endswith(_BY_SHORT_NAME) else COMMON
+
+
+def may_be_short_name(service: str) -> bool:
+    """Whether it may lack its namespace. One slash may end a site's prefix, as in `east/cart`."""
+    return service.count("/") <= 1
+
+
+def key_of_copy(key: Key, short_name: str) -> Key:
+    return key[0] + _BY_SHORT_NAME, short_name, key[2], key[3]
 
 
 class WaitingRoom:
@@ -128,8 +142,9 @@ class WaitingRoom:
     def counts(self) -> Counter[int]:
         """How many subjects wait in each partition."""
         counts = Counter[int]()
-        for (partition, *_), room in self._rooms.items():
-            counts[partition] += len(room)
+        for (partition, signal, _), room in self._rooms.items():
+            if not signal.endswith(_BY_SHORT_NAME):
+                counts[partition] += len(room)
         return counts
 
     def add(self, key: Key, event: Early, holding: Container[float]) -> None:
@@ -177,6 +192,10 @@ class WaitingRoom:
 
     def rename_notices(self, old: str, new: str) -> None:
         """The policy now has another name for the signal of deploys."""
+        for ending in "", _BY_SHORT_NAME:
+            self._rename_notices(old + ending, new + ending)
+
+    def _rename_notices(self, old: str, new: str) -> None:
         for which in [one for one in self._rooms if one[1:] == (old, False)]:
             for one in self._rooms.pop(which).values():
                 key = new, *one.key[1:]
@@ -202,6 +221,22 @@ class WaitingRoom:
             (event for one in taken for event in _fresh(one, time)), key=lambda one: one.stated_ts
         )
         return tuple(doubt for one in taken for doubt in one.doubts), events
+
+    def holes_by_short_name(self, copy: Key, listed_version: str, time: float) -> list[Hole]:
+        """The holes with which a service joins. A notice of the version that it joins with adds nothing."""
+        awaited, lost = self._find(copy, takes=False), self.lost_notice(copy, time)
+        notices = _fresh(awaited, time) if awaited else []
+        others = (notice for notice in notices if notice.version != listed_version)
+        return [*filter(None, [lost]), *(Hole(other.ts, other.position, other.sent_ts) for other in others)]
+
+    def doubts_by_short_name(self, copy: Key, world: World, holding: Container[float], time: float) -> Facts:
+        """The doubts with which a subject joins, for facts that hold an action back if they are its own."""
+        doubts = list(self.doubts(copy, time))
+        for awaited in filter(None, (self._find(key, takes=False) for key in spellings(copy, world))):
+            if events := _fresh(awaited, time):
+                held = {family_of(event.variant): event.position for event in _held(events, holding)}
+                doubts += [*awaited.doubts, *(unheard(*last, time) for last in held.items())]
+        return tuple(doubts)
 
     def holding(self, signal: str) -> dict[Key, float]:
         """The subjects whose facts of this signal would hold an action back, and when each last spoke."""

@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from galewatch.evidence.facts.early import may_be_short_name
 from galewatch.evidence.frames.resolver import Resolver
 from galewatch.evidence.frames.samples import PackedSamples, Samples, compacted
 from galewatch.evidence.frames.variants import EARLY, MARKS
@@ -61,7 +62,8 @@ class Dealing:
                 return
             # A fact or a notice waits for its subject, wherever that may join.
             declared, service, readers = signals[key[0]], key[1], cutter.audience.everyone
-            if service and declared.role != "sample" and declared.of not in SHARED:
+            is_awaited = declared.role != "sample" and declared.of not in SHARED
+            if is_awaited and service and not may_be_short_name(service):
                 readers = cutter.reader_bits("service", service)
             self._routing.readers[row] = readers
 

@@ -102,7 +102,7 @@ class Shard:
         """`saved` has what is common and its `own` partitions, and no others."""
         self._clock, self._roster, self._slice, self.own = clock, roster, part, frozenset(own)
         self.observations = Observations(
-            part.world, self, numbers=SAME if part.is_whole else part, stands_alone=False
+            part.world, self, numbers=SAME if part.is_whole else part, stands_alone=False, partitions=self.own
         )
         state = ShardState.joined(map(self._restore, saved))
         self._common = state.common or Common()

@@ -1,0 +1,35 @@
+# Sites
+
+**Decision.** A site is a prefix of ids. The settings `inventory`, `prometheus`, `actuator` and `match` are the site whose prefix is empty, and go through the same code.
+
+## Which site a subject belongs to
+
+Once a site has been set, every id that begins with its prefix is its own, for ever. Its subjects carry the hidden label `galewatch.io/site`, from which each slice derives `topology.sites`. So a shard or a worker needs no settings to tell a subject's site.
+
+| Rejected | Why |
+|---|---|
+| The label `site` alone | Fleets already have labels of that name, and an upgrade must not split them. |
+| The prefix alone, with no record of which sites exist | `shop/api` is a namespace's service, and `east/api` is a site's. |
+| Freeing a prefix when its site is unset | Its subjects would pass to the site with no name, and so to the wrong actuator. |
+| Telling two stores apart by their credentials | The log never holds credentials, so the gate could not check that. |
+
+## What each site has for itself
+
+- **A follower.** Each named site has five candidates, one in each zone, chosen by a hash of its name. A follower asks a gate for its own site's inventory only. A machine reports the reads of all its sources in one record.
+- **Queries and their ends.** The row that ends an answer carries its site, so an empty answer clears only that site's series.
+- **Silence.** `blind`, `query` and the clock of heartbeats are kept for each site.
+- **Causes.** A fault explains another only within a site, and "the whole fleet" is a site.
+- **An actuator,** with its own limit on calls, so that a slow one holds up no other.
+
+## Tests
+
+`tests/sites/test_isolation.py` runs each seed twice. One site has the same story in both runs, while the others have different faults, outages, orders and restarts. That site's actions must be the same, to the second. It found that the implicit budget of a kind that takes hosts out tied sites together.
+
+`tests/sites/test_two_real_sites.py` runs two real control planes and two real Prometheuses with the same names, and freezes one site.
+
+## Short names
+
+A notice or a fact that names `cart` waits in the partition of `cart`. If `shop/cart` then joined, it was lost with no page (bug 3262). It cannot be taken as evidence, since it may be about `blog/cart`.
+
+Now every shard keeps a copy. When `shop/cart` joins, a notice of another version than the listed one becomes a hole in its timeline, and a fact that would hold an action back becomes a doubt. Both page if they hold something back. `east/cart` does the same for `east/shop/cart` only.
+The cost is that such events about unlisted services go to every shard. If the room of copies overflows, every service with a namespace that joins in the next 15 minutes is held back in that way.
