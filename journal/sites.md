@@ -23,9 +23,27 @@ Once a site has been set, every id that begins with its prefix is its own, for e
 
 ## Tests
 
-`tests/sites/test_isolation.py` runs each seed twice. One site has the same story in both runs, while the others have different faults, outages, orders and restarts. That site's actions must be the same, to the second. It found that the implicit budget of a kind that takes hosts out tied sites together.
+`tests/sites/test_isolation.py` runs each seed twice. One site has the same story in both runs, while the others have different faults, outages, orders and restarts. That site's actions must be the same, to the second. It found that the implied cap on a kind that takes hosts out ties sites together. That cap stays, since one false alarm can fire at every site, but a budget `per: site` raises it.
 
 `tests/sites/test_two_real_sites.py` runs two real control planes and two real Prometheuses with the same names, and freezes one site.
+
+## Cost
+
+`python -m benchmarks.sites`, with five machines on four shared cores of a busy host. Every source is a file, and no telemetry flows.
+
+| | 200 sites of 2,000 services | 1,000 sites of 10 |
+|---|---|---|
+| Setting them all, one after another, until all are listed | 104 s | 58 s |
+| `settings set` for one more, until it is listed | 1.8 s | 1.9 s |
+| From hot samples to a finished drain | 0.3 s | 0.3 s |
+| `GET /v1/sites`, `/v1/status` or `/metrics` | under 0.1 s | 0.04 to 0.12 s |
+| `status` | 0.8 s | 1.1 s |
+| `doctor` | 4.8 s | 4.8 s |
+| Sites that one machine follows | 22 to 56 | 188 to 206 |
+| CPU of all five machines, when idle | 1.3 cores | 1.2 cores |
+| Their memory | 9.0 GiB | 2.9 GiB |
+
+`doctor`'s probes of the actuators swamped the benchmark's one webhook, so its time is mostly their patience.
 
 ## Short names
 

@@ -222,7 +222,7 @@ def test_notices_of_unknown_services_push_out_no_fact_of_a_host_that_is_about_to
             stage.restart()
     stage.edit(inventory=fleet(hosts=5))
     assert stage.observations.fact(stage.series("burn_in", "h4")) == 1
-    assert len(stage.observations.save().awaited) == 5
+    assert len(stage.observations.save().awaited) == 5 + 5  # The others are the copies by short name.
 
 
 def test_events_that_a_lagging_gateway_could_not_number_count_from_the_change_on():

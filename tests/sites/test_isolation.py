@@ -43,11 +43,11 @@ actions:
   power_off: {target: host, after: slow_down, when: [{condition: overheating, is: firing}], settles_s: 20}
   reboot: {target: host, when: [{condition: dead, is: firing}], settles_s: 600}
 rules:
-  racks: {type: budget, action: drain_host, per: rack, share: 1}
-  slowed: {type: budget, action: slow_down, per: rack, share: 1}
-  powered_off: {type: budget, action: power_off, per: rack, share: 1}
-  rebooted: {type: budget, action: reboot, per: rack, share: 1}
-  alive: {type: brake, actions: [reboot], condition: dead, min_healthy: 0.01}
+  racks: {type: budget, action: drain_host, per: site, share: 0.5}
+  slowed: {type: budget, action: slow_down, per: site, share: 0.5}
+  powered_off: {type: budget, action: power_off, per: site, share: 0.5}
+  rebooted: {type: budget, action: reboot, per: site, share: 0.5}
+  alive: {type: brake, actions: [reboot], condition: dead, min_healthy: 0.5}
 """
 
 

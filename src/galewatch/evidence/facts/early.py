@@ -142,9 +142,8 @@ class WaitingRoom:
     def counts(self) -> Counter[int]:
         """How many subjects wait in each partition."""
         counts = Counter[int]()
-        for (partition, signal, _), room in self._rooms.items():
-            if not signal.endswith(_BY_SHORT_NAME):
-                counts[partition] += len(room)
+        for (partition, *_), room in self._rooms.items():
+            counts[partition] += len(room)
         return counts
 
     def add(self, key: Key, event: Early, holding: Container[float]) -> None:
