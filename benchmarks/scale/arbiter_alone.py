@@ -36,6 +36,7 @@ from galewatch.gate.messages import ArbiterBatch
 from galewatch.gate.news import News
 from galewatch.gate.parts import assembly, shard
 from galewatch.gate.parts.commons import CommonsPart
+from galewatch.gate.pipeline.garbage import LockstepCollector
 from galewatch.gate.transport import COMMONS, DEALER, Address, Layout, Send
 from galewatch.native.arenas import use_huge_pages
 from galewatch_lab.bench.usage import gauge
@@ -159,6 +160,7 @@ def _serve(
             pipes[to].send_bytes(content)
 
     part: Any = assembly.open_part(address, layout, None, send, blank_checkpoint)
+    collector = None if address == COMMONS else LockstepCollector()
     for rounds in inputs:
         gc.freeze()
         began, earlier = time.monotonic(), part.memory.totals.decisions
@@ -168,6 +170,8 @@ def _serve(
             while part.is_waiting:
                 for peer, pipe in pipes.items():
                     part.receive(peer, assembly.decode(peer, address, pipe.recv_bytes()))
+                if collector:
+                    collector.follow(part.place[1])
     if address == COMMONS:
         rate = (part.memory.totals.decisions - earlier) / (time.monotonic() - began)
         print(f"{layout.deciders} deciders: {rate:,.0f} decisions a second. Digest {part.memory.digest}")

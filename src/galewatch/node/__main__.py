@@ -38,7 +38,7 @@ def main(role: str, folder: str, name: str, data: str, number: str = "0") -> Non
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # This ends even a process that hangs.
     threading.Thread(target=_end_with_parent, daemon=True).start()
     threading.Thread(target=keep_giving_back, args=[role == "gateway"], daemon=True).start()
-    if role in WITH_HEAVY_STEPS:  # These hold the fleet.
+    if role in WITH_HEAVY_STEPS and role != "decider":  # These hold the fleet. Deciders collect together.
         threading.Thread(target=keep_collecting, daemon=True).start()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent stops its children in order.
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -21,6 +21,7 @@ from galewatch.gate.parts.assembly import encode
 from galewatch.gate.pipeline import control
 from galewatch.gate.pipeline.api import WRITE_SHARE, Run
 from galewatch.gate.pipeline.control import Greeting, Request, Sealed, Start
+from galewatch.gate.pipeline.garbage import LockstepCollector
 from galewatch.gate.pipeline.plumbing import Plumbing
 from galewatch.gate.pipeline.replay import SentMessages
 from galewatch.gate.query_handlers import DealerQueryHandlers
@@ -125,6 +126,7 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
             part.receive(DEALER, opening)
         del opening
     del saved
+    collector = LockstepCollector() if address.role == "decider" else None
     handlers = plumbing.writer.handlers_of_part(address, layout, part)
     pulse.limit_to(LIMITS)
     while True:
@@ -140,3 +142,5 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
                 part.receive(sender, assembly.decode(sender, address, waiting.popleft()))
         if has_begun:
             plumbing.place = part.place
+        if collector:
+            collector.follow(part.place[1])
