@@ -27,6 +27,7 @@ from galewatch_compat.from_0_9.arbiter import divide_the_arbiter
 from galewatch_compat.from_0_9.former_members import set_former_actuators_aside
 from galewatch_compat.from_0_9.heirs import add_tables_for_heirs
 from galewatch_compat.from_0_9.incidents import keep_open_incidents
+from galewatch_compat.from_0_9.page_keys import type_page_keys
 from galewatch_compat.from_0_9.restraints import upgrade_restraints
 from galewatch_compat.from_0_9.rows import forget_inferences
 from galewatch_compat.from_0_9.sources import give_source_to_unnamed_site
@@ -132,6 +133,7 @@ def _from_0_9_0(state: Plain) -> None:
     keep_open_incidents(state["memory"])
     set_former_actuators_aside(state)
     give_source_to_unnamed_site(state["memory"]["controls"])
+    type_page_keys(state)
     divide_the_arbiter(state)
 
 

@@ -57,7 +57,7 @@ def test_3026_a_restart_of_prometheus_costs_no_service_its_last_host(monkeypatch
         assert not rig.may_drain("box1")
     for _ in range(3):
         rig.read([*MACHINES, shop(2), *unscraped])
-        assert block(rig, "box1").page_key == "last_host drain_host"
+        assert block(rig, "box1").page_key.text == "last_host drain_host"
         assert rig.following.logged.hosts["box1"].ready
     rig.read([*MACHINES, shop(2), shop(1, "down")])
     assert rig.may_drain("box1")

@@ -11,6 +11,7 @@ from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.decisions import UNNUMBERED, Decided
 from galewatch.gate.messages import EndOfPass
 from galewatch.gate.result import PageChange, Result
+from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import ChangedRows
 from galewatch.policy.world import Need, World
@@ -54,8 +55,8 @@ def result_for(hosts, seed):
             rows.ended.append({"number": place})
             result.judged.append((place, "helped"))
         if rng.random() < 0.5:
-            request = PageRequest(f"{rng.choice(['escalated', 'dismissed'])} drain_host", host, {})
-            result.pages.append(PageChange(f"need drain_host\n{host}", [request]))
+            request = PageRequest(PageKey(rng.choice(["escalated", "dismissed"]), "drain_host"), host, {})
+            result.pages.append(PageChange(Source("need", "drain_host", host), [request]))
     result.rows = state_diff.encode_rows(rows)
     return result
 

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from galewatch.gate.state import pages as module
+from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import PageRequest, Pages, PageState
 
 NO_RECEIVERS = SimpleNamespace(
@@ -24,7 +25,9 @@ class Book:
         return {key: page for key, page in self.state.listed.items() if not page.resolved}
 
     def give(self, target, *keys):
-        self.pages.give(f"target host:{target}", [PageRequest(key, key, {}) for key in keys])
+        self.pages.give(
+            Source("target", "host", str(target)), [PageRequest(PageKey(key), key, {}) for key in keys]
+        )
 
     def wait(self, seconds):
         self.clock.steady += seconds
@@ -42,7 +45,7 @@ def test_no_flood_drops_a_standing_page_or_hides_a_new_cause():
     book.give("db", "last_host drain_host")
     first = book.standing["last_host drain_host"]
     for number in range(30_000):
-        book.pages.notify(PageRequest(f"failed drain_host h{number}", "it failed", {}))
+        book.pages.notify(PageRequest(PageKey("failed", "drain_host", f"h{number}"), "it failed", {}))
         book.give(f"h{number}", f"unknown a-{number}")
     book.give("late", "escalated drain_host")
     book.wait(11)
@@ -77,7 +80,8 @@ def test_a_bad_deploy_is_told_within_a_minute_however_many_came_before_it():
     book = Book()
     for number in range(8):
         book.pages.give(
-            f"deploy\ns{number}", [PageRequest("deploy too few", f"s{number}", {}, is_own_incident=True)]
+            Source("need", "rollback", f"s{number}"),
+            [PageRequest(PageKey("deploy", detail="too few"), f"s{number}", {}, is_own_incident=True)],
         )
         book.give(f"h{number}", "unstarted")
         book.wait(60)
@@ -116,7 +120,7 @@ def test_pages_restored_at_every_step_and_in_any_order_are_the_same(small, seed)
             if step < 2:
                 book.give(target, *some)
             elif step == 2:
-                book.pages.notify(PageRequest(keys[target], "an event", {}))
+                book.pages.notify(PageRequest(PageKey(keys[target]), "an event", {}))
             elif step == 3:
                 book.pages.delivered(list(range(book.state.raised + 1)))
             else:
@@ -130,7 +134,9 @@ def test_a_page_that_covers_others_is_raised_again_only_for_those_that_come_much
     book = Book()
 
     def join(target):
-        book.pages.give(f"need drain\n{target}", [PageRequest("budget", "full", {}, covers_others=True)])
+        book.pages.give(
+            Source("need", "drain", target), [PageRequest(PageKey("budget"), "full", {}, covers_others=True)]
+        )
         book.wait(40)
         return book.standing["budget"].number, book.standing["budget"].summary
 

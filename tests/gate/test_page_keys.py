@@ -1,31 +1,29 @@
-"""Routing reads a page's name, kind and target from its key, so it must know the fixed words of every key."""
+"""The log has the key of a gateway's warning as text, so the gate must know its fixed words."""
 
 import ast
+from itertools import islice
 from pathlib import Path
 
 import galewatch
-from tests.gate.test_receivers import rig_with
-
-WITH_A_REASON = "deploy", "outage"
-"""The words after these are no part of the page's name."""
+from galewatch.gate.state.page_keys import PageKey
+from galewatch.ingest.collector import no_version
 
 
 def fixed_starts():
-    """Of each key that the source spells out where it makes a page."""
+    """Yields the start of each key that the source spells out where it warns."""
     for path in Path(galewatch.__file__).parent.rglob("*.py"):
         for call in ast.walk(ast.parse(path.read_text())):
-            if isinstance(call, ast.Call):
-                makes_a_page = ast.unparse(call.func).rpartition(".")[2] in ("PageRequest", "Warn", "warn")
-                named = [one.value for one in call.keywords if one.arg == "page_key"]
-                for key in call.args[:makes_a_page] + named:
-                    start = key.values[0] if isinstance(key, ast.JoinedStr) else key
-                    if isinstance(start, ast.Constant):
-                        yield start.value.strip()
+            if isinstance(call, ast.Call) and ast.unparse(call.func).rpartition(".")[2] in ("Warn", "warn"):
+                if ast.unparse(call.args[0]).startswith("PageRequest("):
+                    continue  # The gate's own, which is typed.
+                texts = (node.value for node in ast.walk(call.args[0]) if isinstance(node, ast.Constant))
+                yield from (text.strip() for text in islice(texts, 1))
 
 
-def test_each_key_in_the_source_is_routed_by_its_whole_name():
-    routing, starts = rig_with().gate.coordinator.routing, set(fixed_starts())
-    assert {"failed", "no better", "query", "protected"} <= starts
-    for start in sorted(one for one in starts if not one.startswith(WITH_A_REASON)):
-        labels = routing.of_page(f"{start} drain_host h0", "")
-        assert (labels["page"], labels.get("team")) == (start.replace(" ", "_"), "db"), "add it to _PHRASES"
+def test_each_warning_in_the_source_is_routed_by_its_whole_name():
+    starts = set(fixed_starts())
+    assert {"query", "fast_clock"} <= starts
+    for start in sorted(starts | {no_version("s1")[0]}):
+        for text in start, f"{start} some more":
+            key = PageKey.of_warning(text)
+            assert (key.topic, key.text) == (start, text)

@@ -2,12 +2,15 @@
 
 import json
 
+import msgspec
 import pytest
 
 from galewatch.actuators.receivers import setting
 from galewatch.gate import records
 from galewatch.gate.arbiter.paging import notices
 from galewatch.gate.state import pages
+from galewatch.gate.state.page_keys import PageKey
+from galewatch_compat.from_0_9.page_keys import type_page_keys
 from tests.gate.rig import Rig, refolded, small_inventory
 from tests.runbooks import test_outcomes
 
@@ -19,6 +22,11 @@ class TickingRig(Rig):
     def send(self, *samples, **subject):
         super().send(*samples, **subject)
         self.wait(0)
+
+
+def upgraded_pages(of_0_9_0):
+    type_page_keys({"memory": {"pages": of_0_9_0}, "arbiter": {"targets": {}}})
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(of_0_9_0), type=pages.PageState)
 
 
 def rig_with(protected=False):
@@ -92,8 +100,12 @@ def test_a_page_is_for_those_who_match_its_name_kind_and_target():
         ("no version", "", "no_version - -"),
     ],
 )
-def test_each_sort_of_page_has_its_labels(key, source, labels):
-    found = rig_with().gate.coordinator.routing.of_page(key, source)
+def test_each_sort_of_page_has_its_labels_even_if_0_9_0_raised_it(key, source, labels):
+    page = {"key": key, "summary": "", "details": {}, "steady": 0.0}
+    typed = upgraded_pages({"listed": {key: page}, "sources": {source: [key]} if source else {}})
+    about = typed.listed[key].about
+    assert about.text == key
+    found = rig_with().gate.coordinator.routing.of_page(about, *typed.sources)
     assert " ".join(found.get(name, "-") for name in ("page", "kind", "target")) == labels
     assert found.get("team") == TEAMS.get(found.get("target"))
 
@@ -185,7 +197,7 @@ def test_a_page_that_overflows_still_reaches_its_team(monkeypatch):
     for team in "db", "web":
         put(rig, team, "page=failed", f"team={team}")
     for host in "h0", "h1":
-        rig.gate.coordinator.pages.notify(pages.PageRequest(f"failed drain_host {host}", "", {}))
+        rig.gate.coordinator.pages.notify(pages.PageRequest(PageKey("failed", "drain_host", host), "", {}))
     assert short(rig.pages["more failed"].owed) == ["db", "web"]
 
 

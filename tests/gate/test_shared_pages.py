@@ -1,11 +1,22 @@
 """A page that stands for several targets speaks of those that it has now, to the teams that they have now."""
 
+import msgspec
 import pytest
 
+from galewatch.gate.gate import Gate
 from galewatch.gate.state import pages
 from tests.gate.rig import refolded
 from tests.gate.test_page_floods import Book
-from tests.gate.test_receivers import KEY, fail_to_drain, put, rig_with, short, take, to_resolve
+from tests.gate.test_receivers import (
+    KEY,
+    fail_to_drain,
+    put,
+    rig_with,
+    short,
+    take,
+    to_resolve,
+    upgraded_pages,
+)
 
 
 def stay_faulty(rig, *hosts, seconds=80):
@@ -50,7 +61,12 @@ def test_a_page_is_reworded_when_the_host_that_it_names_recovers(is_from_0_8_0):
     stay_faulty(rig, "h1", "h2", seconds=30)
     number = rig.pages[KEY].number
     if is_from_0_8_0:
-        rig.gate.memory.pages.given.clear()
+        sources = {f"need drain_host\n{host}": [KEY] for host in ("h1", "h2")}
+        upgraded = upgraded_pages({"sources": sources})
+        assert upgraded.sources == rig.gate.memory.pages.sources
+        whole = msgspec.msgpack.decode(rig.gate.checkpoint())
+        whole["memory"]["pages"]["given"] = upgraded.given
+        rig.gate = Gate(msgspec.msgpack.encode(whole))
     rig.heal("h2")
     stay_faulty(rig, "h1")
     assert (rig.pages[KEY].number, named(rig.pages[KEY])) == (number, ["h1"])

@@ -10,6 +10,7 @@ from enum import IntEnum
 
 import msgspec
 
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.policy.items import WHOLE, Item
 from galewatch.policy.schema import Params
@@ -80,7 +81,7 @@ class Block(msgspec.Struct, frozen=True, gc=False):
     reason: str
     queue: str = ""
     wait_s: float = math.inf
-    page_key: str = ""
+    page_key: PageKey | None = None
     """Needs that are blocked for one cause share this key."""
     page_after_s: float = math.inf
     is_brief: bool = False
@@ -89,6 +90,8 @@ class Block(msgspec.Struct, frozen=True, gc=False):
     """The rule blocks every need of this kind, so one page covers them all."""
 
     def page(self, need: Need) -> PageRequest:
+        if self.page_key is None:
+            raise AssertionError(f"a block by {self.rule} pages nobody")
         summary = f"{need.kind} of {need.target} is blocked: {self.reason}"
         details = {"rule": self.rule, "target": need.target}
         return PageRequest(self.page_key, summary, details, self.is_fleet_wide, not self.is_fleet_wide)

@@ -21,6 +21,7 @@ from galewatch.gate.records import Hold
 from galewatch.gate.result import OutageNews, Result, SentResult
 from galewatch.gate.state.controls import Controls, EndedVeto, Placed
 from galewatch.gate.state.memory import OrderAnswer
+from galewatch.gate.state.page_keys import Source
 from galewatch.gate.state.sequence import Totals
 from galewatch.policy.items import Item
 from galewatch.policy.world import Need
@@ -86,7 +87,7 @@ class Opening(_Message, frozen=True):
 
     shared: SharedMemory
     holds: list[HoldRow]
-    page_keys: dict[str, list[str]]
+    page_keys: dict[Source, list[str]]
     """The keys that each of its sources of pages gives."""
 
 

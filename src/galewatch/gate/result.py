@@ -11,6 +11,7 @@ import msgspec
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.deploys.losses import Loss
 from galewatch.gate.decisions import Decided
+from galewatch.gate.state.page_keys import Source
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import EncodedRows
 from galewatch.gate.view_changes import ViewChanges
@@ -19,9 +20,9 @@ from galewatch.policy.world import Need
 
 
 class PageChange(NamedTuple):
-    """All that one source now has to tell a person. For an event, `source` is empty."""
+    """All that one source now has to tell a person. For an event there is no source."""
 
-    source: str
+    source: Source | None
     requests: list[PageRequest]
 
 

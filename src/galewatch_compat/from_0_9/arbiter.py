@@ -19,12 +19,3 @@ def divide_the_arbiter(state: dict[str, Any]) -> None:
         if "excuse" in target and (excuse := msgspec.convert(target["excuse"], Excuse)).stands:
             outages["excused"][split_key(key)[1]] = msgspec.to_builtins(Excused(excuse.culprit, excuse.kind))
     state["commons"] = {"brakes": arbiter.pop("brakes", {}), "outages": outages}
-    _name_kinds_in_pages(state["memory"].get("pages", {}), arbiter["targets"])
-
-
-def _name_kinds_in_pages(pages: dict[str, Any], targets: dict[str, Any]) -> None:
-    """Routing used to look up the kind of a target's unfinished action. Each request now carries it."""
-    for source, given in pages.get("given", {}).items():
-        if act := targets.get(source.removeprefix("target "), {}).get("unfinished"):
-            for _, request in given:
-                request[6:] = [act["kind"]]

@@ -18,6 +18,7 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
 from galewatch.gate.state.actions import ActionRecord
+from galewatch.gate.state.page_keys import Source
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.schema import Policy
@@ -214,7 +215,7 @@ class _Life(Recorded):
     def _check_pages(self) -> None:
         for remedy in sorted(self._taken):
             if self.time > self._stirred_at[remedy.host] + AT_REST_S:
-                keys = self._gate.memory.pages.sources.get(f"target host:{remedy.host}", ())
+                keys = self._gate.memory.pages.sources.get(Source("target", "host", remedy.host), ())
                 is_paged = any(f"no better {step}" in keys for step in _STEPS)
                 self._expect(is_paged, "a ladder came to rest with no page", remedy)
 

@@ -7,6 +7,7 @@ from galewatch.gate.arbiter.coordinator import CommonsState
 from galewatch.gate.arbiter.fences import Rank
 from galewatch.gate.result import Excused
 from galewatch_compat.from_0_9.arbiter import divide_the_arbiter
+from galewatch_compat.from_0_9.page_keys import type_page_keys
 
 DB = {"kind": "dependency", "name": "db"}
 EXCUSE = {"culprit": DB, "kind": "rollback_deploy", "deploy": 7, "since": 1.0}
@@ -20,6 +21,7 @@ def divided():
             "outages": {"dependency db": {"culprit": DB, "position": 8, "page_key": "outage dependency db"}},
         },
     }
+    type_page_keys(state)
     divide_the_arbiter(state)
     return state
 
@@ -31,5 +33,5 @@ def test_ranks_keep_their_values_and_the_longest_idle_is_still_the_oldest():
 
 def test_an_outage_keeps_its_page_and_the_excuses_that_stand():
     outages = msgspec.convert(divided()["commons"], CommonsState).outages
-    assert outages.by_name["dependency db"].page_key == "outage dependency db"
+    assert outages.by_name["dependency db"].page_key.text == "outage dependency db"
     assert outages.excused == {"a": Excused(Culprit("dependency", "db"), "rollback_deploy")}

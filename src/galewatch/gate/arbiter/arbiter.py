@@ -291,10 +291,9 @@ class Arbiter:
 
     def drop_leftovers(self) -> None:
         """After a change of rules, once it has heard every status. What ended meanwhile went unsaid."""
-        for source in self.pages.sources("need "):
-            if Need(*source.removeprefix("need ").split("\n", 1)) not in self.state.cases:
-                self.pages.give(source, [])
-        self._due.update(source.removeprefix("target ") for source in self.pages.sources("target "))
+        for need in [need for need in self.pages.of_needs if need not in self.state.cases]:
+            self.pages.give_for_need(need, [])
+        self._due.update(self.pages.of_targets)
 
     def hear_briefing(self, briefing: lockstep.Briefing) -> None:
         self.excuses.follow(briefing.outages)
@@ -406,7 +405,7 @@ class Arbiter:
             wake_at = min(soonest(time, wake_at), state.wake_at)
         if causes and (act := targets[key].unfinished):
             causes = [cause._replace(action_kind=act.kind) for cause in causes]
-        self.pages.give(f"target {key}", causes)
+        self.pages.give_for_target(key, causes)
         targets.wake(key, wake_at)
 
 

@@ -26,6 +26,7 @@ from galewatch.gate.output import ArbiterCounts, BudgetUse, PassOutcome, StateSt
 from galewatch.gate.result import PageChange, Result
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.memory import Memory, OrderAnswer
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.state_diff import EncodedRows
 from galewatch.policy.schema import Policy
@@ -108,7 +109,7 @@ class Coordinator:
         elif isinstance(record, records.Paged):
             self.notices.hear(record)
         elif isinstance(record, records.Warn):
-            self.pages.warn(PageRequest(record.key, record.summary, {}))
+            self.pages.warn(PageRequest(PageKey.of_warning(record.key), record.summary, {}))
 
     # The end of a round
 
@@ -196,5 +197,7 @@ def _blank_outcome() -> PassOutcome:
 
 
 def _in_order(changes: Iterable[PageChange]) -> list[PageChange]:
-    """Sorts by source, or an event by its key. Each of those is one decider's, and keeps its own order."""
-    return sorted(changes, key=lambda change: change.source or change.requests[0].key)
+    """Sorts events by key, and then the rest by source. Each is one decider's, and keeps its own order."""
+    changes = list(changes)
+    events = sorted((change for change in changes if not change.source), key=lambda c: c.requests[0].key.text)
+    return events + sorted((change for change in changes if change.source), key=attrgetter("source"))

@@ -10,6 +10,7 @@ from galewatch.gate.arbiter.commons.label_doubts import deciding_labels, doubt_r
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.exchange import Block
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.policy.items import HOST, Item, labels_in
 from galewatch.policy.pools import pool_label
 from galewatch.policy.schema import Brake, Budget, Policy, Target, Window
@@ -41,7 +42,7 @@ def doubt_about(
         }
         if deciding:
             reason = doubt_reason(labels, min(deciding))
-            return Block("in_doubt", reason, "", LOOK_AGAIN_S, f"in_doubt {need.kind}", 0)
+            return Block("in_doubt", reason, "", LOOK_AGAIN_S, PageKey("in_doubt", need.kind), 0)
     return None
 
 

@@ -22,6 +22,7 @@ from galewatch.gate.need_status import Persistence
 from galewatch.gate.records import Hold
 from galewatch.gate.state.controls import Controls, is_unapproved
 from galewatch.gate.state.coverage import Coverage
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import Item
 from galewatch.policy.verbs import switch_of
@@ -114,7 +115,7 @@ class Effects:
             "by hand and"
             f" run `galewatch act {need.kind} {need.target}`"
         )
-        return Block("other_actuator", reason, page_key=f"other_actuator {need.kind}", page_after_s=0)
+        return Block("other_actuator", reason, page_key=PageKey("other_actuator", need.kind), page_after_s=0)
 
     def other_cause(self, need: Need, item: Item, is_shadow: bool) -> Block | None:
         """Why the agent's undo must wait. A real one waits for nothing that is only pretended."""
@@ -224,4 +225,4 @@ class Effects:
 
 
 def _paging(need: Need, reason: str) -> Block:
-    return Block(OTHER_CAUSE, reason, page_key=f"{OTHER_CAUSE} {need.kind}", page_after_s=PAGE_AFTER_S)
+    return Block(OTHER_CAUSE, reason, page_key=PageKey(OTHER_CAUSE, need.kind), page_after_s=PAGE_AFTER_S)

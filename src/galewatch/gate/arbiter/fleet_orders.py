@@ -22,11 +22,12 @@ from galewatch.gate.lockstep import Objection
 from galewatch.gate.state import sites
 from galewatch.gate.state.answers import refusal
 from galewatch.gate.state.memory import Memory, OrderAnswer, remember
+from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.state_diff import refill
 from galewatch.policy.schema import Policy
 
-STOP_SOURCE = "stop"
+STOP_SOURCE = Source("stop")
 ACTUATORS_MAX = 64
 """Every executor keeps each one open, and probes it."""
 POLICIES_MAX = 1000
@@ -84,7 +85,7 @@ class FleetOrders:
             self._pages.give(STOP_SOURCE, [])
         return OrderAnswer(lifted=lifted, stops=controls.stops)
 
-    def stop_unasked(self, key: str, reason: str) -> None:
+    def stop_unasked(self, key: PageKey, reason: str) -> None:
         """Stops all actions when the agent cannot be sure of itself, and pages until a person resumes."""
         self._controls.add_stop(records.Stop(True, author=AGENT, reason=reason), self._clock.position)
         cause = PageRequest(key, f"All actions are stopped until you resume: {reason}", {})
@@ -179,7 +180,7 @@ class FleetOrders:
                     ". It may be a copy, so it resolves no earlier incident at PagerDuty. If it replaces the"
                     " original, resolve those by hand, or run `galewatch recover --take-over`"
                 )
-        self.stop_unasked(f"generation {order.generation}", cause)
+        self.stop_unasked(PageKey("generation", detail=str(order.generation)), cause)
 
     def _begin_drill(self) -> None:
         """Cuts every way in which the cluster could write to its original, the fleet or its people."""

@@ -43,6 +43,7 @@ from galewatch.gate.exchange import Block
 from galewatch.gate.records import Claim, Learnt, Result, Reverted
 from galewatch.gate.state.actions import ATTEMPTS_MAX, ActionRecord, State
 from galewatch.gate.state.controls import UNAPPROVED
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
@@ -56,6 +57,7 @@ from galewatch.policy.world import Need
 UNCLAIMED_PAGE_S = 60.0
 BLOCKED_PAGE_S = 60.0
 NOTE_CHARACTERS_MAX = 1000
+_UNSTARTED = PageKey("unstarted")
 OVERDUE = "it has passed its deadline"
 SYMPTOM_GONE = "its symptom has gone"
 
@@ -317,26 +319,34 @@ class Lifecycle:
             summary = f"Find out whether {what} ran, and resolve it" + _quoted(act.note)
             # It may be running after all, and must then be aborted at its deadline.
             return [
-                PageRequest(f"unknown {act.id}", summary, details)
+                PageRequest(PageKey("unknown", detail=act.id), summary, details)
             ], deadline if time < deadline else NEVER
         if act.approve_by is not None:
-            return [PageRequest(f"approve {act.id}", f"Approve {what}", details)], act.approve_by
+            return [
+                PageRequest(PageKey("approve", detail=act.id), f"Approve {what}", details)
+            ], act.approve_by
         # A target that keeps turning it away has it claimed again and again, and that is no start.
-        is_retry = not act.started and time < deadline and self._pages.gives(f"target {act.key}", "unstarted")
+        is_retry = (
+            not act.started and time < deadline and _UNSTARTED.text in self._pages.of_targets.get(act.key, ())
+        )
         if act.state == "claimed" and not is_retry:
             if time < deadline and act.blocked_since is not None:
                 if time < act.blocked_since + BLOCKED_PAGE_S:
                     return [], min(deadline, act.blocked_since + BLOCKED_PAGE_S)
-                return [PageRequest(f"held up {act.id}", f"{what} is {act.note}", details)], deadline
+                return [
+                    PageRequest(PageKey("held up", detail=act.id), f"{what} is {act.note}", details)
+                ], deadline
             if time < deadline:
                 return [], deadline
             return [
-                PageRequest(f"overdue {act.id}", f"{what} has not ended" + _quoted(act.note), details)
+                PageRequest(
+                    PageKey("overdue", detail=act.id), f"{what} has not ended" + _quoted(act.note), details
+                )
             ], NEVER
         if time < unclaimed_at:
             return [], unclaimed_at
         cause = PageRequest(
-            "unstarted", f"No executor has been able to start {what}" + _quoted(act.note), details
+            _UNSTARTED, f"No executor has been able to start {what}" + _quoted(act.note), details
         )
         is_pending = act.state == "pending"
         return [cause], max(deadline, act.waiting_since + 2 * UNCLAIMED_PAGE_S) if is_pending else deadline
@@ -634,7 +644,9 @@ class Lifecycle:
                 f"{undo.kind} of {undo.target} is done, but {where} than {active_effect.action} went to."
                 " Check that it has taken effect"
             )
-            self._pages.notify(PageRequest(f"moved {undo.kind} {undo.target}", summary, {"action": undo.id}))
+            self._pages.notify(
+                PageRequest(PageKey("moved", undo.kind, undo.target), summary, {"action": undo.id})
+            )
 
     def _reopen(self, act: ActionRecord) -> None:
         pending = replace(act, state="pending", claimant=None, actuator="", settling=False, never_ran=None)
@@ -649,7 +661,7 @@ class Lifecycle:
         note = f"aborted, because {act.abort}. {note}".strip() if act.abort and effect == "some" else note
         self.end(act, "failed", effect, note, refused=refused, overruled=overruled)
         summary = f"{act.kind} of {act.target} failed" + _quoted(note)
-        self._pages.notify(PageRequest(f"failed {act.kind} {act.target}", summary, {"action": act.id}))
+        self._pages.notify(PageRequest(PageKey("failed", act.kind, act.target), summary, {"action": act.id}))
 
 
 def _reverted(act: ActionRecord) -> str:

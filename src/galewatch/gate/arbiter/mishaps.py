@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 
 from galewatch.gate import messages as commands
 from galewatch.gate.state.memory import Memory
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.policy.world import Need
 
@@ -25,16 +26,20 @@ class Mishaps:
                 " If its machines were only down, all is well. If they were put back from snapshots, every"
                 " later stop, hold and action is forgotten: run `galewatch stop`, and check the fleet"
             )
-            self._pages.notify(PageRequest("away", summary, {}))
+            self._pages.notify(PageRequest(PageKey("away"), summary, {}))
 
-    def set_aside(self, skip: commands.Skip, stop: Callable[[str, str], None]) -> None:
+    def set_aside(self, skip: commands.Skip, stop: Callable[[PageKey, str], None]) -> None:
         """Calls `stop` with a page's key and a reason, unless only one report is lost.
 
         A lost report costs its session. Anything else stops all actions, since nobody knows what was missed.
         So does a second failure, and a third halts the gate: the fault is then more likely in its state than
         in the entries. Nothing is decided here, because that may be what failed.
         """
-        controls, now, key = self._controls, self._clock.steady, f"set aside {skip.position}"
+        controls, now, key = (
+            self._controls,
+            self._clock.steady,
+            PageKey("set aside", detail=str(skip.position)),
+        )
         earlier = [then for then in controls.set_aside_at if now - then < FAILURES_WITHIN_S]
         controls.set_aside_at = (*earlier, now)[-FAILURES_TO_HALT:]
         cause = f"the entry at position {skip.position} could not be handled, and was set aside"
@@ -56,7 +61,7 @@ class Mishaps:
                 f"{kind} is vetoed on {target}, and the halted gates may have missed a recovery."
                 f" If its symptom is a new one, run `galewatch release {target} --kind {kind}`"
             )
-            self._pages.notify(PageRequest(f"unwatched {kind} {target}", summary, {"target": target}))
+            self._pages.notify(PageRequest(PageKey("unwatched", kind, target), summary, {"target": target}))
 
     def page_for_upgrade(self) -> None:
         """Tells a person, once, of whatever an upgrade has left for people to do."""
@@ -67,7 +72,7 @@ class Mishaps:
                 f"Vetoes from before the upgrade no longer end when their symptoms go, and there are {count}."
                 " `galewatch status` lists them. Release those whose targets have been repaired"
             )
-            self._pages.notify(PageRequest("inherited_vetoes", summary, {}))
+            self._pages.notify(PageRequest(PageKey("inherited_vetoes"), summary, {}))
         if names := controls.forgotten_members:
             controls.forgotten_members = ()
             summary = (
@@ -76,4 +81,4 @@ class Mishaps:
                 " wipe them or change the actuator's credentials. If it is a drill, unset its actuators,"
                 " pager and receivers"
             )
-            self._pages.notify(PageRequest("former_members", summary, {}))
+            self._pages.notify(PageRequest(PageKey("former_members"), summary, {}))

@@ -25,6 +25,7 @@ from galewatch.gate.records import Recovery
 from galewatch.gate.result import Excused, OutageNews
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.gate.state_diff import refill
 from galewatch.gate.timers import NEVER
@@ -52,8 +53,8 @@ class Outage(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     sightings: dict[str, SeenHealthy] = {}
     """By worker: that it has seen the culprit healthy."""
     idle_since: float = NEVER
-    page_key: str = ""
-    """Empty until it pages."""
+    page_key: PageKey | None = None
+    """None until it pages."""
     paged_at: float = 0.0
     """When the first outage under that key did."""
     in_cycle: tuple[str, ...] = ()
@@ -188,7 +189,7 @@ class Outages:
         if not (services := self._services.get(culprit)):
             return False
         if all(self._controls.mode(excused[service].kind, service) == "shadow" for service in services):
-            self._rows[name] = replace(outage, page_key="", is_shadow=True)
+            self._rows[name] = replace(outage, page_key=None, is_shadow=True)
             self._pages.give(_source(culprit), [])
             return False
         if outage.is_shadow:
@@ -197,7 +198,9 @@ class Outages:
 
     def _page(self, culprit: Culprit) -> None:
         name, first = _name(culprit), self._page_to_share(culprit)
-        key, paged_at = (first.page_key, first.paged_at) if first else (f"outage {name}", self._clock.time)
+        key, paged_at = PageKey("outage", detail=name), self._clock.time
+        if first and first.page_key:
+            key, paged_at = first.page_key, first.paged_at
         self._rows[name] = replace(self._rows[name], page_key=key, paged_at=paged_at)
         self._pages.give(_source(culprit), [self._request(key, culprit, self._in_cycle(culprit))])
 
@@ -208,14 +211,15 @@ class Outages:
             services = self._in_cycle(outage.culprit) if outage.page_key else ()
             if services != outage.in_cycle:
                 self._rows[name] = replace(outage, in_cycle=services)
-                request = self._request(outage.page_key, outage.culprit, services)
-                for service in services:
-                    self._pages.give(_source_in_cycle(service), [request._replace(covers_others=True)])
+                if outage.page_key:
+                    request = self._request(outage.page_key, outage.culprit, services)
+                    for service in services:
+                        self._pages.give(_source_in_cycle(service), [request._replace(covers_others=True)])
         are_named = {service for outage in self._rows.values() for service in outage.in_cycle}
         for service in sorted(were_named - are_named):
             self._pages.give(_source_in_cycle(service), [])
 
-    def _request(self, key: str, culprit: Culprit, in_cycle: tuple[str, ...]) -> PageRequest:
+    def _request(self, key: PageKey, culprit: Culprit, in_cycle: tuple[str, ...]) -> PageRequest:
         services = list(dict.fromkeys([*in_cycle, *self._some_services(culprit)]))[:SERVICES_NAMED_MAX]
         names, deploys = ", ".join(services), ", ".join(map(self._deploy_of, services))
         summary = f"The replicas blame {culprit} for errors in {names}, and do not roll back {deploys}"
@@ -290,9 +294,9 @@ def _name(culprit: Culprit) -> str:
     return f"{culprit.kind} {culprit.name}".strip()
 
 
-def _source_in_cycle(service: str) -> str:
-    return f"outage cycle\n{service}"
+def _source_in_cycle(service: str) -> Source:
+    return Source("outage", "cycle", service)
 
 
-def _source(culprit: Culprit) -> str:
-    return f"outage {culprit.kind}\n{culprit.name or culprit}"
+def _source(culprit: Culprit) -> Source:
+    return Source("outage", culprit.kind, culprit.name or str(culprit))

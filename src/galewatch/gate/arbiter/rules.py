@@ -17,6 +17,7 @@ from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, is_unapproved
 from galewatch.gate.state.coverage import Coverage
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.matchers import compiled
 from galewatch.policy import windows
 from galewatch.policy.items import (
@@ -25,7 +26,6 @@ from galewatch.policy.items import (
     overlap,
 )
 from galewatch.policy.schema import HoldDown, Params, Rate, Target, Window
-from galewatch.policy.sites.names import key_at
 from galewatch.policy.world import Need
 
 STOP_RULE, SITE_RULE = "stop", "site"
@@ -68,11 +68,13 @@ class Rules:
             self._targets.is_shadow(need, item),
         )
         if not is_shadow and (reason := self._controls.why_unserved(*need)):
-            page_key = key_at(SITE_RULE, self._controls.site_of(need.target))
+            page_key = PageKey(SITE_RULE, detail=self._controls.site_of(need.target))
             return Block(SITE_RULE, reason, page_key=page_key, page_after_s=0)
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
-            return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
+            return Block(
+                "unfinished", reason, "", math.inf, PageKey("blocked by", detail=act.id), PAGE_AFTER_S, True
+            )
         if not by_person and (block := self._for_the_agent(need, item, is_shadow)):
             return block
         if state.past:
@@ -147,13 +149,14 @@ class Rules:
             return block
         if not by_person and need.target in self._inventory_summary.fleet.protected[of]:
             reason = f"{need.target} is protected, so only a person may act on it"
-            return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
+            return Block("protected", reason, page_key=PageKey("protected", need.kind), page_after_s=0)
         return None
 
     def is_held_back(self, need: Need, item: Item) -> bool:
         """Whether a person has vetoed this very kind on the target, or put it on hold."""
         block = self._hold(need, self._inventory_summary.policy.actions[need.kind].target, False, item)
-        return block is not None and block.rule == "operator" and not block.page_key.startswith("unapproved")
+        is_unapproved_veto = block and block.page_key and block.page_key.topic == "unapproved"
+        return block is not None and block.rule == "operator" and not is_unapproved_veto
 
     def _hold(self, need: Need, of: Target, by_person: bool, item: Item) -> Block | None:
         if hold := self._coverage.hold_on_item(of, need.target, item):
@@ -170,14 +173,16 @@ class Rules:
         if not (hold.kind == need.kind and overlap(hold.item, item)):
             reason = f"it would also do the work of another undo, and {reason}"
         if is_unapproved(hold):  # Nobody has decided to leave the target alone.
-            return Block("operator", reason, page_key=f"unapproved {hold.kind}", page_after_s=0)
+            return Block("operator", reason, page_key=PageKey("unapproved", hold.kind or ""), page_after_s=0)
         if hold.until == "person":
             reason += (
                 ". Its target or a failing instance has left the inventory since, or it is from before an"
                 " upgrade, so this may be a new symptom. If it is, run"
                 f" `galewatch release {hold.target} --kind {hold.kind}`"
             )
-            return Block("operator", reason, page_key=f"old_veto {hold.kind}", page_after_s=PAGE_AFTER_S)
+            return Block(
+                "operator", reason, page_key=PageKey("old_veto", hold.kind or ""), page_after_s=PAGE_AFTER_S
+            )
         return Block("operator", reason)
 
     def _hold_down(self, name: str, rule: HoldDown, taken: list[PastAction]) -> Block | None:
@@ -210,4 +215,4 @@ class Rules:
         ):
             return None
         reason = f"{need.target} has had {need.kind} {rule.times} times in {rule.per_s:g} s"
-        return Block(name, reason, "", left_s, f"{name} {need.kind} {need.target}", 0)
+        return Block(name, reason, "", left_s, PageKey(name, *need), 0)

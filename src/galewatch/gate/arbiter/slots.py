@@ -43,6 +43,7 @@ from galewatch.gate.decisions import UNNUMBERED, Ordered, Outcome, Voter
 from galewatch.gate.exchange import LAST, Ask, Block, Delay, Ruling, Want
 from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import DecisionSequence
@@ -150,7 +151,7 @@ class Slots:
             case = Case(case.status, LookAlike())
             if because == clusters.BECAUSE and self._actions[need.kind].undoes:
                 summary = series_pages.UNDO_IN_DOUBT.format(kind=need.kind, subject=need.target)
-                causes = [PageRequest("two_clusters", summary, {"target": need.target})]
+                causes = [PageRequest(PageKey("two_clusters"), summary, {"target": need.target})]
         elif block := self._rules.at_commit(need, grounds.plan.params, grounds.plan.item):
             self._asks.proposer.ask(Ask(need, want=Want.NOTE))
             case, causes = self._block(case, grounds, block)
@@ -209,7 +210,7 @@ class Slots:
             rest = case.rest
             if type(rest) is Escalated:
                 summary = f"Decide whether {need.target} needs {need.kind}"
-                causes = [PageRequest(f"escalated {need.kind}", summary, {"target": need.target})]
+                causes = [PageRequest(PageKey("escalated", need.kind), summary, {"target": need.target})]
             elif type(rest) is Dismissed and not case.status.notices:  # A rollback has its deploy's page.
                 case, causes = self._tell_of_dismissal(need, case, rest.since)
         self._conclude(need, case, grounds, causes)
@@ -236,7 +237,7 @@ class Slots:
             if wake_at < case.wake_at:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
         # A shadow is only recorded. Whatever holds it back, nothing real has run or been left undone.
-        self._pages.give(_source_of(need), [] if causes and self._targets.is_shadow(need) else causes)
+        self._pages.give_for_need(need, [] if causes and self._targets.is_shadow(need) else causes)
         is_kept = grounds and not self._actions[need.kind].undoes
         self._cases.put(need, case if is_kept or self._is_worth_keeping(need, status) else None)
 
@@ -248,14 +249,14 @@ class Slots:
             or need.kind in self._inventory_summary.sources
         ):
             return False
-        return not (self._pages.has_source(_source_of(need)) or self._unremedied.has_row(need))
+        return not (need in self._pages.of_needs or self._unremedied.has_row(need))
 
     def _tell_of_dismissal(self, need: Need, case: Case, since: float) -> tuple[Case, list[PageRequest]]:
         """The gate cannot tell a right dismissal from a wrong one, so one that lasts is for a person."""
         if self._clock.time < (page_at := since + DISMISSAL_PAGES_AFTER_S):
             return replace(case, wake_at=page_at) if page_at < case.wake_at else case, []
         summary = f"The policy calls for {need.kind} of {need.target}, and the replicas are against it"
-        return case, [PageRequest(f"dismissed {need.kind}", summary, {"target": need.target})]
+        return case, [PageRequest(PageKey("dismissed", need.kind), summary, {"target": need.target})]
 
     def _ticket(self, case: Case, is_backed: bool) -> float | None:
         """Whatever woke it, it may have only the room that older needs leave, up to its commit."""
@@ -500,11 +501,6 @@ class Slots:
                 {"deploy": str(planned.params["from"]), "subject": target, "since": planned.deploy}
             )
         return premises
-
-
-def _source_of(need: Need) -> str:
-    """Names the need as a source of pages."""
-    return f"need {need.kind}\n{need.target}"
 
 
 def _changed_at(case: Case, grounds: Grounds) -> int:

@@ -12,6 +12,7 @@ from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.need_status import QUIET, NeedStatus
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import OTHERS, UNNAMED, WHOLE, Item
@@ -95,4 +96,4 @@ class ItemTurns:
             return [], page_at
         labels = " or ".join(sorted({param.label for param in action.params.values() if param.label}))
         summary = f"{need.target} needs {need.kind}, but a firing series has no label {labels}"
-        return [PageRequest(f"no label {need.kind}", summary, {"target": need.target})], NEVER
+        return [PageRequest(PageKey("no label", need.kind), summary, {"target": need.target})], NEVER

@@ -27,7 +27,6 @@ from galewatch.gate.records import Hold
 from galewatch.gate.state.answers import OrderAnswers
 from galewatch.gate.state.controls import Placed
 from galewatch.gate.state.memory import OrderAnswer
-from galewatch.gate.state.pages import target_in
 from galewatch.gate.transport import DEALER, HISTORY, Layout, Send
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.world import Need
@@ -78,7 +77,7 @@ class CommonsPart(LockstepPart):
             own = {
                 source: keys
                 for source, keys in page_keys
-                if self._decider_of(target_in(source)) == decider.number
+                if self._decider_of(source.target) == decider.number
             }
             self._send(decider, lockstep.Opening(shared, holds, own))
         yield from ()

@@ -10,8 +10,10 @@ import msgspec
 from galewatch.actuators.receivers.setting import parse, place_of
 from galewatch.gate.state.actions import number_of
 from galewatch.gate.state.leftovers import UNRECORDED, Episode, Leftover, Opened
+from galewatch.gate.state.page_keys import PageKey
 
 Labels = dict[str, str]
+_NO_KEY = PageKey("")
 
 
 class Page(msgspec.Struct, frozen=True):
@@ -38,6 +40,8 @@ class Page(msgspec.Struct, frozen=True):
     incidents: dict[str, Episode] = {}
     """The episode that is open, or about to be, at each PagerDuty receiver. It may be older than the page's
     number, since a page that is raised again for one team's target opens no incident for another team."""
+    about: PageKey = _NO_KEY
+    """What `key` is the text of."""
 
     @property
     def episode(self) -> Episode:

@@ -34,6 +34,7 @@ from galewatch.gate.records import TroubleIncident
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.leftovers import Episode, Leftover, Leftovers, LeftoverState
 from galewatch.gate.state.page import Labels, Page, holds_open, needing_incidents, opened_by
+from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.matchers import compiled
 
 STANDING_MAX = 8192
@@ -53,8 +54,7 @@ class PageRouter(Protocol):
     def settings(self) -> dict[str, str]: ...
     def receivers(self, gets: str) -> dict[str, Receiver]: ...
     def matching(self, gets: str, each: Iterable[Labels]) -> set[str]: ...
-    def of_page(self, key: str, source: str, action_kind: str = "") -> Labels: ...
-    def target_in(self, key: str) -> str: ...
+    def of_page(self, key: PageKey, source: Source | None = None, action_kind: str = "") -> Labels: ...
 
 
 class ActionNotice(msgspec.Struct, frozen=True):
@@ -65,14 +65,14 @@ class ActionNotice(msgspec.Struct, frozen=True):
 
 
 class PageRequest(NamedTuple):
-    key: str
+    key: PageKey
     summary: str
     details: dict[str, str]
     covers_others: bool = False
     """Its page tells a person all that matters of any other source, as one about the fleet's budget does."""
     is_own_incident: bool = False
     """A person must see to it whatever else shares its page, as with a bad deploy."""
-    stands_for: str = ""
+    stands_for: PageKey | None = None
     """For an overflow page, the key that had no room."""
     action_kind: str = ""
     """The kind of the unfinished action on its source's target, if there is one."""
@@ -90,15 +90,14 @@ class PageState(msgspec.Struct):
     """Only the order of `notices` matters."""
 
     listed: dict[str, Page] = {}
-    sources: dict[str, list[str]] = {}
+    sources: dict[Source, list[str]] = {}
     """The keys that each gives. A list is replaced, never changed."""
     news: dict[str, PageRequest] = {}
     """For a standing page, its newest cause that nobody has been told of."""
     raised: int = 0
     notices: dict[int, ActionNotice] = {}
     """By the number of the decision, the oldest first."""
-    given: dict[str, tuple[Given, ...]] = {}
-    """By source. Those that 0.8.0 left standing are missing."""
+    given: dict[Source, tuple[Given, ...]] = {}
     to_reword: dict[str, bool] = {}
     to_reroute: dict[str, bool] = {}
     """Sets of keys: since the last review, a source has left, or a target has changed in the inventory."""
@@ -117,11 +116,6 @@ def _shared(each: Iterable[Labels]) -> Labels:
     )
 
 
-def target_in(source: str) -> str:
-    """A source is `target OF:TARGET`, or else has its target after a line break."""
-    return source.partition(":" if source.startswith("target ") else "\n")[2]
-
-
 def targets_of(state: PageState, key: str) -> list[str]:
     """All that a page now stands for. Its details name only the first few."""
 
@@ -130,25 +124,24 @@ def targets_of(state: PageState, key: str) -> list[str]:
         return given if own and not own.resolved else _overflow_key(given)
 
     sources = (source for source, keys in state.sources.items() if key in map(page_of, keys))
-    return sorted(set(map(target_in, sources)) - {""})
+    return sorted({source.target for source in sources} - {""})
+
+
+def _overflow_of(key: str) -> PageKey:
+    return PageKey("more", detail=key.partition(" ")[0])
 
 
 def _overflow_key(key: str) -> str:
-    return f"more {key.partition(' ')[0]}"
+    return _overflow_of(key).text
 
 
 def _is_overflow(key: str) -> bool:
     return key.startswith("more ")
 
 
-def _unrecorded(key: str, source: str) -> Given:
-    target = target_in(source)
-    return Given(0, PageRequest(key, f"The page '{key}' still stands for {target}", {"target": target}))
-
-
 def _overflowing(cause: PageRequest) -> PageRequest:
     summary = f"Over {STANDING_MAX:,} pages stand, so more like this one share a page: {cause.summary}"
-    return PageRequest(_overflow_key(cause.key), summary, cause.details, stands_for=cause.key)
+    return PageRequest(_overflow_of(cause.key.text), summary, cause.details, stands_for=cause.key)
 
 
 def _joining_an_incident(
@@ -176,17 +169,18 @@ class Pages:
         self._leftovers = Leftovers(state.leftovers, clock)
         self._standing = {key for key, page in state.listed.items() if not page.resolved}
         self._keys = {page.number: key for key, page in state.listed.items()}
-        self._givers = defaultdict[str, set[str]](set)
+        self._givers = defaultdict[str, set[Source]](set)
         """The sources of each key."""
         self._overflowed = defaultdict[str, set[str]](set)
         """For each overflow page, the keys that have a source and no page of their own."""
-        self._matched = defaultdict[str, dict[str, str]](dict)
+        self._matched = defaultdict[str, dict[str, Source]](dict)
         """By key and receiver, the source that last matched. It is tried first, which only saves time."""
-        self._action_kinds = {
-            (said.cause.key, source): said.cause.action_kind
+        self._requests = {
+            (said.cause.key.text, source): said.cause
             for source, given in state.given.items()
             for said in given
         }
+        """What each source says under each key."""
         for source, keys in state.sources.items():
             for key in keys:
                 self._givers[key].add(source)
@@ -195,7 +189,7 @@ class Pages:
 
     def notify(self, cause: PageRequest) -> None:
         """Raises a page, whether or not its key stands."""
-        key, overflow_key = cause.key, _overflow_key(cause.key)
+        overflow_key = _overflow_key(key := cause.key.text)
         if key in self._standing or len(self._standing) < STANDING_MAX:
             self._raise(cause)
             self._leave_overflow(key)
@@ -203,21 +197,23 @@ class Pages:
         if key in self._givers:
             self._overflowed[overflow_key].add(key)
         shared = _overflowing(cause)
-        if overflow_key in self._standing and not self._reaches_more(overflow_key, self._labels(key)):
+        if overflow_key in self._standing and not self._reaches_more(
+            overflow_key, self._labels(key, cause.key)
+        ):
             self._state.news[overflow_key] = shared
         else:
             self._raise(shared)
 
     def warn(self, cause: PageRequest) -> None:
         """Raises a page, unless its key stands."""
-        if cause.key not in self._standing:
+        if cause.key.text not in self._standing:
             self.notify(cause)
 
-    def give(self, source: str, causes: list[PageRequest], adds: bool = False) -> None:
+    def give(self, source: Source, causes: list[PageRequest], adds: bool = False) -> None:
         """Replaces all that a source has to say, or adds to it."""
         if not causes and source not in self._state.sources:
             return
-        state, by_key = self._state, {cause.key: cause for cause in causes}
+        state, by_key = self._state, {cause.key.text: cause for cause in causes}
         before = state.sources.get(source, [])
         keys = list(dict.fromkeys([*before, *by_key]) if adds else by_key)
         if keys == before:
@@ -226,21 +222,21 @@ class Pages:
             state.sources[source] = keys
         else:
             del state.sources[source]
-        said = {one.cause.key: one for one in state.given.pop(source, ())}
+        said = {given.cause.key.text: given for given in state.given.pop(source, ())}
         for key, cause in by_key.items():
             if key not in before:
                 said[key] = self._join(source, cause)
         for key in sorted(set(before).difference(keys)):
-            self._leave(source, key, said.pop(key, None))
+            self._leave(source, key, said.pop(key))
         if said:
             state.given[source] = tuple(said.values())
 
-    def _join(self, source: str, cause: PageRequest) -> Given:
-        key, after = cause.key, self._state.raised
+    def _join(self, source: Source, cause: PageRequest) -> Given:
+        key, after = cause.key.text, self._state.raised
         self._givers[key].add(source)
-        self._action_kinds[key, source] = cause.action_kind
-        its_own = (self._router.of_page(one, source, cause.action_kind) for one in [key])
-        if key in self._standing and not self._reaches_more(key, its_own):
+        self._requests[key, source] = cause
+        own_labels = (self._labels_of(key, joined) for joined in [source])  # Only a receiver needs them.
+        if key in self._standing and not self._reaches_more(key, own_labels):
             if self._clock.steady - self._state.listed[key].steady >= SAME_ALARM_S:
                 cause = cause._replace(covers_others=False)
             self._add_news(cause)
@@ -250,20 +246,19 @@ class Pages:
 
     def _add_news(self, cause: PageRequest) -> None:
         """It is told no later than the news that it replaces would have been."""
-        waiting = self._state.news.get(cause.key, cause)
-        self._state.news[cause.key] = cause._replace(
+        waiting = self._state.news.get(cause.key.text, cause)
+        self._state.news[cause.key.text] = cause._replace(
             covers_others=cause.covers_others and waiting.covers_others,
             is_own_incident=cause.is_own_incident or waiting.is_own_incident,
         )
 
-    def _leave(self, source: str, key: str, said: Given | None) -> None:
+    def _leave(self, source: Source, key: str, said: Given) -> None:
         state, page_key = self._state, self._page_for(key)
-        if (news := state.news.get(page_key)) and key in (news.key, news.stands_for):
-            is_about_its_target = news.details.get("target") == target_in(source)
-            if news.summary.endswith(said.cause.summary) if said else is_about_its_target:
-                del state.news[page_key]
+        news = state.news.get(page_key)
+        if news and (news.stands_for or news.key).text == key and news.summary.endswith(said.cause.summary):
+            del state.news[page_key]
         self._givers[key].remove(source)
-        self._action_kinds.pop((key, source), None)
+        del self._requests[key, source]
         if not self._givers[key]:
             del self._givers[key]
             self._resolve(key)
@@ -281,24 +276,23 @@ class Pages:
         if not (names := self._state.listed[key].receivers):
             return
         receivers, matched = self._router.receivers("pages"), self._matched[key]
-        sources = self._givers.get(key, {""})
         for name in names:
-            for source in chain(sources & {matched.get(name, "")}, sources):
-                if receivers[name].matches(self._labels_of(key, source)):
+            if sources := self._givers.get(key):
+                tried = chain(sources & {matched.get(name)}, sources)
+                found = (source for source in tried if receivers[name].matches(self._labels_of(key, source)))
+                if source := next(found, None):
                     matched[name] = source
-                    break
-            else:
-                page = self._state.listed[key]
-                self._put(key, replace(page, receivers=without(page.receivers, name)))
+                    continue
+            elif any(map(receivers[name].matches, self._labels(key))):
+                continue
+            page = self._state.listed[key]
+            self._put(key, replace(page, receivers=without(page.receivers, name)))
 
-    def has_source(self, source: str) -> bool:
-        return source in self._state.sources
+    def gives(self, source: Source, key: PageKey) -> bool:
+        return key.text in self._state.sources.get(source, ())
 
-    def gives(self, source: str, key: str) -> bool:
-        return key in self._state.sources.get(source, ())
-
-    def sources(self, prefix: str) -> list[str]:
-        return sorted(source for source in self._state.sources if source.startswith(prefix))
+    def sources(self, sort: str) -> list[Source]:
+        return sorted(source for source in self._state.sources if source.sort == sort)
 
     def delivered(self, numbers: list[int]) -> None:
         for page in self._numbered(numbers):
@@ -369,9 +363,9 @@ class Pages:
 
     def follow_labels(self, targets: Container[str]) -> None:
         """The inventory has changed what it says of these."""
-        about = (keys for source, keys in self._state.sources.items() if target_in(source) in targets)
+        about = (keys for source, keys in self._state.sources.items() if source.target in targets)
         found = set(map(self._page_for, chain.from_iterable(about)))
-        found.update(key for key in self._standing if self._router.target_in(key) in targets)
+        found.update(key for key in self._standing if self._state.listed[key].about.target in targets)
         for key in sorted(found & self._standing):
             self._state.to_reroute[key] = True
 
@@ -474,7 +468,7 @@ class Pages:
 
     def _check_labels(self, cause: PageRequest) -> None:
         """Alertmanager or a webhook may route by a page's labels. It is raised again once they fit nobody."""
-        page = self._state.listed[cause.key]
+        page = self._state.listed[cause.key.text]
         if not page.receivers or _is_overflow(page.key):
             return
         receivers = self._router.receivers("pages")
@@ -487,23 +481,23 @@ class Pages:
         found = []
         for key in sorted(self._overflowed.get(page_key, [page_key])):
             for source in sorted(self._givers.get(key, ())):
-                said = (one for one in self._state.given.get(source, ()) if one.cause.key == key)
-                after, cause = next(said, None) or _unrecorded(key, source)
+                said = (one for one in self._state.given[source] if one.cause.key.text == key)
+                after, cause = next(said)
                 found.append(Given(after, cause if key == page_key else _overflowing(cause)))
         page = self._state.listed[page_key]
         found.sort(key=lambda one: one.after)
-        return found or [Given(0, PageRequest(page_key, page.summary, page.details))]
+        return found or [Given(0, PageRequest(page.about, page.summary, page.details))]
 
     def _worded(self, cause: PageRequest) -> tuple[str, dict[str, str]]:
         """A summary and details that speak for all of its page's sources."""
-        keys = self._overflowed.get(cause.key, [cause.key])
+        keys = self._overflowed.get(cause.key.text, [cause.key.text])
         if len(sources := {source for key in keys for source in self._givers.get(key, ())}) <= 1:
             return cause.summary, cause.details
-        targets = ", ".join(heapq.nsmallest(TARGETS_NAMED_MAX, map(target_in, sources)))
+        targets = ", ".join(heapq.nsmallest(TARGETS_NAMED_MAX, (source.target for source in sources)))
         return f"{cause.summary} (and {len(sources) - 1} more)", cause.details | {"targets": targets}
 
     def _raise(self, cause: PageRequest, repeats: int = 0) -> None:
-        state, clock, key, (summary, details) = self._state, self._clock, cause.key, self._worded(cause)
+        state, clock, key, (summary, details) = self._state, self._clock, cause.key.text, self._worded(cause)
         generation, number = self._new_episode()
         state.news.pop(key, None)
         page = Page(
@@ -515,19 +509,20 @@ class Pages:
             time=clock.time,
             repeats=repeats,
             generation=generation,
+            about=cause.key,
         )
         self._put(key, self._routed(page, state.listed.get(key), cause.stands_for))
         self._standing.add(key)
 
-    def _routed(self, page: Page, earlier: Page | None, stands_for: str) -> Page:
+    def _routed(self, page: Page, earlier: Page | None, stands_for: PageKey | None) -> Page:
         """It takes the place of the `earlier` page of its key, and so inherits what that still owed."""
-        names = self._router.matching("pages", self._labels(page.key, stands_for))
+        names = self._router.matching("pages", self._labels(page.key, stands_for or page.about))
         if earlier and stands_for and not earlier.resolved:
             # An overflow page does not remember its events, so it keeps the receivers that they brought.
             names.update(earlier.receivers)
         kept = self._incidents_with_no_news(earlier, names) if earlier and not stands_for else {}
         owed = tuple(sorted(names.difference(kept).union(earlier.owed if earlier else ())))
-        labels = _shared(self._labels(page.key, stands_for)) if owed or names else {}
+        labels = _shared(self._labels(page.key, stands_for or page.about)) if owed or names else {}
         return replace(page, receivers=tuple(sorted(names)), owed=owed, labels=labels, incidents=kept)
 
     def _incidents_with_no_news(self, earlier: Page, names: set[str]) -> dict[str, Episode]:
@@ -547,19 +542,27 @@ class Pages:
                 kept[name] = episode
         return kept
 
-    def _joined_after(self, source: str, key: str) -> int:
+    def _joined_after(self, source: Source, key: str) -> int:
         """As `Given.after`. A source that has no such record yet is joining now."""
         given = self._state.given.get(source, ())
-        return next((said.after for said in given if said.cause.key == key), self._state.raised)
+        return next((said.after for said in given if said.cause.key.text == key), self._state.raised)
 
-    def _labels(self, key: str, stands_for: str = "") -> Iterator[Labels]:
-        """One or more sets: each source's."""
-        for one in sorted({*self._overflowed.get(key, ()), stands_for} - {""}) or [key]:
-            for source in sorted(self._givers.get(one, [""])):
-                yield self._labels_of(one, source)
+    def _labels(self, key: str, newest: PageKey | None = None) -> Iterator[Labels]:
+        """Yields the labels of each source of a page, or those of its event.
 
-    def _labels_of(self, key: str, source: str) -> Labels:
-        return self._router.of_page(key, source, self._action_kinds.get((key, source), ""))
+        `newest` is the key of a request that is about to raise the page, or to join it if it is for overflow.
+        """
+        joined = {*self._overflowed.get(key, ()), *([newest.text] if newest else ())} - {key}
+        for text in sorted(joined) or [key]:
+            for source in sorted(self._givers.get(text, ())):
+                yield self._labels_of(text, source)
+            if text not in self._givers:
+                is_newest = newest is not None and newest.text == text
+                yield self._router.of_page(newest if newest and is_newest else self._state.listed[text].about)
+
+    def _labels_of(self, key: str, source: Source) -> Labels:
+        request = self._requests[key, source]
+        return self._router.of_page(request.key, source, request.action_kind)
 
     def _reaches_more(self, key: str, each: Iterable[Labels]) -> bool:
         return not self._router.matching("pages", each) <= set(self._state.listed[key].receivers)

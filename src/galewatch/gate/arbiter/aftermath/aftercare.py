@@ -13,6 +13,7 @@ from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.targets import ActiveEffect, Targets, TargetState, Undone
 from galewatch.gate.need_status import QUIET
 from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import (
@@ -82,7 +83,9 @@ class Aftercare:
                 wake_at = min(wake_at, undone.time + SHOULD_HELP_IN_S)
             else:
                 summary = f"{undone.kind} of {target} was undone, and its symptom lasts: {undone.note}"
-                causes.append(PageRequest(f"reverted {undone.kind} {target}", summary, {"target": target}))
+                causes.append(
+                    PageRequest(PageKey("reverted", undone.kind, target), summary, {"target": target})
+                )
         for name, (finished, until) in self._remedies(target, state, in_force).items():
             active_effect = in_force.get(name)
             kind, item = (active_effect.kind(name), active_effect.item) if active_effect else (name, WHOLE)
@@ -119,7 +122,7 @@ class Aftercare:
         """The agent takes no action twice while it is in force, so only a person can restore its effect."""
         return [
             PageRequest(
-                f"back in service {kind}",
+                PageKey("back in service", kind),
                 f"{target} needs {kind}, which counts as in force, but another action's undo has lifted it."
                 f" To take it again, run `galewatch act {kind} {target}`",
                 {"action": active_effect.action, "target": target},
@@ -200,13 +203,13 @@ class Aftercare:
                     f"{target} has stopped reporting since its {kind}, so the agent cannot tell if it is"
                     " well. If an alert has resolved, send `up` and one ordinary metric of its subject"
                 )
-                causes.append(PageRequest(f"silent under {kind}", summary, details))
+                causes.append(PageRequest(PageKey("silent under", kind), summary, details))
             elif self._clock.time >= page_at:
                 summary = (
                     f"{target} is under {kind}, and the agent cannot tell if it is well: since an edit, a"
                     " retraction or a gap, its samples have made no whole run that fires or clears"
                 )
-                causes.append(PageRequest(f"unsettled under {kind}", summary, details))
+                causes.append(PageRequest(PageKey("unsettled under", kind), summary, details))
             else:
                 wake_at = min(wake_at, page_at)
         return causes, wake_at

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from galewatch.gate.arbiter.inventory_summary import InventorySummary
 from galewatch.gate.arbiter.targets import BudgetWindow, Departure, Spent, Targets, TargetState
 from galewatch.gate.state.clock import Clock, Moment
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.pools import pool_label
@@ -159,4 +160,6 @@ def _return_of(target: str, departure: Departure) -> PageRequest:
         f"{target} left the inventory under {departure.kind} and is back. The agent will not undo that:"
         " see to it yourself, and resolve the action"
     )
-    return PageRequest(f"returned {departure.kind}", summary, {"action": departure.action, "target": target})
+    return PageRequest(
+        PageKey("returned", departure.kind), summary, {"action": departure.action, "target": target}
+    )

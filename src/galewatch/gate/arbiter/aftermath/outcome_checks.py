@@ -16,6 +16,7 @@ from galewatch.gate.arbiter.targets import OutcomeCheck, Targets
 from galewatch.gate.need_status import NeedStatus
 from galewatch.gate.state.actions import Judgement
 from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need, split_key
@@ -118,4 +119,6 @@ class OutcomeChecks:
 
 
 def no_better(need: Need, summary: str) -> PageRequest:
-    return PageRequest(f"no better {need.kind}", summary, {"target": need.target}, is_own_incident=True)
+    return PageRequest(
+        PageKey("no better", need.kind), summary, {"target": need.target}, is_own_incident=True
+    )

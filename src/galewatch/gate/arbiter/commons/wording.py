@@ -8,6 +8,7 @@ from functools import lru_cache
 
 from galewatch.gate.arbiter.commons.rule_tables import Barrier, KindRule, rival_of
 from galewatch.gate.exchange import PAGE_AFTER_S, Ask, Block
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.native import commons as rows
 from galewatch.policy.pools import is_whole_fleet, scope_of
 from galewatch.policy.schema import Budget, Exclusive, Keep
@@ -49,7 +50,7 @@ def budget_block(
         reason = f"{scope} has {used} under {rule.action}, and allows {limit}"
     # One alarm can fill every rack's budget, or every pool's, and is then one page.
     pools = "racks" if rule.per == "rack" else "pools"
-    page_key = f"{name} {scope if rule.per in ('fleet', 'site') else pools}"
+    page_key = PageKey(name, detail=scope if rule.per in ("fleet", "site") else pools)
     wait_s = math.inf if counted_for_s is None else counted_for_s
     queue = queue_name(name, flags)
     return Block(
@@ -60,7 +61,7 @@ def budget_block(
 def other_block(rule: KindRule, ask: Ask, cause: int, mention: str, pool: str) -> Block:
     """`mention` is the service that the rule guards, or a barrier's whole reason."""
     name, declared, kind = rule.name, rule.declared, ask.need.kind
-    queue, page_key = queue_name(name, rows.IS_SHADOW * ask.is_shadow), f"{name} {kind}"
+    queue, page_key = queue_name(name, rows.IS_SHADOW * ask.is_shadow), PageKey(name, kind)
     match declared:
         case Exclusive():
             reason = f"a {rival_of(declared, kind)} that touches {mention} is unfinished"
@@ -68,7 +69,7 @@ def other_block(rule: KindRule, ask: Ask, cause: int, mention: str, pool: str) -
         case Keep():
             return Block(name, _WHY_KEPT[cause].format(mention), queue, math.inf, page_key, PAGE_AFTER_S)
         case Barrier("source"):
-            return Block(name, mention, queue, math.inf, f"{name} {pool}".strip(), PAGE_AFTER_S)
+            return Block(name, mention, queue, math.inf, PageKey(name, detail=pool), PAGE_AFTER_S)
         case Barrier("doubt"):
             return Block(name, mention, "", DOUBT_LOOKS_AGAIN_S, page_key, 0)
     return Block(name, mention, queue, math.inf, page_key, 0)

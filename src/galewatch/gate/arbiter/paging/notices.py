@@ -6,6 +6,7 @@ from galewatch.gate.arbiter.paging.routing import PageRouting
 from galewatch.gate.records import Paged, setting_digest
 from galewatch.gate.result import FinishedAction
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import ActionNotice, PageRequest, Pages, without
 
 WAITING_MAX = 20_000
@@ -31,7 +32,7 @@ class Notices:
                     f"Over {WAITING_MAX:,} notices wait, so the oldest for the {name} are dropped."
                     " `galewatch decisions` has every action"
                 )
-                self._pages.warn(PageRequest(f"notices dropped {name}", summary, {}))
+                self._pages.warn(PageRequest(PageKey("notices dropped", detail=name), summary, {}))
 
     def hear(self, paged: Paged) -> None:
         """An executor's word of what has been delivered, pages too."""

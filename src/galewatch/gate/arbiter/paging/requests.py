@@ -1,52 +1,64 @@
 """A decider's side of paging. It collects what its sources have to say, and knows nothing of the pages."""
 
+from typing import TypeVar, cast
+
 from galewatch.gate.records import role_of
 from galewatch.gate.result import FinishedAction, PageChange
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.page_keys import Source
 from galewatch.gate.state.pages import PageRequest, PageState
+from galewatch.policy.schema import Target
+from galewatch.policy.world import Need, split_key, target_key
 
-_OF_DECIDERS = "need ", "target "
+K = TypeVar("K")
 
 
-def keys_of_deciders(saved: PageState) -> dict[str, list[str]]:
+def keys_of_deciders(saved: PageState) -> dict[Source, list[str]]:
     """Returns the keys that each source gives, for the sources that are about one target."""
-    return {source: keys for source, keys in saved.sources.items() if source.startswith(_OF_DECIDERS)}
+    return {source: keys for source, keys in saved.sources.items() if source.sort in ("need", "target")}
 
 
 class PageRequests:
     """Passes a source's requests on only when their keys have changed."""
 
-    def __init__(self, keys: dict[str, list[str]]) -> None:
+    def __init__(self, keys: dict[Source, list[str]]) -> None:
         """`keys` are those that each of this decider's sources gives already."""
-        self._keys = dict(keys)
+        self.of_needs: dict[Need, list[str]] = {}
+        self.of_targets: dict[str, list[str]] = {}
+        """The keys that each need gives, and each target by its `target_key`."""
+        for source, given in keys.items():
+            if source.sort == "need":
+                self.of_needs[Need(source.aspect, source.target)] = given
+            else:
+                self.of_targets[target_key(cast(Target, source.aspect), source.target)] = given
         self._changes: list[PageChange] = []
 
-    def give(self, source: str, requests: list[PageRequest]) -> None:
-        """Replaces all that a source has to say."""
-        if not requests:
-            if self._keys.pop(source, None):
-                self._changes.append(PageChange(source, requests))
-        elif (keys := list({request.key: None for request in requests})) != self._keys.get(source):
-            self._keys[source] = keys
-            self._changes.append(PageChange(source, requests))
+    def give_for_need(self, need: Need, requests: list[PageRequest]) -> None:
+        """Replaces all that a need has to say."""
+        if (requests or need in self.of_needs) and _replace_keys(self.of_needs, need, requests):
+            self._changes.append(PageChange(Source("need", *need), requests))
+
+    def give_for_target(self, key: str, requests: list[PageRequest]) -> None:
+        """Replaces all that a target's actions have to say."""
+        if (requests or key in self.of_targets) and _replace_keys(self.of_targets, key, requests):
+            self._changes.append(PageChange(Source("target", *split_key(key)), requests))
 
     def notify(self, request: PageRequest) -> None:
         """Asks for a page about an event. Its key must name the target."""
-        self._changes.append(PageChange("", [request]))
-
-    def has_source(self, source: str) -> bool:
-        return source in self._keys
-
-    def gives(self, source: str, key: str) -> bool:
-        return key in self._keys.get(source, ())
-
-    def sources(self, prefix: str) -> list[str]:
-        return sorted(source for source in self._keys if source.startswith(prefix))
+        self._changes.append(PageChange(None, [request]))
 
     def take_changes(self) -> list[PageChange]:
         changes, self._changes = self._changes, []
         return changes
+
+
+def _replace_keys(table: dict[K, list[str]], source: K, requests: list[PageRequest]) -> bool:
+    """Returns whether the source's keys have changed."""
+    before, keys = table.pop(source, []), list({request.key.text: None for request in requests})
+    if keys:
+        table[source] = keys
+    return keys != before
 
 
 class NoticeRequests:

@@ -1,32 +1,18 @@
 """Works out a message's labels, and so which receivers get it."""
 
 from collections.abc import Iterable
-from functools import lru_cache
 
 from galewatch.actuators.receivers.setting import Receiver, parse
 from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.records import role_of
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.page import Labels
-from galewatch.gate.state.pages import STANDING_MAX
+from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.policy.schema import Policy, Target
-from galewatch.policy.world import split_key
+from galewatch.policy.topology import TARGETS
 
-_PHRASES = (
-    *("back in service", "blocked by", "held up", "no better", "no label", "no version"),
-    *("notices dropped", "set aside", "silent under", "unsettled under"),
-)
-"""The keys that begin with several fixed words. A test checks every key in the source against these."""
+_SORTS: dict[str, Target] = {of: of for of in TARGETS}
 _CULPRITS: dict[str, Target] = {"dependency": "service", "cycle": "service", "host": "host"}
-
-
-@lru_cache(2 * STANDING_MAX)  # Each patch of the inventory asks about every standing page.
-def _parts_of(key: str) -> tuple[str, str, str]:
-    """Its fixed words, the next word, and the rest."""
-    begins = (one for one in _PHRASES if f"{key} ".startswith(f"{one} "))
-    words = next(begins, key.partition(" ")[0])
-    second, _, rest = key.removeprefix(words).lstrip().partition(" ")
-    return words, second, rest
 
 
 class PageRouting:
@@ -72,32 +58,21 @@ class PageRouting:
             "target": target
         }
 
-    def target_in(self, key: str) -> str:
-        """The target that the key of a page about an event names, if it names any."""
-        return _parts_of(key)[2]
-
-    def of_page(self, key: str, source: str, action_kind: str = "") -> Labels:
-        """For one of its sources. A page about an event has none, and its key names any target."""
-        actions = self.policy.actions
-        words, kind, rest = _parts_of(key)
-        topic, _, target = source.partition("\n")
-        about: Labels = {}
-        match topic.split(" "):
-            case ["need", kind] if kind in actions:
-                about = self.of_target(actions[kind].target, target)
-            case ["target", *_]:
-                about = self.of_target(*split_key(source.removeprefix("target ")))
-                kind = kind if kind in actions else action_kind
-            case ["silence", *_, signal]:
-                kind, declared = "", self.policy.signals.get(signal)
-                if target and declared:
-                    about = self.of_target("service" if declared.of == "instance" else declared.of, target)
-            case ["outage", "rack"]:
-                kind, about = "", {"rack": target}
-            case ["outage", sort]:
-                kind, about = "", self.of_target(_CULPRITS[sort], target) if sort in _CULPRITS else {}
-            case [""] if kind in actions and rest:
-                about = self.of_target(actions[kind].target, rest)
-            case _:
-                kind = ""
-        return about | ({"kind": kind} if kind in actions else {}) | {"page": words.replace(" ", "_")}
+    def of_page(self, key: PageKey, source: Source | None = None, action_kind: str = "") -> Labels:
+        """Returns a page's labels for one of its sources or, with none, for its event."""
+        actions, kind, about = self.policy.actions, "", Labels()
+        match source:
+            case None if key.kind in actions and key.target:
+                kind, about = key.kind, self.of_target(actions[key.kind].target, key.target)
+            case Source("need", aspect, target) if aspect in actions:
+                kind, about = aspect, self.of_target(actions[aspect].target, target)
+            case Source("target", of, target):
+                kind = key.kind if key.kind in actions else action_kind
+                about = self.of_target(_SORTS[of], target)
+            case Source("series", signal, target) if target and (declared := self.policy.signals.get(signal)):
+                about = self.of_target("service" if declared.of == "instance" else declared.of, target)
+            case Source("outage", "rack", rack):
+                about = {"rack": rack}
+            case Source("outage", aspect, target) if aspect in _CULPRITS:
+                about = self.of_target(_CULPRITS[aspect], target)
+        return about | ({"kind": kind} if kind in actions else {}) | {"page": key.topic.replace(" ", "_")}

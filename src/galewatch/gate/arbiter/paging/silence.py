@@ -1,11 +1,13 @@
 """Pages about series that have fallen silent, or that can lead to no action for another reason."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 
 from galewatch.evidence.deploys.losses import Loss
 from galewatch.gate.arbiter import series_pages
 from galewatch.gate.news import SilenceNews
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import PageRequest, Pages
 from galewatch.policy.sites.names import at_site, key_at, split_entry
 
@@ -15,7 +17,7 @@ BLIND_SHARE = 0.1
 
 def page_for_silence(pages: Pages, controls: Controls, silence: SilenceNews, losses: Iterable[Loss]) -> None:
     """Replaces all such pages. `losses` are those of `silence.while_firing` that no rollback explains."""
-    requests = {}
+    requests = defaultdict[Source, list[PageRequest]](list)
     # Shards meet the sites in different orders.
     for entry in sorted(silence.by_signal, key=lambda entry: entry if split_entry(entry)[1] else ""):
         (signal, site), (silent, heard) = split_entry(entry), silence.by_signal[entry]
@@ -25,28 +27,24 @@ def page_for_silence(pages: Pages, controls: Controls, silence: SilenceNews, los
                 " and support no action"
             )
             details = {"signal": signal} | ({"site": site} if site else {})
-            requests[f"silence {entry}"] = PageRequest(key_at(f"blind {signal}", site), summary, details)
-    for loss in sorted(losses):
-        summary = series_pages.LOST.format(signal=loss.signal, subject=loss.subject)
-        requests[f"silence {loss.signal}\n{loss.subject}"] = PageRequest(
-            f"lost {loss.signal}", summary, {"target": loss.subject}
-        )
+            key = PageKey("blind", detail=key_at(signal, site))
+            requests[Source("series", signal)].append(PageRequest(key, summary, details))
     for topic, text, found in (
+        ("lost", series_pages.LOST, sorted({(loss.signal, loss.subject) for loss in losses})),
         ("crowded", series_pages.CROWDED, silence.crowded),
         ("outlived", series_pages.OUTLIVED, silence.outlived),
         ("behind", series_pages.BEHIND, silence.behind),
         ("unheard", series_pages.UNHEARD, silence.unheard),
     ):
         for signal, subject in found:
-            requests[f"silence {topic} {signal}\n{subject}"] = PageRequest(
-                f"{topic} {signal}", text.format(signal=signal, subject=subject), {"target": subject}
-            )
+            summary = text.format(signal=signal, subject=subject)
+            request = PageRequest(PageKey(topic, detail=signal), summary, {"target": subject})
+            requests[Source("series", signal, subject)].append(request)
     for is_quiet, subject in silence.two_clusters:
         # The site's own cluster may say nothing until there is a fault.
         if not (is_quiet and controls.site(controls.site_of(subject)).match):
             summary = series_pages.TWO_CLUSTERS.format(subject=subject)
-            requests[f"silence two clusters\n{subject}"] = PageRequest(
-                "two_clusters", summary, {"target": subject}
-            )
-    for source in dict.fromkeys([*pages.sources("silence "), *requests]):
-        pages.give(source, [requests[source]] if source in requests else [])
+            request = PageRequest(PageKey("two_clusters"), summary, {"target": subject})
+            requests[Source("series", target=subject)].append(request)
+    for source in dict.fromkeys([*pages.sources("series"), *requests]):
+        pages.give(source, requests.get(source, []))

@@ -23,6 +23,7 @@ from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need
@@ -30,19 +31,20 @@ from galewatch.policy.world import Need
 FAILING_S = 60.0
 WITHHELD_S = 13.0
 """A slot whose replicas do not agree pages after the same time."""
-CANNOT_TELL = "deploy cannot tell"
-TOO_FEW = "deploy too few"
+CANNOT_TELL = PageKey("deploy", detail="cannot tell")
+TOO_FEW = PageKey("deploy", detail="too few")
 """`_why_not` also gives this when nothing stands in a rollback's way."""
 
 
 class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     position: int
-    page_key: str = ""
-    """Empty once its page is over."""
+    page_key: PageKey | None = None
+    """None once its page is over."""
     summary: str = ""
 
-    def cause(self, need: Need) -> PageRequest:
-        return PageRequest(self.page_key, self.summary, {"target": need.target}, is_own_incident=True)
+    def requests(self, need: Need) -> list[PageRequest]:
+        key, details = self.page_key, {"target": need.target}
+        return [PageRequest(key, self.summary, details, is_own_incident=True)] if key else []
 
 
 class Unremedied:
@@ -93,7 +95,7 @@ class Unremedied:
                 if row.page_key == CANNOT_TELL and status.symptoms:  # The doubt may since have been settled.
                     retold = self._row(need, case, release, window(release, standing.excuse, within_s)[1])
                     self._rows[need] = row = row if retold.page_key == TOO_FEW else retold
-                return [row.cause(need)], NEVER
+                return row.requests(need), NEVER
             if row.page_key:
                 self._rows[need] = BadDeploy(row.position)
             return [], NEVER
@@ -116,13 +118,13 @@ class Unremedied:
         if is_held or (not status.is_stalled and self._excuses.may_be_covered(need)):
             return [], time + FAILING_S
         self._rows[need] = row = self._row(need, case, release, expires)
-        return [row.cause(need)], NEVER
+        return row.requests(need), NEVER
 
     def _row(self, need: Need, case: Case, release: Release, expires: float) -> BadDeploy:
         cause, reason = self._why_not(need, case, release, expires)
         what = "has passed its progress deadline" if case.status.is_stalled else "is failing"
         summary = f"The deploy of {release.version} to {need.target} {what}, and is not rolled back: {reason}"
-        return BadDeploy(release.position, f"deploy {cause}", summary)
+        return BadDeploy(release.position, PageKey("deploy", detail=cause), summary)
 
     def _why_not(self, need: Need, case: Case, release: Release, expires: float) -> tuple[str, str]:
         """The cause, by which pages are grouped, and its words."""
