@@ -106,9 +106,9 @@ def dealer(folder: Path, _: float) -> None:
             world.catalog.hosts[(moved := moved + 1) % len(world.targets["host"])] for _ in range(40)
         )
         patch = Patch(services=[replace(service, hosts=tuple(dict.fromkeys(hosts)), instances=None)])
-        if not world.topology.slots.has_room_for(patch):
-            if step("a patch that needs room", world.apply, patch).closed:
-                break
+        has_room = world.topology.slots.has_room_for(patch)
+        if not has_room and step("a patch that needs room", world.apply, patch).closed:
+            break
         world.apply(patch)
         world.apply(Patch(services=[service]))
     step("a seal's work on another thread", step("a seal's pause", world.pack_later))
@@ -119,11 +119,8 @@ def feeder(folder: Path, _: float) -> None:
     seats = {f"w{n}": api.WorkerSeat("session", world.groups[n::CONSUMERS]) for n in range(CONSUMERS)}
     shares = step("build the graph", WorkerShares, world, api.FeedUpdate(0, 0, 1e9, [], {}, [], seats=seats))
     for worker in "w0", "w1":
-        step(
-            "encode it, on another thread",
-            list,
-            step("open a worker's share", lambda: shares.opening(shares.add(worker))),
-        )  # noqa: B023
+        pieces = step("open a worker's share", lambda name: shares.opening(shares.add(name)), worker)
+        step("encode it, on another thread", list, pieces)
 
 
 def gateway(folder: Path, _: float) -> None:

@@ -47,6 +47,8 @@ def capture(state: msgspec.Struct, bulk: Collection[str]) -> Captured:
 
 def _capture_field(name: str, value: Any, bulk: Collection[str]) -> Parts:
     if value and (within := [path.partition(".")[2] for path in bulk if path.startswith(f"{name}.")]):
+        if isinstance(value, dict):
+            return Captured([(key, _capture_field(key, item, within)) for key, item in value.items()])
         return capture(value, within)
     if name not in bulk:
         return [_encode(value)]
@@ -54,7 +56,11 @@ def _capture_field(name: str, value: Any, bulk: Collection[str]) -> Parts:
         return chain([_header(_MAP_32, len(value))], _bodies(chain.from_iterable(value.copy().items())))
     if isinstance(value, list):
         return array_later(len(value), iter(value.copy()))
-    return [_header(_BIN_32, memoryview(value).nbytes), value]
+    return as_bytes(value)
+
+
+def as_bytes(content: bytes | memoryview) -> Parts:
+    return [_header(_BIN_32, memoryview(content).nbytes), content]
 
 
 def array_later(count: int, items: Iterator[object]) -> Parts:

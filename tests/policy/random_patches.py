@@ -33,7 +33,7 @@ class RandomPatches:
         for field, value in (
             ("depends_on", tuple(self._some("s", 9, 2))),
             ("labels", {"tier": self._one("x", 2)}),
-            ("rollout", Rollout(rng.randrange(3))),
+            ("rollout", Rollout(float(rng.randrange(3)))),
             ("templates", dict.fromkeys(self._some("v", 3, 2), "digest")),
             ("pool", "pool"),
             ("protected", True),
@@ -55,7 +55,7 @@ class RandomPatches:
 
     def _update(self, name):
         rng, ids = self._rng, self._some("p", 9, 3)
-        given = {"version": self._one("v", 3), "rollout": Rollout(1), "templates": {"v1": "digest"}}
+        given = {"version": self._one("v", 3), "rollout": Rollout(1.0), "templates": {"v1": "digest"}}
         split = rng.randint(0, len(ids))
         fields = {field: value for field, value in given.items() if rng.random() < 0.1}
         return Update(name, self._instances(ids[:split]), tuple(ids[split:]), **fields)

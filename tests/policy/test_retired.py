@@ -1,9 +1,18 @@
 """Retired slots: finding them by name, and what they were called once they are freed."""
 
+import contextlib
+
+import msgspec
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.policy import slots
+from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Host, Instance, Patch, Removed, Service, Tenant
 from galewatch.policy.slots import Numbering
 from galewatch.policy.world import World
-from tests.policy.test_topology import POLICY
+from tests.policy.random_patches import RandomPatches
+from tests.policy.test_topology import POLICY, founded
 
 
 def test_a_freed_instance_keeps_its_names_after_its_service_s_and_host_s_slots_are_reused():
@@ -19,3 +28,22 @@ def test_a_freed_instance_keeps_its_names_after_its_service_s_and_host_s_slots_a
     world.apply(fleet("new"), numbering=Numbering({"host": [0], "service": [0]}))
     assert world.catalog.subject_names("instance", 0) == ("new", "new-host", None, "new-pod")
     assert world.topology.former.of("instance", 0, version) == ("old", "old-host", None, "old-pod")
+
+
+def test_a_closed_catalog_reads_the_same_as_this_release_and_as_earlier_ones_wrote_it():
+    catalog = founded().catalog
+    narrow = {f"instance_{of}s": column.astype("<i4").data for of, column in catalog.instances.items()}
+    earlier = msgspec.json.encode(msgspec.structs.asdict(catalog) | narrow)
+    assert Catalog.of_closed(catalog.as_closed()) == Catalog.of_closed(earlier) == catalog
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_world_that_is_packed_later_is_as_it_was_at_first(seed, monkeypatch):
+    monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 6))
+    patches, world, promised = RandomPatches(seed), World.empty().with_policy(POLICY), []
+    for patch in patches.first(), *(patches.next() for _ in range(200)):
+        with contextlib.suppress(InvalidInput):
+            world.apply(patch)
+        promised.append((world.pack_later(), msgspec.msgpack.encode(world.topology.store())))
+    for pack, stored in promised:
+        assert msgspec.msgpack.encode(World.unpack(pack()).topology.store()) == stored

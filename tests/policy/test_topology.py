@@ -125,7 +125,7 @@ def test_random_patches_match_a_model_and_every_old_number_keeps_its_name(seed, 
     assert len(epochs) > 3
     for version, series, keys in frames:
         stored = next((e.catalog for e in epochs if e.first_version <= version <= e.last_version), None)
-        catalog = msgspec.json.decode(stored, type=Catalog) if stored else world.catalog
+        catalog = Catalog.of_closed(stored) if stored else world.catalog
         assert catalog.keys_of(series) == keys
         now, freed_at = world.catalog.keys_of(series), world.catalog.freed_at(series)
         assert all(key == now[row] for row, key in enumerate(keys) if freed_at[row] <= version)

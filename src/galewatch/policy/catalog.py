@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, get_args
 
 import msgspec
 import numpy as np
+import zstandard
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -120,6 +121,10 @@ class Naming(NamedTuple):
     name: Name
 
 
+class _Closed(msgspec.Struct):
+    packed: bytes = b""
+
+
 class Catalog(msgspec.Struct, dict=True):
     version: int = 0
     """Rises whenever anything here changes. A frame says under which version it was packed."""
@@ -162,9 +167,17 @@ class Catalog(msgspec.Struct, dict=True):
         return self.copy()
 
     def as_closed(self) -> bytes:
-        """As JSON, with only what it takes to name the series of this epoch's frames."""
+        """Returns one line of JSON, with only what it takes to name the series of this epoch's frames."""
         narrow = {f"instance_{of}s": column.astype("<i4").data for of, column in self.instances.items()}
-        return msgspec.json.encode(msgspec.structs.asdict(self) | narrow | {"freed": {}})
+        fields: dict[str, object] = msgspec.structs.asdict(self) | narrow | {"freed": {}}
+        return msgspec.json.encode(_Closed(zstandard.compress(msgspec.msgpack.encode(fields), 1)))
+
+    @staticmethod
+    def of_closed(line: bytes) -> "Catalog":
+        """Earlier releases wrote the catalog itself as JSON, which for a large fleet fits no message."""
+        if packed := msgspec.json.decode(line, type=_Closed).packed:
+            return msgspec.msgpack.decode(zstandard.decompress(packed), type=Catalog)
+        return msgspec.json.decode(line, type=Catalog)
 
     def names(self, of: Subject) -> list[str]:
         if of == "instance":

@@ -63,7 +63,7 @@ class ClosedEpoch(NamedTuple):
     first_version: int
     last_version: int
     catalog: bytes
-    """As JSON."""
+    """As `Catalog.as_closed` gives it."""
 
 
 def _none_of_each() -> dict[Subject, list[int]]:
@@ -244,21 +244,24 @@ class Topology(Mapping[str, Service]):
         ):
             self.may_have_extras[service] = True
 
-    def store(self, with_retired: bool = True) -> StoredTopology:
+    def store(self, is_whole: bool = True) -> StoredTopology:
+        """Unless it `is_whole`, it leaves out the four fields that take long to make."""
         return StoredTopology(
-            catalog=self.catalog,
-            retired=self.slots.retired() if with_retired else [],
+            catalog=self.catalog if is_whole else Catalog(),
+            retired=self.slots.retired() if is_whole else [],
             racks=self.racks,
             versions=self.versions,
             depends_on=self.depends_on,
             groups=self.groups,
-            columns={name: column.astype("<i4").tobytes() for name, column in self.columns.items()},
+            columns={name: column.astype("<i4").tobytes() for name, column in self.columns.items()}
+            if is_whole
+            else {},
             host_aliases=self.aliases.of_hosts.held,
             service_aliases=self.aliases.of_services.held,
             gone=self.gone,
             tenants_by_label=self.tenants_by_label,
             instance_versions=self.instance_versions,
-            listing=sorted(self.listed),
+            listing=sorted(self.listed) if is_whole else [],
             unready_hosts=self.unready_hosts,
             protected=self.protected,
             rollouts=self.rollouts,

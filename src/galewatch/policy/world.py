@@ -13,11 +13,10 @@ import zstandard
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from galewatch.capture import Captured, array_later, as_array, capture
+from galewatch.capture import as_array
 from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import (
-    CATALOG_BULK,
     STRAY,
     SUBJECTS,
     Catalog,
@@ -36,6 +35,7 @@ from galewatch.policy.patching.instances import list_targets
 from galewatch.policy.patching.patcher import Patcher
 from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import NO_CHOICES, Numbering
+from galewatch.policy.snapshot import capture_topology
 from galewatch.policy.topology import TARGETS, ClosedEpoch, StoredTopology, Topology, Touched
 from galewatch.policy.verbs import DRAIN, switch_of
 
@@ -43,12 +43,6 @@ SERIES_MAX, SERIES_PER_SLOT_MAX = 30_000_000, 8
 """The catalog may have the first number of series, or the second for each of its slots, whichever is more."""
 SLOTS_MAX = 250_000_000
 """Slots and series are often kept in 32 bits."""
-_BULK = (
-    *(f"catalog.{name}" for name in CATALOG_BULK),
-    *("racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases"),
-    *("gone", "listing", "rollouts", "templates", "namespaces", "leavers"),
-)
-"""The large fields of a stored topology. A patch replaces their items, and never changes one."""
 _SERIES_TABLES = (
     "_signal_names",
     "series_signal",
@@ -203,9 +197,7 @@ class World(Needs):
     def pack_later(self) -> Callable[[], bytes]:
         """As of now. Call the result once, on any thread, while patches go on."""
         policy, version = ([msgspec.msgpack.encode(one)] for one in (self.policy, self.version))
-        fields = dict(capture(self.topology.store(with_retired=False), _BULK).sections)
-        fields["retired"] = array_later(*self.topology.slots.retired_later())
-        content = as_array([policy, Captured(fields.items()), version])
+        content = as_array([policy, capture_topology(self.topology), version])
         return lambda: zstandard.compress(b"".join(content), 1)
 
     @classmethod

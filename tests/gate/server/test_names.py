@@ -350,7 +350,7 @@ def test_a_wiped_member_names_the_slots_of_an_epoch_that_has_closed(cluster):
     await_seal(cluster)
     stored = on_gate(cluster, "n2", lambda gates, _: gates.ask(api.CLOSED_CATALOG, first.version))
     slot = first.hosts.index("first-0")
-    assert msgspec.json.decode(stored, type=Catalog).hosts[slot] == "first-0"
+    assert Catalog.of_closed(stored).hosts[slot] == "first-0"
     held = [
         sorted(path.name for path in cluster.folder.glob(f"data/{name}/seals/catalogs-*")) for name in ALL
     ]

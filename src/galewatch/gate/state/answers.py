@@ -24,7 +24,8 @@ from galewatch.log.ledger.ledger import BATCHES_REMEMBERED, out_of_turn
 from galewatch.log.ledger.orders import content_hash
 from galewatch.log.settings import LogSettings
 
-ANSWERS_MAX = 8192
+ANSWERS_MAX, ANSWERS_KEPT_S = 8192, 10.0
+"""Gateways can fetch so many of the latest answers, or all of the last so many seconds if those are more."""
 RECEIPTS_MAX = 40_000
 PATCH_RECEIPTS_MAX = 262_144
 """Patches have a table of their own, or a stream of them would soon push out every order's receipt."""

@@ -6,17 +6,17 @@ Decisions, actions, pages and controls come from the very rows that the marks vo
 Nothing here is stored. A gate that starts takes it from its arbiter's first outcome.
 """
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 
 import msgspec
 
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.arbiter.targets import Standings, TargetState
 from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
-from galewatch.gate.state.answers import ANSWERS_MAX
+from galewatch.gate.state.answers import ANSWERS_KEPT_S, ANSWERS_MAX
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.state.memory import OrderAnswer, remember
+from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.pages import PageState
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.view.mirror import Mirror, decode_rows
@@ -59,7 +59,10 @@ class GateView:
         """Those that say anything."""
         self.blockers: dict[Need, str] = {}
         """The rule that now blocks each blocked need."""
-        self.answers: dict[int, OrderAnswer] = OrderedDict()  # A plain one is slow to find its oldest.
+        self.answers = OrderedDict[int, OrderAnswer]()  # A plain one is slow to find its oldest.
+        self._answered = deque[tuple[float, int]]()
+        """The steady time of each recent pass that had answers, and how many it had."""
+        self._recent_answers = 0
         """The latest, by position, for the gateways that are waiting."""
         self.budgets: dict[str, list[BudgetUse]] = {}
         """By rack, or under the empty name for the fleet."""
@@ -84,8 +87,8 @@ class GateView:
             self.budgets.clear()  # The arbiter has counted them all again.
         for seats in outcome.seats:
             seats.copy_to(self.roster)
-        for position, answer in outcome.answers.items():
-            remember(self.answers, position, answer, ANSWERS_MAX)
+        if outcome.answers:
+            self._keep_answers(outcome.answers)
         for rack, uses in outcome.budgets.items():
             self.budgets[rack] = uses
             if not uses:
@@ -105,6 +108,16 @@ class GateView:
         for changes in outcome.view_changes:
             self._follow_changes(changes, output)
         return output
+
+    def _keep_answers(self, answers: dict[int, OrderAnswer]) -> None:
+        now, answered = self.clock.steady, self._answered
+        self.answers.update(answers)
+        answered.append((now, len(answers)))
+        self._recent_answers += len(answers)
+        while answered[0][0] < now - ANSWERS_KEPT_S:
+            self._recent_answers -= answered.popleft()[1]
+        for _ in range(len(self.answers) - max(ANSWERS_MAX, self._recent_answers)):
+            self.answers.popitem(last=False)
 
     def _follow(self, step: StateStep, output: Output) -> None:
         rows = decode_rows(step.rows)

@@ -174,7 +174,7 @@ class Names:
         stored = await self._gates.ask_any(api.CLOSED_CATALOG, version, SLOW_S)
         if stored is None:
             raise Unavailable(f"the gate does not have the catalog of version {version} yet")
-        self._closed.append(catalog := await asyncio.to_thread(msgspec.json.decode, stored, type=Catalog))
+        self._closed.append(catalog := await asyncio.to_thread(Catalog.of_closed, stored))
         return catalog
 
 

@@ -1,6 +1,6 @@
 """Compact tables by slot. A change costs a few steps of Python, however large the table is."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -121,6 +121,10 @@ class NameColumn:
     def listed(self) -> list[str]:
         names: list[str] = self._names.tolist()
         return names
+
+    def listed_later(self) -> Callable[[], list[str]]:
+        """Returns a function that lists the names as they are now, on any thread."""
+        return self._names.copy().tolist
 
     def are_named(self, slots: NDArray[np.int64] | Slots) -> NDArray[np.bool_]:
         return self._are_named[slots]

@@ -4,6 +4,7 @@ It follows a patch at about a tenth of a `World`'s cost. Only subjects that are 
 """
 
 from array import array
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -158,10 +159,21 @@ class Graph:
 
     def store(self) -> StoredGraph:
         """A copy."""
+        return self.store_later()()
+
+    def store_later(self) -> Callable[[], StoredGraph]:
+        """As of now. Call the result on any thread, while the graph goes on."""
         columns = self.by_service.owners, self.by_host.owners, *self.depends_on.pairs()
-        services, hosts, dependants, dependencies = (its.astype("<i4").tobytes() for its in columns)
-        names = self.services.listed(), self.hosts.listed(), self.racks.listed()
-        return StoredGraph(self.epoch_start, services, hosts, dependants, dependencies, *names)
+        services, hosts, dependants, dependencies = (
+            column.astype("<i4", copy=False).tobytes() for column in columns
+        )
+        start, names = (
+            self.epoch_start,
+            [each.listed_later() for each in (self.services, self.hosts, self.racks)],
+        )
+        return lambda: StoredGraph(
+            start, services, hosts, dependants, dependencies, *(listed() for listed in names)
+        )
 
     def size(self, of: Subject) -> int:
         """How many slots the fleet has, for instances or for services."""

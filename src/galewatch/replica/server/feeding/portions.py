@@ -69,7 +69,9 @@ def take_delivery(unread: deque[bytes]) -> tuple[Delivery, Portion]:
 
 def write_opening(first: Portion, of_slice: Iterable[bytes], graph: Graph) -> Iterator[bytes]:
     """Of this moment. The pieces may be read later, on any thread. An empty one ends the slice's."""
-    return chain(of_slice, [b""], parcels.in_pieces([msgspec.msgpack.encode((first, graph.store()))]))
+    portion = msgspec.Raw(msgspec.msgpack.encode(first))
+    rest = (msgspec.msgpack.encode((portion, store())) for store in [graph.store_later()])
+    return chain(of_slice, [b""], parcels.in_pieces(rest))
 
 
 def read_opening(pieces: Iterable[bytes]) -> tuple[Portion, Slice, Graph]:
