@@ -263,9 +263,9 @@ def test_records_that_are_given_up_before_they_leave_are_answered():
     asyncio.run(scene())
 
 
-def test_real_members_join_records_whichever_of_them_fails(tmp_path):
+def test_real_members_join_and_relay_records_whichever_of_them_fails(tmp_path):
     async def scene():
-        async with Processes(tmp_path) as cluster:
+        async with Processes(tmp_path, relay_bytes_per_s=0) as cluster:
             client, numbers = cluster.client(), itertools.count()
             if await cluster.settled() == "n1":  # That is the member of the client's zone.
                 await eventually(lambda: gives_way(client))
