@@ -60,6 +60,9 @@ Asking the members afresh in each term would have turned joining off at the wors
 "Before" in the first two rows is this code with `--unjoined`. The last row also has [relays](the-leaders-bytes.md), which account for about 0.03 of the leader's gain.
 It moves work more than it saves: the five members take 2.0 cores where they took 1.1. That is worth it only because the leader's one thread is the limit.
 
+At the brief's size nothing changed. In `bench ordinary` for 15 s, the five logs took 0.43 and 0.48 cores before, and 0.44 and 0.40 with all of these changes, in alternating runs at load averages of 41 to 53.
+A cluster of ten machines was upgraded from 0.9.0 under load, members first, and kept every promise.
+
 ## What stands in the way now
 
 - A call costs a log process 65 to 180 µs, most of it waking up and TLS. The leader still takes 2,500 calls a second from gateways, and about 1,500 for the head, mostly from executors. The latter could be joined by followers too.

@@ -19,6 +19,7 @@ from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.log.ledger.ledger import ORIGIN
 from galewatch.log.requests import Declined
 from galewatch.log.segment import Segment, Span, mend
+from galewatch.log.server.zone_writes import ZoneWrites
 from galewatch.log.settings import LogSettings
 from galewatch.log.storage.tail import Tail
 from galewatch.recovery.remains import Remains
@@ -259,6 +260,28 @@ def test_records_that_are_given_up_before_they_leave_are_answered():
         joiner.give_up()
         with pytest.raises(Unavailable):
             await answer
+
+    asyncio.run(scene())
+
+
+def test_a_member_takes_its_zones_records_only_while_it_follows_a_leader(stage):
+    async def scene():
+        leader, follower, *others = stage.cast
+        report, unanswered = api.Write(Kind.RECORD, record("report", 0), []), asyncio.Event()
+        with pytest.raises(Unavailable):
+            ZoneWrites(stage.members[leader], None).on_write(report)
+        zone_writes = ZoneWrites(stage.members[follower], lambda _: unanswered.wait())
+        answer = zone_writes.on_write(report)
+        zone_writes.tick()
+        await asyncio.sleep(0.01)
+        assert not answer.done()
+        stage.cut = {(follower, name) for name in (leader, *others)}  # It still hears them.
+        stage.run(0.5)
+        zone_writes.tick()
+        with pytest.raises(Unavailable):
+            await asyncio.wait_for(answer, 60)
+        with pytest.raises(Unavailable):
+            zone_writes.on_write(report)
 
     asyncio.run(scene())
 

@@ -11,6 +11,7 @@ from galewatch.log.raft.leader import Leader
 from galewatch.log.raft.rejoin import Rejoin
 from galewatch.log.raft.upkeep import Upkeep
 from galewatch.log.raft.write_batcher import WriteBatcher
+from galewatch.log.server.zone_writes import ZoneWrites
 from galewatch.log.storage.store import Store
 from galewatch.log.storage.survey import DiskFindings
 from galewatch.replica.causes.peer_summaries import PeerSummaries
@@ -48,6 +49,7 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
         "log: entries were written after their commit",
         lambda store: store._unwritten and store.tail.last.index == store.commit_index,
     ),
+    (ZoneWrites, "on_write", "log: a record went through its zone's member", None),
     (Leader, "resign", "log: a leader stepped down", None),
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
     (
