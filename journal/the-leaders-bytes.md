@@ -68,4 +68,6 @@ The bandwidth halves as planned. In the second row the followers were starved, s
 
 - The leader takes about 5 ms for each MB that it stores, where the roofline has 1.8. TLS through the event loop copies each byte twice more than it must, and fresh pages are dear in a virtual machine.
 - Marks repeat their rows, and the feeder's slices are larger than the frames that they come from.
-- A segment is sealed three times a second in the storm, each time with a snapshot of every producer's history. That leaves 120,000 files or markers a day in one folder, which was not tried.
+- A segment is sealed three times a second in the storm, each time with a snapshot of every producer's history, on the main thread. That takes 10 ms with 4,000 busy producers, and 173 ms with the limit of 65,536, which no member could afford. The snapshot should hold only what has changed.
+- An ordinary day leaves 120,000 segments or markers in one folder, which was not tried.
+- The whole load of a hundred times has not run on cores that could carry it. Its two halves took 0.46 and 0.71 of the leader's thread on a crowded host, so the storm may well fill that thread.

@@ -359,6 +359,16 @@ BUGS = [
         {"entries[-1].index if entries else first_index - 1": "first_index + len(entries) - 1"},
     ),
     Bug(
+        "relay entries that have not committed",
+        "joining",
+        "logs differ|a commit is not durable|a leader lacks a committed entry",
+        "log/raft/follower.py",
+        {
+            "store.tail.take(after, store.commit_index,": "store.tail.take(after, store.tail.last.index,",
+            "entries, store.commit_index, True,": "entries, entries[-1].index, True,",
+        },
+    ),
+    Bug(
         "leave producers out of the snapshot",
         "log",
         "a batch was (stored twice|given the wrong answer)",
