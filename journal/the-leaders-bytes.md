@@ -70,4 +70,5 @@ The bandwidth halves as planned. In the second row the followers were starved, s
 - Marks repeat their rows, and the feeder's slices are larger than the frames that they come from.
 - A segment is sealed three times a second in the storm, each time with a snapshot of every producer's history, on the main thread. That takes 10 ms with 4,000 busy producers, and 173 ms with the limit of 65,536, which no member could afford. The snapshot should hold only what has changed.
 - An ordinary day leaves 120,000 segments or markers in one folder, which was not tried.
-- The whole load of a hundred times has not run on cores that could carry it. Its two halves took 0.46 and 0.71 of the leader's thread on a crowded host, so the storm may well fill that thread.
+- A hundred times has not run on cores that could carry its load. Ordinarily the leader's thread took 0.75 and a follower's 0.37, and nothing was refused, but the load ran 1.3 s late at the median. Before relays and joining by zone it had been 0.73 and 0.25, so **those two gained no CPU there.**
+  The storm's two halves took 0.46 and 0.71 of the leader's thread on a crowded host, so the storm may well fill that thread. With joined entries alone, the whole storm took 1.3.
