@@ -24,7 +24,7 @@ def test_blobs_keep_each_slots_last_value(seed):
     for _ in range(20):
         slots, lengths = draw.sample(range(SLOTS), 100), [draw.randrange(200) for _ in range(100)]
         lists = [draw.randbytes(4 * length) for length in lengths]
-        blobs.put_lists(array("i", slots).tobytes(), array("i", lengths).tobytes(), b"".join(lists))
+        blobs.put_all(array("i", slots), lists)
         expected |= zip(slots, lists, strict=True)
     assert {slot: blobs[slot] for slot in expected} == expected
 
@@ -43,7 +43,7 @@ def test_an_index_finds_each_name_that_it_holds_and_no_other(seed, monkeypatch):
             del expected[name]
         else:
             expected[name] = draw.choice(sorted(set(range(SLOTS)).difference(expected.values())))
-            index.add(name, expected[name])
+            index.add([name], array("i", [expected[name]]))
         assert all(index.find(name) == expected.get(name) for name in draw.sample(every, 8))
     assert list(index.items()) == sorted(expected.items(), key=lambda pair: pair[1])
     assert len(index) == len(expected)

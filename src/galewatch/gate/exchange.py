@@ -113,7 +113,8 @@ class Share(msgspec.Struct, frozen=True, gc=False):
     row: bytes = b""
     """Its places in budgets, its unfinished kind and whether it is out of service, packed for the commons."""
     pinned: tuple[tuple[str, str, bool], ...] = ()
-    """Its places in pools that it has left. Each has the budget, the pool, and whether it is a shadow's."""
+    """Its places in pools that it has left. Each has a budget, a pool, and whether it is in the count
+    that includes shadows. A real place is listed once for each count."""
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -42,9 +42,11 @@ int64_t blobs_put(Arena *arena, int64_t slot, const char *blob, int64_t size) {
     return 0;
 }
 
-// As `blobs_put`, for lists of 32-bit numbers that lie end to end. It may be called again from the start.
-int64_t blobs_put_lists(Arena *arena, const int32_t *slots, const int32_t *lengths, int64_t count, const char *lists) {
-    for (int64_t at = 0, missing; at < count; lists += 4 * (int64_t)lengths[at++])
-        if ((missing = blobs_put(arena, slots[at], lists, 4 * (int64_t)lengths[at]))) return missing;
+// As `blobs_put`, for blobs that lie end to end. Their lengths are in units of so many bytes. It may be called
+// again from the start.
+int64_t blobs_put_all(Arena *arena, const int32_t *slots, const int32_t *lengths, int64_t count, int64_t unit,
+                      const char *blobs) {
+    for (int64_t at = 0, missing; at < count; blobs += unit * lengths[at++])
+        if ((missing = blobs_put(arena, slots[at], blobs, unit * lengths[at]))) return missing;
     return 0;
 }

@@ -18,7 +18,7 @@ NO_STAND_IN = -1
 _WORD, _SIZE_CLASSES, _SPARE_BYTES = 8, 256, 4096
 
 _put = kernel("blobs_put", c_void_p, c_int64, c_char_p, c_int64, brief=True)
-_put_lists = kernel("blobs_put_lists", c_void_p, c_char_p, c_char_p, c_int64, c_char_p, brief=True)
+_put_all = kernel("blobs_put_all", c_void_p, c_char_p, c_char_p, c_int64, c_int64, c_char_p, brief=True)
 
 
 class Blobs:
@@ -29,7 +29,7 @@ class Blobs:
         self._arena, self._spans, self._on_move = bytearray(_WORD), array("I"), on_move
         self._layout = array("q", [0]) * (4 + _SIZE_CLASSES)
         """The `Arena` of `fleet_columns.c`."""
-        self._address = self._layout.buffer_info()[0]
+        self.address = self._layout.buffer_info()[0]
         self._publish()
 
     def _publish(self) -> None:
@@ -51,18 +51,23 @@ class Blobs:
     def __setitem__(self, slot: int, blob: bytes) -> None:
         if not 0 <= 2 * slot < len(self._spans):
             raise IndexError(f"there is no slot {slot}")
-        while missing := _put(self._address, slot, blob, len(blob)):
+        while missing := _put(self.address, slot, blob, len(blob)):
             self._grow(_WORD * missing)
 
-    def put_lists(self, slots: bytes, lengths: bytes, lists: bytes) -> None:
-        """Gives each of the slots its list. All three have 32-bit numbers, and the lists lie end to end."""
+    def put_all(self, slots: "array[int]", blobs: list[bytes]) -> None:
+        self.put_joined(slots.tobytes(), array("i", map(len, blobs)).tobytes(), b"".join(blobs), 1)
+
+    def put_joined(self, slots: bytes, lengths: bytes, joined: bytes, unit: int) -> None:
+        """`slots` and `lengths` have 32-bit numbers. The blobs lie end to end, each so many units long."""
         if not slots:
             return
-        is_whole = len(lengths) == len(slots) and len(lists) == 4 * np.frombuffer(lengths, np.uint32).sum()
+        is_whole = (
+            len(lengths) == len(slots) and len(joined) == unit * np.frombuffer(lengths, np.uint32).sum()
+        )
         if not is_whole or 2 * int(np.frombuffer(slots, np.uint32).max()) >= len(self._spans):
-            raise IndexError("the lists do not fit their slots")
-        while missing := _put_lists(self._address, slots, lengths, len(slots) // 4, lists):
-            self._grow(_WORD * missing + len(lists))
+            raise IndexError("the blobs do not fit their slots")
+        while missing := _put_all(self.address, slots, lengths, len(slots) // 4, unit, joined):
+            self._grow(_WORD * missing + len(joined))
 
     @property
     def addresses(self) -> tuple[int, int]:

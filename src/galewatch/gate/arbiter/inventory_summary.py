@@ -71,7 +71,7 @@ class Followed(msgspec.Struct, gc=False):
 
     relabelled: dict[tuple[Target, str], Described | None] = {}
     """Those that joined, left or have other labels, each as it was before. One that joined has None."""
-    relabelled_slots: "dict[Target, array[int]]" = {}
+    relabelled_slots: dict[Target, set[int]] = {}
     slots: "dict[Target, array[int]]" = {}
     """Of all that are still in the inventory."""
     left_hosts: dict[str, int] = {}
@@ -117,47 +117,60 @@ class FleetSummary:
     # Changes
 
     def follow(self, change: InventorySummaryChange) -> None:
-        self.followed = Followed({}, _slots_by_sort(), _slots_by_sort(), {})
+        self.followed = Followed({}, {of: set() for of in TARGETS}, {of: array("i") for of in TARGETS}, {})
         for piece in chain(map(open_piece, change.packed), [change]):
             for target in piece.targets:
-                self._follow_target(target)
-            for of, slot, details in piece.details:
-                if self._sorts[of].details[slot] != details:
-                    self._note_relabelled(of, self.name_at(of, slot), slot)
-                    self._sorts[of].details[slot] = details
+                if target.slot is None:
+                    self._remove(target.of, target.name)
+            for of in TARGETS:
+                if targets := [(t.slot, t) for t in piece.targets if t.of == of and t.slot is not None]:
+                    self._follow_targets(of, targets)
+                if details := {slot: encoded for sort, slot, encoded in piece.details if sort == of}:
+                    self._follow_details(of, details)
 
     def follow_moves(self, moved: InstancesMoved) -> None:
         """Copies the new columns. No target joins, leaves or is relabelled, and `followed` stays as it is."""
         self.columns.set_serving_hosts(moved.services, moved.serving_hosts)
-        self.columns.sorts["host"].reaches.put_lists(moved.hosts, moved.instance_counts, moved.placed)
+        self.columns.sorts["host"].reaches.put_joined(moved.hosts, moved.instance_counts, moved.placed, 4)
 
-    def _follow_target(self, target: TargetSummary) -> None:
-        of, name, slot = target.of, target.name, target.slot
-        sort = self._sorts[of]
-        if target.traits or name in sort.traits:
-            sort.set_traits(name, target.traits)
-        if slot is None:
-            self._remove(of, name)
-            return
-        if slot >= len(sort.owners):
-            self._add_slots(of, slot + SPARE_SLOTS - len(sort.owners))
-        if (owner := self._owner_numbers.get(target.owner)) is None:
-            owner = self._owner_numbers[target.owner] = len(self._owner_names)
-            self._owner_names.append(target.owner)
-        if name not in sort.slots:
-            self._note_relabelled(of, name, slot, is_new=True)
-            sort.slots.add(name, slot)
-        elif sort.owners[slot] != owner or (of == "host" and self._racks.set_of(slot) != target.rack):
-            self._note_relabelled(of, name, slot)  # A service's owner is its label `group`.
-        sort.owners[slot], sort.columns.traits[slot] = owner, _trait_bits(target.traits)
-        self.followed.slots[of].append(slot)
-        if of == "service":
-            self.columns.serving_hosts[slot] = target.serving_hosts
-            self._set_stand_in_pool(slot, target.pool)
-        else:
-            sort.columns.reaches[slot] = target.services
-        if of == "host":
-            self._racks.put(slot, target.rack)
+    def _follow_targets(self, of: Target, targets: list[tuple[int, TargetSummary]]) -> None:
+        """Each comes after its slot. A target in a free slot is new."""
+        sort, followed, slots = self._sorts[of], self.followed, array("i", [slot for slot, _ in targets])
+        if (last := max(slots)) >= len(sort.owners):
+            self._add_slots(of, last + SPARE_SLOTS - len(sort.owners))
+        owners, traits, new_names, new_slots = sort.owners, sort.columns.traits, [], array("i")
+        for slot, target in targets:
+            if (owner := self._owner_numbers.get(target.owner)) is None:
+                owner = self._owner_numbers[target.owner] = len(self._owner_names)
+                self._owner_names.append(target.owner)
+            if not traits[slot]:
+                new_names.append(target.name)
+                new_slots.append(slot)
+            elif owners[slot] != owner or (of == "host" and self._racks.set_of(slot) != target.rack):
+                self._note_relabelled(of, target.name, slot)  # A service's owner is its label `group`.
+            if target.traits or target.name in sort.traits:
+                sort.set_traits(target.name, target.traits)
+            owners[slot], traits[slot] = owner, _trait_bits(target.traits) if target.traits else PRESENT
+            if of == "host":
+                self._racks.put(slot, target.rack)
+            elif of == "service":
+                self.columns.serving_hosts[slot] = target.serving_hosts
+                if target.pool or slot in self._stand_in_pools:
+                    self._set_stand_in_pool(slot, target.pool)
+        if of != "service":
+            sort.columns.reaches.put_all(slots, [target.services for _, target in targets])
+        sort.slots.add(new_names, new_slots)
+        followed.slots[of] += slots
+        followed.relabelled_slots[of].update(new_slots)
+        for name in new_names:
+            followed.relabelled.setdefault((of, name), None)
+
+    def _follow_details(self, of: Target, details: dict[int, bytes]) -> None:
+        stored = self._sorts[of].details
+        for slot in sorted(details.keys() - self.followed.relabelled_slots[of]):
+            if stored[slot] != details[slot]:
+                self._note_relabelled(of, self.name_at(of, slot), slot)
+        stored.put_all(array("i", details), list(details.values()))
 
     def _add_slots(self, of: Target, count: int) -> None:
         sort = self._sorts[of]
@@ -173,6 +186,7 @@ class FleetSummary:
         if (slot := sort.slots.find(name)) is None:
             return
         self._note_relabelled(of, name, slot)
+        sort.set_traits(name, ())
         if of == "service":
             self._set_stand_in_pool(slot, "")
         else:
@@ -183,14 +197,10 @@ class FleetSummary:
         sort.slots.remove(name)
         sort.columns.traits[slot], sort.details[slot] = 0, b""
 
-    def _note_relabelled(self, of: Target, name: str, slot: int, is_new: bool = False) -> None:
+    def _note_relabelled(self, of: Target, name: str, slot: int) -> None:
         """Call this before the change is made."""
-        followed = self.followed
-        if (of, name) not in followed.relabelled:
-            followed.relabelled[of, name] = None if is_new else self._described(of, slot)
-            followed.relabelled_slots[of].append(slot)
-        elif is_new:  # It has left and come back, perhaps in another slot.
-            followed.relabelled_slots[of].append(slot)
+        self.followed.relabelled.setdefault((of, name), self._described(of, slot))
+        self.followed.relabelled_slots[of].add(slot)
 
     def _set_stand_in_pool(self, slot: int, pool: str) -> None:
         """Moves a service into a ring of those that stand in for each other, or out of one."""
@@ -275,10 +285,6 @@ class FleetSummary:
             hosts = self._racks.members_of(culprit.name)
         reaches, entries = self.columns.sorts["host"].reaches, {2 * slot, 2 * slot + 1}
         return not all(entries.isdisjoint(array("i", reaches[host])) for host in hosts)
-
-
-def _slots_by_sort() -> "dict[Target, array[int]]":
-    return {of: array("i") for of in TARGETS}
 
 
 @cache

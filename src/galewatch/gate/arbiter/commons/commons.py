@@ -76,7 +76,7 @@ class Commons:
         followed, self._has_news = self._fleet.followed, True
         for of, slots in followed.relabelled_slots.items():
             if slots:
-                self._place(of, slots)
+                self._place(of, array("i", slots))
             if followed.slots[of]:
                 self._counts.follow(SORTS.index(of), followed.slots[of])
         if followed.left_hosts:
