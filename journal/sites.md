@@ -23,7 +23,9 @@ Once a site has been set, every id that begins with its prefix is its own, for e
 
 ## Tests
 
-`tests/sites/test_isolation.py` runs each seed twice. One site has the same story in both runs, while the others have different faults, outages, orders and restarts. That site's actions must be the same, to the second. It found that the implied cap on a kind that takes hosts out ties sites together. That cap stays, since one false alarm can fire at every site, but a budget `per: site` raises it.
+`tests/sites/test_isolation.py` runs each seed twice. One site has the same story in both runs, while the others have different faults, outages, orders and restarts. That site's actions must be the same, to the second. It found that the implied cap on a kind that takes hosts out tied sites together, so each site now has its own.
+
+The simulator's scope `sites` has real replicas. Every decision needs a fault of its own target, and every fault at the calm site must get its action in good time.
 
 `tests/sites/test_two_real_sites.py` runs two real control planes and two real Prometheuses with the same names, and freezes one site.
 

@@ -39,6 +39,14 @@ def test_stops_and_vetoes_end_only_by_a_persons_word():
     } <= marks
 
 
+def test_a_calm_site_is_untouched_by_the_others_troubles():
+    outcomes = [simulate(Scope.SITES, seed) for seed in range(3)]
+    assert [outcome.failure for outcome in outcomes] == [None] * 3
+    assert {"blocked by drained", "blocked by site"} <= {
+        mark for outcome in outcomes for mark in outcome.marks
+    }
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_a_random_runbook_takes_every_step_that_is_due(seed):
     assert simulate(Scope.RUNBOOKS, seed).failure is None

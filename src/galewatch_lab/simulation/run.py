@@ -28,6 +28,7 @@ from galewatch_lab.simulation.runbooks import run_a_rough_runbook, run_a_runbook
 from galewatch_lab.simulation.sandbox import narrating
 from galewatch_lab.simulation.stage import PROGRESS_S, Stage
 from galewatch_lab.simulation.system_stage import SystemStage, system_stage
+from galewatch_lab.simulation.sites import run_with_sites
 from galewatch_lab.simulation.timeline import Broken, Timeline
 from galewatch_lab.simulation.upgrades import Upgrades
 
@@ -51,6 +52,7 @@ class Scope(enum.StrEnum):
     RESTRAINTS = "restraints"
     POOLS = "pools"
     EPISODES = "episodes"
+    SITES = "sites"
 
 
 _LOG_STAGES = {Scope.LOG: LogStage, Scope.JOINING: JoiningStage, Scope.RETENTION: RetentionStage}
@@ -77,6 +79,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         Scope.RESTRAINTS,
         Scope.POOLS,
         Scope.EPISODES,
+        Scope.SITES,
     ):
         return _restore(timeline, seed, scope)
     with contextlib.ExitStack() as stack:
@@ -117,6 +120,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
             entries = run_a_runbook(timeline)
         elif scope is Scope.EPISODES:
             entries = run_episodes(timeline)
+        elif scope is Scope.SITES:
+            entries = run_with_sites(timeline)
         elif scope is Scope.HOLDS:
             entries = run_with_holds(timeline)
         elif scope is Scope.RESTRAINTS:
