@@ -60,6 +60,24 @@ BUGS = [
         {"self._stir_matching(selectors)": "pass"},
     ),
     Bug(
+        "take one site's unread source for every site's",
+        "sites",
+        "the calm site was held up",
+        "gate/state/controls.py",
+        {
+            "if (source := self.sources.get(site)) is None:\n            return False": (
+                "source = min(self.sources.values(), key=lambda source: source.read.time)"
+            )
+        },
+    ),
+    Bug(
+        "judge every site's heartbeats by the furthest clock",
+        "sites",
+        "a decision had no fault of its own",
+        "evidence/surveys.py",
+        {"np.array(by_site).take(": "np.full(len(by_site), max(by_site)).take("},
+    ),
+    Bug(
         "expire by wall clocks alone",
         "retention",
         "too much expired",
