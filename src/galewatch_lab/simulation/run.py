@@ -26,9 +26,9 @@ from galewatch_lab.simulation.restraints import run_with_restraints
 from galewatch_lab.simulation.retention import RetentionStage
 from galewatch_lab.simulation.runbooks import run_a_rough_runbook, run_a_runbook
 from galewatch_lab.simulation.sandbox import narrating
+from galewatch_lab.simulation.sites import run_with_sites
 from galewatch_lab.simulation.stage import PROGRESS_S, Stage
 from galewatch_lab.simulation.system_stage import SystemStage, system_stage
-from galewatch_lab.simulation.sites import run_with_sites
 from galewatch_lab.simulation.timeline import Broken, Timeline
 from galewatch_lab.simulation.upgrades import Upgrades
 
