@@ -4,7 +4,8 @@ A probe changes nothing at its target, and nothing in the executor: it has a con
 """
 
 import asyncio
-from functools import partial
+from collections.abc import Awaitable, Callable
+from functools import cache, partial
 from pathlib import Path
 
 from yarl import URL
@@ -27,16 +28,29 @@ _WEBHOOK_PROBLEMS = {
 
 
 async def probe_all(folder: Path, settings: dict[str, str]) -> dict[str, str | None]:
-    """The inventory's source is not probed itself. Each Kubernetes actuator is compared with it."""
-    source = kubeconfig_in(settings.get("inventory", "").partition("?")[0])
-    names = [name for name in settings if name != "inventory"]
-    problems = await asyncio.gather(*(_probe(folder, name, settings[name], source) for name in names))
-    return dict(zip(names, problems, strict=True))
+    return await _probe_each(partial(_probe, folder), settings)
 
 
 async def probe_sites(folder: Path, sites: dict[str, dict[str, str]]) -> dict[str, dict[str, str | None]]:
-    problems = await asyncio.gather(*(probe_all(folder, fields) for fields in sites.values()))
+    """A webhook or a store that many sites share is probed once."""
+
+    @cache
+    def probe_once(name: str, setting: str, source: Path | None) -> Awaitable[str | None]:
+        return asyncio.create_task(_probe(folder, name, setting, source))
+
+    problems = await asyncio.gather(*(_probe_each(probe_once, fields) for fields in sites.values()))
     return dict(zip(sites, problems, strict=True))
+
+
+async def _probe_each(
+    probe: Callable[[str, str, Path | None], Awaitable[str | None]], settings: dict[str, str]
+) -> dict[str, str | None]:
+    """The inventory's source is not probed itself. Each Kubernetes actuator is compared with it."""
+    source = kubeconfig_in(settings.get("inventory", "").partition("?")[0])
+    names = [name for name in settings if name != "inventory"]
+    sources = {name: source for name in names if kubeconfig_in(settings[name])}
+    problems = await asyncio.gather(*(probe(name, settings[name], sources.get(name)) for name in names))
+    return dict(zip(names, problems, strict=True))
 
 
 async def _probe(folder: Path, name: str, setting: str, source: Path | None) -> str | None:
