@@ -2,7 +2,6 @@
 
 import pytest
 
-from galewatch.log.settings import LogSettings
 from galewatch.replica.server.pacing import PASS_GAP_S_MAX, REPORTS_SAVED_MAX, Pacing, until_beat_s
 
 
@@ -15,8 +14,8 @@ def gap_after(round_trip_s, is_back):
 
 @pytest.mark.parametrize("is_back", [True, False])
 def test_a_pass_waits_only_while_the_worker_lags(is_back):
-    assert gap_after(0.1, is_back) < LogSettings.round_s
-    assert gap_after(0.5, is_back) == pytest.approx(PASS_GAP_S_MAX) == gap_after(30, is_back)
+    assert gap_after(0.2, is_back) == 0
+    assert gap_after(0.6, is_back) == pytest.approx(PASS_GAP_S_MAX) == gap_after(30, is_back)
 
 
 def test_a_bunch_of_votes_goes_at_once_and_a_stream_of_them_keeps_to_its_share():

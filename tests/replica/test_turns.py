@@ -84,6 +84,22 @@ def test_a_sudden_symptom_calls_on_the_second_group_only_just_before_it_fires():
 
 
 @pytest.mark.parametrize("catches_up", [False, True])
+def test_a_busy_workers_second_group_waits_until_it_catches_up_or_the_slot_stays_open(catches_up):
+    host = Host(period_s=0.2)
+    think = host._reasoner.think
+    host._reasoner.think = lambda question: (20, think(question)[1])
+    for _, stances in host._replicas.values():
+        stances.take_lag(1)
+    host.reports(BAD, BAD, BAD)
+    host.wait(1)
+    assert host.calls() == (5, 0)
+    for _, stances in host._replicas.values():
+        stances.take_lag(0 if catches_up else 1)
+    host.wait(0.1 if catches_up else 1.3)
+    assert host.calls() == (5, 5)
+
+
+@pytest.mark.parametrize("catches_up", [False, True])
 def test_a_lagging_workers_reserves_wait_until_it_catches_up_or_time_is_short(catches_up):
     host = Host(period_s=0.2)
     think = host._reasoner.think

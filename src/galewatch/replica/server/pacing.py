@@ -9,6 +9,8 @@ from collections import deque
 
 PASS_GAP_S_MAX = 0.08
 """This saves over a quarter of a worker, and starts a call 40 ms later on average."""
+USUAL_LAG_S = 0.25
+"""A storm's passes take this long to go round even when cores are free, and a gap would only add to that."""
 REPORT_GAP_S = 0.0005
 """For each worker of the cluster, so that all together append at most 2,000 reports a second."""
 REPORTS_SAVED_MAX = 3
@@ -63,7 +65,8 @@ class Pacing:
 
     def next_pass_at(self, index: int, now: float) -> float:
         """Returns when a worker that has taken all that its stream had should ask for more."""
-        return self._delivered_at + min(GAP_SHARE * self.lag_s(index, now), PASS_GAP_S_MAX)
+        excess_s = max(0.0, self.lag_s(index, now) - USUAL_LAG_S)
+        return self._delivered_at + min(GAP_SHARE * excess_s, PASS_GAP_S_MAX)
 
     def take_turn(self, began: float) -> float:
         """Notes that a report with news was begun at this time, and returns when the next may be."""

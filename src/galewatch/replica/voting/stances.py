@@ -157,7 +157,7 @@ class Stances:
 
     def take_lag(self, lag_s: float) -> None:
         """How long a report now takes to come back in the updates."""
-        if lag_s <= turns.LAGGING_S < self._lag_s:
+        if any(lag_s <= limit_s < self._lag_s for limit_s in (turns.BUSY_S, turns.LAGGING_S)):
             self._due.update(self._gate_updates.open)
         self._lag_s = lag_s
 

@@ -27,6 +27,9 @@ worker adds its lag, since the voters' prefixes take about that long to follow."
 LAGGING_S, LAGGING_PATIENCE_S = LAG_S_MAX, 5.0
 """A worker that lags further cannot tell whether the first line has voted, and its own votes would be too
 stale to count. So its reserves wait until it has caught up, or the slot has been open for the second."""
+BUSY_S, BUSY_PATIENCE_S = 0.5, 2.0
+"""A worker that lags so far is short of CPU, and hears too late that the votes are in. A second group's calls
+would then add more to the queues than they take off the wait. So they wait for a slot that stays open."""
 
 
 class ReplicaTurn(NamedTuple):
@@ -118,7 +121,8 @@ def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outloo
         return outlook.held_s - HOLD_DOWN_LEAD_S
     turn = schedule.second_group if is_second else schedule.owners[_place(need, zone)]
     is_held_back = outlook.lag_s > LAGGING_S and is_reserve(need, zone, is_second)
-    if patience_s := max(turn.patience_s, LAGGING_PATIENCE_S * is_held_back):
+    is_spared = is_second and outlook.lag_s > BUSY_S
+    if patience_s := max(turn.patience_s, LAGGING_PATIENCE_S * is_held_back, BUSY_PATIENCE_S * is_spared):
         return patience_s - outlook.asked_s if asked.open else None
     if asked.parked:
         is_due = turn.symptom_lead_s == math.inf or turn == _WHEN_IT_HOLDS
