@@ -16,6 +16,21 @@ typedef struct { const char *bytes; const Span *spans; } Blobs;
 typedef struct { int64_t slots; const uint8_t *traits; Blobs names, reaches; } Columns;
 typedef struct { Columns sorts[SORTS]; const int32_t *serving_hosts, *next_stand_in; } Fleet;
 
+// The rows of an exchange.
+
+enum { CHECK, TAKE, CLAIM, NOTE };
+enum { SLOW = 1, WASTED };
+enum { CLEAR, GRANTED, BLOCKED, WOKEN, CALLED, AHEAD, OVERDUE };
+enum { FULL, OUT_OF_TURN, SHORT, NOT_CONFIRMED, NOT_SURE };
+enum { IS_SHADOW = 1, BY_PERSON = 2, HAS_TURN = 4, NEEDS_ANOTHER = 8, IS_OUT_OF_TURN = 16, IS_OPEN = 32,
+       IS_CALLED = 64, LEAVES = 128 };
+enum { OPEN, CLOSED, CLOSED_UNTIL_PRESSED };
+
+typedef struct { int64_t ticket, kind, slot, rule, flags; } WaiterRow;
+typedef struct { int64_t ticket, kind, slot, want, flags, delay, earlier_rule, another_count, another[]; } AskRow;
+typedef struct { int64_t kind, slot, verdict, rule, cause, first, second; } Ruling;
+typedef struct { int64_t barrier, number; } Mention;  // A barrier and a pool, or NONE and a service.
+
 // The tables that Python compiles from a policy.
 
 enum { BARRIER, BUDGET, EXCLUSIVE, KEEP };

@@ -146,8 +146,8 @@ def test_each_site_has_the_implied_cap_to_itself():
     rig = Rig(text, {"hosts": [host(name, name[0]) for name in HOSTS], "tenants": [], "services": []})
     for name in "a0", "a1", "x0", "x1":
         rig.request("drain", name)
-    assert rig.block_on("drain", "a2").page_key == "host_budget site a"
-    assert rig.block_on("drain", "x2").page_key == "host_budget the fleet"
+    assert rig.block_on("drain", "a2").page_key.text == "host_budget site a"
+    assert rig.block_on("drain", "x2").page_key.text == "host_budget the fleet"
     assert rig.block_on("drain", "b0") is None
 
 
