@@ -17,7 +17,11 @@ The history drives one `Pipeline`: passes and requests go in, in order, and prog
 | The arbiter behind the queue, in one process | Storm, ms a second, raced twice | 790 and 574 | 790 and 573 |
 | | Ordinary load | 138 and 101 | 137 and 103 |
 | | Peak MB | 393 | 392 |
+| One follower and one router, in five real gates at half of today's size, run in turns | Gates' cores | 0.55 and 0.52 | 0.57 and 0.56 |
+| | The same, as a share of the cluster's | 0.342 and 0.335 | 0.337 and 0.346 |
+| | Largest gate, MB | 222 and 225 | 229 and 228 |
 
+The host's load moved every process's cost by more than the second change did, so that run cannot show a difference under about 5%. Of the 5 MB, one was an import that a small gate no longer makes.
 That first change moved the sections of a checkpoint into another order. A new cluster's first mark holds a blank checkpoint, so its marks differed, though no section and no decision did.
 
 **One difference stays.** The plan was to delete `LocalShard`, which shares the dealer's `World`, and to give a small gate one slice of everything. That was built and raced, with no encoding:

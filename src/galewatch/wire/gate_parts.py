@@ -1,7 +1,5 @@
 """What a member's gate asks of the supervisors of its zone, which run its parts."""
 
-import importlib.metadata
-
 import msgspec
 
 from galewatch.wire.methods import Method
@@ -14,6 +12,8 @@ WATCH_S = 0.5
 
 def installed_release() -> str:
     """Returns the release that a new process would run. Parts of different releases cannot work together."""
+    import importlib.metadata  # It takes 1.5 MB, and a small cluster never asks.
+
     return importlib.metadata.version("galewatch")
 
 

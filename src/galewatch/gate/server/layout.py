@@ -6,6 +6,7 @@ take turns.
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import time
@@ -152,7 +153,7 @@ class LayoutChooser:
         others, cores = self._others(machines), {self._member: sizing.usable_cores(self._local_machine)}
         answers = await self._supervisors.ask(others, gate_parts.CAPACITY, None)
         for machine in others:
-            if (capacity := answers.get(machine.name)) and capacity.release == _RELEASE:
+            if (capacity := answers.get(machine.name)) and capacity.release == _own_release():
                 cores[machine] = capacity.cores
         return Zone(self._member, cores, series)
 
@@ -167,7 +168,7 @@ class LayoutChooser:
         return is_its_turn(self._member.zone, (await self._gates.ask(others, api.STANCE, None)).values())
 
 
-_RELEASE = gate_parts.installed_release()
+_own_release = functools.cache(gate_parts.installed_release)
 
 
 def _larger(first: Layout, second: Layout) -> Layout:
