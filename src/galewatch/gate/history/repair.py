@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import NoReturn
 
@@ -43,6 +43,8 @@ class Repair:
         # What this member should hold.
         self.seals: list[Seal] = []
         self.history: History | None = None
+        self.in_use: Callable[[], str | None] = lambda: None
+        """Names the manifest from which a new shard would start. It stays, however far the others seal."""
         self._lost: set[str] = set()
         self._lender: Machine | None = None
         self._parts: dict[str, list[str]] = {}
@@ -129,7 +131,7 @@ class Repair:
 
     def drop_snapshots(self, before: int, kept: Sequence[Seal] = ()) -> None:
         """Blocks. Later ones stay, since the log may know of seals that the caller does not."""
-        manifests = {seal.snapshot for seal in (*kept, *self.seals)}
+        manifests = {*(seal.snapshot for seal in (*kept, *self.seals)), *filter(None, [self.in_use()])}
         # Any part with the number of a manifest that has not been read may belong to it.
         unread = {number_in(name) for name in manifests if name not in self._parts}
         wanted = set(self._files_of(manifests))

@@ -104,6 +104,10 @@ class ProcessPipeline:
     def places(self) -> Places:
         return {address: part.machine for address, part in self._parts.items()}
 
+    def manifest_in_use(self) -> str | None:
+        """Names the seal from which a new shard would start."""
+        return self._resume_point.manifest
+
     @property
     def is_mending(self) -> bool:
         return bool(self._catching_up)

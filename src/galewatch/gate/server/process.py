@@ -147,6 +147,7 @@ class GateProcess:
 
     async def _stop_pipeline(self) -> None:
         pipeline, self._pipeline = self._pipeline, None
+        self._repair.in_use = lambda: None
         if pipeline:
             await pipeline.stop()
 
@@ -234,6 +235,7 @@ class GateProcess:
         pipeline = ProcessPipeline(
             self._local_machine, self._layout.layout, zone, epoch, self._note_part_failure
         )
+        self._repair.in_use = pipeline.manifest_in_use
         try:
             await pipeline.start(seal.snapshot if seal else None)
         except Exception as error:
