@@ -13,6 +13,7 @@ from galewatch.gate.history import repair, snapshot
 from galewatch.gate.history.files import FOLDER, Files
 from galewatch.gate.history.repair import Lost, Repair
 from galewatch.gate.history.rows import History
+from galewatch.gate.pipeline.api import SealShare
 from galewatch.gate.server.fold import Candidate
 from galewatch.gate.server.sealer import Sealer
 from galewatch.log.ledger.attestations import Attested, Seal
@@ -154,16 +155,28 @@ def test_old_parts_and_drafts_are_dropped_and_those_of_kept_or_later_seals_stay(
     assert on_disk(tmp_path / "ours") == kept
 
 
+def test_the_seal_from_which_a_new_shard_would_start_stays_while_it_is_in_use(pair, tmp_path):
+    old, newest = seal(pair.ours, 1), seal(pair.ours, 2)
+    pair.repair.read_manifests([old.snapshot, newest.snapshot])
+    for in_use in old.snapshot, None:
+        pair.repair.in_use = lambda name=in_use: name
+        pair.repair.drop_snapshots(2, [newest])
+        assert pair.repair.holds(old.snapshot) == bool(in_use)
+
+
 def test_a_seal_that_fills_the_disk_gives_back_the_room_that_it_took(pair, tmp_path):
     def write_until_full(*arguments, write=Folder.write):
         if len(on_disk(tmp_path / "ours")) > len(before) + 3:
             raise FULL
         write(*arguments)
 
+    async def shares():
+        return [SealShare(snapshot.write_parts(pair.ours, 2, SERIES, sections(state(2))))]
+
     fold, before = SimpleNamespace(attested=Attested(seals=[seal(pair.ours, 1)])), pair.ours.names()
-    candidate = Candidate(Seal(2, 2, 2, "", "", 0), SERIES, History(), sections(state(2)))
+    candidate = Candidate(Seal(2, 2, 2, "", "", 0), SERIES, History(), shares)
     with mock.patch.object(Folder, "write", write_until_full), pytest.raises(OSError, match="No space"):
-        asyncio.run(Sealer(fold, pair.ours, pair.repair, Notifier(), None)._seal(candidate))
+        asyncio.run(Sealer(fold, None, pair.ours, pair.repair, Notifier(), None)._seal(candidate))
     assert on_disk(tmp_path / "ours") == before
 
 
