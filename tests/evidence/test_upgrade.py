@@ -10,7 +10,6 @@ from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.policy.parse import default_policy_text
 from galewatch_compat.from_0_5.evidence import observed_from_0_5_0
 from galewatch_compat.notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch_compat.release_0_5_0.evidence import observations as old_observations
@@ -28,7 +27,7 @@ def upgraded(stage):
     """0.5.0 folds the stage's events, whose variants had no families then."""
     inventory = msgspec.json.encode(fleet())
     world = old_world.World.of(
-        old_parse.parse_policy(default_policy_text()), old_inventory.parse_inventory(inventory)
+        old_parse.parse_policy(old_parse.default_policy_text()), old_inventory.parse_inventory(inventory)
     )
     old, run = (
         old_observations.Observations(world, Notes()),
