@@ -17,12 +17,12 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
-from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.arbiter.commons.proposer import Proposer
-from galewatch.gate.arbiter.inventory_summary import Details, FleetSummary, InventorySummary
-from galewatch.gate.arbiter.targets import ActiveEffect, BudgetWindow, TargetState
+from galewatch.gate.commons.commons import Commons
+from galewatch.gate.decider.proposing.proposer import Proposer
+from galewatch.gate.decider.targets import ActiveEffect, BudgetWindow, TargetState
 from galewatch.gate.exchange import LAST, Ask, Verdict, Want
 from galewatch.gate.messages import InventorySummaryChange, TargetSummary
+from galewatch.gate.rulebook.inventory_summary import Details, FleetSummary, InventorySummary
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls

@@ -24,10 +24,10 @@ from galewatch.evidence.rations import OF_LINES
 from galewatch.evidence.stored.observed import Observed
 from galewatch.evidence.unlabelled import await_labels
 from galewatch.gate import checkpoint, records, state_diff
-from galewatch.gate.arbiter.targets import TargetState
 from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
 from galewatch.gate.dealer.editor import Editor
 from galewatch.gate.dealer.shard_set import LocalShard
+from galewatch.gate.decider.targets import TargetState
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History, HistoryRow
 from galewatch.gate.shard.end import ShardEnd

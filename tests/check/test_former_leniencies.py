@@ -58,5 +58,5 @@ def emptied_under_two_drains():
 
 def test_no_undo_follows_the_departure_of_another_drains_last_failing_instance():
     assert emptied_under_two_drains().taken() == [("drain_host", "new"), ("evict", "new")]
-    with mock.patch("galewatch.gate.arbiter.effects.Effects.other_cause", return_value=None):
+    with mock.patch("galewatch.gate.decider.effects.Effects.other_cause", return_value=None):
         assert "OTHER_CAUSE" in judge(emptied_under_two_drains().record()).broken

@@ -84,8 +84,8 @@ def test_seeds_that_were_once_dropped_or_left_failing(seed, options):
 @pytest.mark.parametrize(
     ("option", "rule", "check"),
     [
-        ("rivals", "gate.arbiter.effects.Effects.other_cause", "OTHER_CAUSE"),
-        ("rivals", "gate.arbiter.vetoes.Vetoes.restore", "ADMISSIBLE"),
+        ("rivals", "gate.decider.effects.Effects.other_cause", "OTHER_CAUSE"),
+        ("rivals", "gate.decider.vetoes.Vetoes.restore", "ADMISSIBLE"),
         ("bare", "gate.state.controls.Controls.check_prefix", "HELD"),
         ("blinks", "evidence.statements.Statements._keep_for_return", "LOOK_ALIKE"),
         ("holes", "evidence.deploys.deploys.Deploys.hole", "ADMISSIBLE"),

@@ -13,8 +13,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.hold_orders import HoldOrders
-from galewatch.gate.arbiter.hold_table import HoldTable
+from galewatch.gate.commons.hold_orders import HoldOrders
+from galewatch.gate.rulebook.hold_table import HoldTable
 from galewatch.policy.parse import parse_policy
 from galewatch_lab.check.judge import judge
 from galewatch_lab.check.policy import DAYS
@@ -103,7 +103,7 @@ def without_racks_in_brakes():
 
 
 def replaced(rule, answer):
-    return mock.patch(f"galewatch.gate.arbiter.{rule}", return_value=answer)
+    return mock.patch(f"galewatch.gate.decider.{rule}", return_value=answer)
 
 
 def misheard(**changes):

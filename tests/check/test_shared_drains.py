@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.gate import records
-from galewatch.gate.arbiter import rules
-from galewatch.gate.arbiter.effects import Effects
+from galewatch.gate.decider import rules
+from galewatch.gate.decider.effects import Effects
 from galewatch_lab.check.judge import judge
 from galewatch_lab.check.policy import REFERENCE, Condition, Kind, Premise, Signal, Threshold
 from tests.check.test_stories import Story

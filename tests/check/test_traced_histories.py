@@ -120,7 +120,7 @@ def test_once_the_failing_instance_has_left_a_neighbour_must_show_that_the_host_
     ],
 )
 def test_a_gate_that_undrains_too_soon_or_never_is_caught(rule, answer, tell, check):
-    with mock.patch(f"galewatch.gate.arbiter.{rule}", return_value=answer):
+    with mock.patch(f"galewatch.gate.decider.{rule}", return_value=answer):
         assert check in judge(tell().record()).broken
 
 

@@ -82,7 +82,7 @@ def test_a_bad_deploy_is_rolled_back_or_pages_and_a_good_one_does_neither(monkey
             rig.following.fail_over()
             rig.gate = Gate(rig.gate.checkpoint())
         rig.serve(new, 0.5 if fault == "errors" else 0)
-        was_proposed |= Need("rollback_deploy", "web") in rig.gate.arbiter.cases.open
+        was_proposed |= Need("rollback_deploy", "web") in rig.gate.decider.cases.open
     assert bool(was_proposed or rig.deploy_pages) == bool(fault)
     for _ in range(9):
         rig.serve(web(job, hosts, pods=("old" if is_in_place else "new") * has_pods), 0)

@@ -317,7 +317,7 @@ def test_a_restored_cluster_finds_the_attempt_that_ran_in_the_lost_history(known
         return Outcome.DONE if now > 30 else Outcome.RUNNING
 
     scene.run(answer, 60)
-    in_force = scene.rig.gate.arbiter.targets[scene.act.key].in_force
+    in_force = scene.rig.gate.decider.targets[scene.act.key].in_force
     assert scene.calls("execute") == sent
     if ran:
         assert (scene.act.state, scene.act.attempt, list(in_force)) == ("done", ran, ["drain_host"])
@@ -332,7 +332,7 @@ def test_a_deferral_from_before_a_generation_says_nothing_of_a_later_attempt():
     scene.rig.record(records.NewGeneration(7, "it was recovered"))
     scene.rig.record(records.Stop(False))
     scene.run(lambda _, call, __: Outcome.FAILED if call.attempt.attempt == 2 else Outcome.VOID)
-    assert scene.rig.gate.arbiter.targets[scene.act.key].in_force["drain_host"].half_done
+    assert scene.rig.gate.decider.targets[scene.act.key].in_force["drain_host"].half_done
 
 
 @pytest.mark.parametrize(
@@ -348,7 +348,7 @@ def test_a_409_may_answer_a_proxys_second_copy_so_the_target_is_asked_about_the_
     settled, state, is_in_force
 ):
     scene = Scene().run(answers(ActuatorReply(Outcome.REFUSED, "it answered 409", is_fenced=True), settled))
-    in_force = scene.rig.gate.arbiter.targets[scene.act.key].in_force
+    in_force = scene.rig.gate.decider.targets[scene.act.key].in_force
     assert (scene.act.state, bool(in_force), scene.calls("execute")) == (state, is_in_force, [(1, OLD)])
 
 

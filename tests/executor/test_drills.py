@@ -40,9 +40,7 @@ def written_to_former_members(rig):
     welcome = SimpleNamespace(name="n", generation=0)
     link = SimpleNamespace(greet=lambda: asyncio.sleep(0, welcome), call=call, close=lambda: None)
     controls, own_log, gates = Gate(rig.gate.checkpoint()).memory.controls, mock.AsyncMock(), mock.AsyncMock()
-    gates.ask.return_value = api.ClusterSettings(
-        0, controls, [], 0, rig.gate.arbiter.inventory_summary.policy, ""
-    )
+    gates.ask.return_value = api.ClusterSettings(0, controls, [], 0, rig.gate.decider.summary.policy, "")
     cluster = Cluster(1, "c", [], "token", "secret", False, generation=controls.generation)
     watcher = former_members.FormerMembers(LocalMachine(None, cluster, OLD[0], None), own_log, gates)
     with mock.patch.object(former_members, "Link", return_value=link), contextlib.suppress(TimeoutError):

@@ -66,10 +66,10 @@ class Web(Rig):
     @property
     def proposed(self):
         """The rollback that an open slot is about, as (from, to)."""
-        arbiter, action = self.gate.arbiter, self.gate.world.policy.actions[ROLLBACK.kind]
-        if ROLLBACK not in arbiter.cases.open:
+        decider, action = self.gate.decider, self.gate.world.policy.actions[ROLLBACK.kind]
+        if ROLLBACK not in decider.cases.open:
             return None
-        standing, notices = arbiter.targets.standing_for(ROLLBACK), arbiter.cases[ROLLBACK].status.notices
+        standing, notices = decider.targets.standing_for(ROLLBACK), decider.cases[ROLLBACK].status.notices
         params = plan(ROLLBACK.kind, action, standing, notices, self.time).params
         return params["from"], params["to"]
 

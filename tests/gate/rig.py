@@ -14,9 +14,9 @@ from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.rations import COMMON
 from galewatch.gate import checkpoint, records
 from galewatch.gate.api import CaseQuestion
-from galewatch.gate.arbiter.cases import NO_CASE
-from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.arbiter.commons.proposer import Proposer
+from galewatch.gate.commons.commons import Commons
+from galewatch.gate.decider.cases import NO_CASE
+from galewatch.gate.decider.proposing.proposer import Proposer
 from galewatch.gate.division import decider_of
 from galewatch.gate.exchange import Ask
 from galewatch.gate.gate import Gate
@@ -53,23 +53,23 @@ def refolded(entries, restarts_after):
 
 
 def assert_view_is_true(gate):
-    """At a round's end, the history's copy must say what the arbiter and the shard hold."""
-    view, arbiters = gate.view, gate.arbiters
-    cases = {need: case for arbiter in arbiters for need, case in arbiter.cases.by_need.items()}
+    """At a round's end, the history's copy must say what the decider and the shard hold."""
+    view, deciders = gate.view, gate.deciders
+    cases = {need: case for decider in deciders for need, case in decider.cases.by_need.items()}
     assert view.targets == {
-        key: state for arbiter in arbiters for key, state in arbiter.state.targets.items()
+        key: state for decider in deciders for key, state in decider.state.targets.items()
     }
-    assert view.live == {action: act for arbiter in arbiters for action, act in arbiter.targets.live.items()}
+    assert view.live == {action: act for decider in deciders for action, act in decider.targets.live.items()}
     for name, copied in msgspec.structs.asdict(view.memory).items():
         assert copied == getattr(gate.memory, name)
-    held = {name: standing for arbiter in arbiters for name, standing in arbiter._controls.holds.items()}
+    held = {name: standing for decider in deciders for name, standing in decider._controls.holds.items()}
     assert held == gate.memory.controls.holds
     assert view.blockers == {need: case.blocker for need, case in cases.items() if case.blocker is not None}
     assert view.counts.blocked == len(view.blockers)
     assert view.budgets == {
         scope: uses for scope, uses in recount(gate)[0].take_budget_uses().items() if uses
     }
-    rollbacks = {need: plan for arbiter in arbiters for need, plan in arbiter.slots.open_rollbacks().items()}
+    rollbacks = {need: plan for decider in deciders for need, plan in decider.slots.open_rollbacks().items()}
     for need in {*view.questions, *cases, *gate.shard.watches}:
         poll, case = gate.shard.poll(need), cases.get(need, NO_CASE)
         question = CaseQuestion(
@@ -82,9 +82,7 @@ def recount(gate):
     """Returns a new commons that has counted every target afresh, and each decider's new proposer."""
     state, memory, summary = gate.coordinator.state, gate.memory, gate.parts[COMMONS].summary
     commons = Commons(summary, memory.clock, memory.controls, dict(state.silent_hosts), dict(state.brakes))
-    proposers = [
-        Proposer(arbiter.inventory_summary, arbiter.targets, memory.clock) for arbiter in gate.arbiters
-    ]
+    proposers = [Proposer(decider.summary, decider.targets, memory.clock) for decider in gate.deciders]
     commons.rule([proposer.take_proposal(0) for proposer in proposers], 1)
     return commons, proposers
 
@@ -242,7 +240,7 @@ class Rig:
             params=params or {},
             reasoned_at=prefix or self.head,
             began=self.time - began_s,
-            after=self.arbiter_of(need.target).targets.standing_for(need).settled_at if is_known else 0,
+            after=self.decider_for(need.target).targets.standing_for(need).settled_at if is_known else 0,
             dated_from=self.time,
             round=self.gate.shard.poll(need).round,
             summary="",
@@ -253,14 +251,14 @@ class Rig:
     def block_on(self, kind, target):
         """Returns what would block the agent's action now, whether or not it is needed."""
         need, (commons, proposers) = Need(kind, target), recount(self.gate)
-        if block := self.arbiter_of(target)._rules.at_commit(need, {}):
+        if block := self.decider_for(target)._rules.at_commit(need, {}):
             return block
         (proposer := proposers[decider_of(target, self.gate.layout.deciders)]).ask(Ask(need, params={}))
         (rulings,) = commons.rule([proposer.take_proposal(0)], 1)
         return proposer.read(rulings)[0].block
 
-    def arbiter_of(self, target):
-        return self.gate.arbiters[decider_of(target, self.gate.layout.deciders)]
+    def decider_for(self, target):
+        return self.gate.deciders[decider_of(target, self.gate.layout.deciders)]
 
     def outcomes(self, kind, target):
         return [d.rule or d.outcome for d in self.decisions if (d.kind, d.subject) == (kind, target)]

@@ -6,11 +6,11 @@ import msgspec
 import pytest
 
 from galewatch.gate import checkpoint, state_diff
-from galewatch.gate.arbiter.coordinator import Coordinator
-from galewatch.gate.arbiter.inventory_summary import FleetSummary
+from galewatch.gate.commons.coordinator import Coordinator
 from galewatch.gate.decisions import UNNUMBERED, Decided
 from galewatch.gate.messages import EndOfPass
 from galewatch.gate.result import PageChange, Result
+from galewatch.gate.rulebook.inventory_summary import FleetSummary
 from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import ChangedRows

@@ -10,7 +10,7 @@ from galewatch.policy.world import Need
 
 
 def is_idle(gate):
-    return not (gate.shard.watches or gate.arbiter.state.cases)
+    return not (gate.shard.watches or gate.decider.state.cases)
 
 
 def test_hosts_that_join_get_no_watch_or_case(rig):
@@ -25,7 +25,7 @@ def test_an_undo_is_followed_only_while_there_is_something_to_undo(rig):
     rig.heal("h1")
     rig.heal("h2")
     rig.wait(31)
-    assert list(rig.gate.arbiter.state.cases) == [Need("undrain_host", "h1")]
+    assert list(rig.gate.decider.state.cases) == [Need("undrain_host", "h1")]
     rig.do("undrain_host", "h1")
 
     def stay_well(minutes):
@@ -36,7 +36,7 @@ def test_an_undo_is_followed_only_while_there_is_something_to_undo(rig):
         rig.wait(0.1)
 
     stay_well(2)
-    assert not rig.gate.arbiter.state.cases
+    assert not rig.gate.decider.state.cases
     # A need that has recovered is watched until any action on it must have been judged.
     assert set(rig.gate.shard.watches) == {Need("drain_host", "h1"), Need("drain_host", "h2")}
     stay_well(9)
@@ -56,12 +56,12 @@ def test_a_gate_that_lost_its_levels_works_them_out_again(rig):
     rig.heal("h1")
     rig.fail("h9")
     rig.wait(31)
-    statuses = {need: case.status for need, case in rig.gate.arbiter.state.cases.items()}
+    statuses = {need: case.status for need, case in rig.gate.decider.state.cases.items()}
     rig.gate = without_statuses(rig.gate)
     rig.gate.take_over()
     rig.wait(0.1)
-    assert rig.gate.arbiter.cases.open == statuses.keys() == {("undrain_host", "h1"), ("drain_host", "h9")}
-    assert all(rig.gate.arbiter.cases[need].status.symptoms == its.symptoms for need, its in statuses.items())
+    assert rig.gate.decider.cases.open == statuses.keys() == {("undrain_host", "h1"), ("drain_host", "h9")}
+    assert all(rig.gate.decider.cases[need].status.symptoms == its.symptoms for need, its in statuses.items())
 
 
 def test_a_dismissal_outlives_the_votes_that_made_it(rig):
@@ -85,9 +85,9 @@ def test_a_gate_that_is_not_deciding_opens_no_slot_and_forgets_nothing(rig):
     rig.record(records.Hold("host", "h2", True))
     rig.fail("h2")
     assert rig.vote("drain_host", "h1") == []
-    assert not (rig.decisions or rig.gate.arbiter.cases.open)
+    assert not (rig.decisions or rig.gate.decider.cases.open)
     rig.gate.decides_after = 0
     rig.wait(0.1)
-    assert rig.gate.arbiter.cases.open == {("drain_host", "h1")}  # The votes from before count for nothing.
+    assert rig.gate.decider.cases.open == {("drain_host", "h1")}  # The votes from before count for nothing.
     assert rig.vote("drain_host", "h1") == ["act"]
     assert rig.outcomes("drain_host", "h2") == ["hold"]

@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.actuators.receivers import setting
 from galewatch.gate import records
-from galewatch.gate.arbiter.paging import notices
+from galewatch.gate.commons.paging import notices
 from galewatch.gate.state import pages
 from galewatch.gate.state.page_keys import PageKey
 from galewatch_compat.from_0_9.page_keys import type_page_keys

@@ -28,7 +28,7 @@ def edited(*replacements):
 
 def status(rig, kind, target):
     rig.wait(0)
-    return rig.gate.arbiter.cases[Need(kind, target)].status
+    return rig.gate.decider.cases[Need(kind, target)].status
 
 
 def state(rig, value, labels, address="10.0.0.1", host="h5", mark=0, age_s=0):

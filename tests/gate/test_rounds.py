@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.arbiter.lifecycle import Lifecycle
+from galewatch.gate.decider.lifecycle import Lifecycle
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.cadence import SEAL_EVERY_S
 from galewatch.gate.history.rows import History
@@ -220,4 +220,4 @@ def test_a_record_that_makes_the_tick_fail_is_the_one_that_is_set_aside(rig, mon
             attested.apply(Entry(attested.index + 1, 1, 0, 0, 0.0, 0.0, Kind.MARK, [], [], payload))
     assert (failed_at, attested.set_aside) == ([tick, tick - 2], [tick - 2])
     gate = fold(rig.entries, attested)[0].gate
-    assert gate.memory.controls.stop and gate.arbiter.targets.live[good.id].state == "claimed"
+    assert gate.memory.controls.stop and gate.decider.targets.live[good.id].state == "claimed"

@@ -19,7 +19,7 @@ def fleet():
 def keys_paged(seed, mode):
     """Hosts fail and recover, and the replicas agree, split or object."""
     draw, rig, keys, faulty = random.Random(seed), Rig(inventory=fleet()), set(), set()
-    for kind in rig.gate.arbiter.inventory_summary.policy.actions:
+    for kind in rig.gate.decider.summary.policy.actions:
         rig.record(records.SetMode(kind, mode))
     votes = {f"h{number}": draw.choice(["yy", "yy", "yy", "y", "nnn"]) for number in range(12)}
     for _ in range(40):
@@ -67,7 +67,7 @@ def test_an_outage_pages_only_while_it_holds_back_a_real_rollback():
 
 def test_telemetry_that_falls_silent_pages_though_every_kind_is_in_shadow():
     rig = Rig(inventory=fleet())
-    for kind in rig.gate.arbiter.inventory_summary.policy.actions:
+    for kind in rig.gate.decider.summary.policy.actions:
         rig.record(records.SetMode(kind, "shadow"))
     for number in range(1, 40):
         (rig.fail if number == 1 else rig.heal)(f"h{number}")

@@ -59,7 +59,7 @@ class Fleet(Followed):
 
     @property
     def open(self):
-        return self.gate.arbiter.cases.open
+        return self.gate.decider.cases.open
 
 
 def test_an_unrelated_need_does_not_wait_for_a_bad_deploy_of_the_whole_fleet():

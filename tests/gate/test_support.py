@@ -247,7 +247,7 @@ def test_reports_with_stale_prefixes_cost_nothing_for_the_slots_that_await_fresh
     rig.wait(2.1)
     assert rig.vote(*DRAIN, "yyyyy", prefix=stale) == []
     looks = []
-    monkeypatch.setattr(rig.gate.arbiter.slots, "consider", looks.append)
+    monkeypatch.setattr(rig.gate.decider.slots, "consider", looks.append)
     rig.vote(*DRAIN, ".....", prefix=stale)
     assert looks == []
     monkeypatch.undo()

@@ -11,7 +11,7 @@ from tests.known_bugs.test_what_fixes_left import still_open
 
 @still_open("bug 477: only so many needs are asked about while an older one holds the room")
 def test_477_any_number_of_older_needs_that_get_no_votes_delay_another_by_one_slot_at_most(monkeypatch):
-    monkeypatch.setattr("galewatch.gate.arbiter.commons.commons.CALLED_MAX", 2)
+    monkeypatch.setattr("galewatch.gate.commons.commons.CALLED_MAX", 2)
     rig = stopped_with([*HOSTS[:8], "h39"])
     rig.record(records.Stop(False))
     for _ in range(15):

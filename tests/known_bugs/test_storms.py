@@ -33,7 +33,7 @@ def test_190_every_rollback_of_a_bad_deploy_of_the_whole_fleet_has_its_slot_with
         rig.append(Kind.EVENTS, pack_frame([rig.index().rows(events)]), len(events))
     for _ in range(150):
         rig.wait(0.1)
-    looked_at = {need.target for need in rig.gate.arbiter.cases.open} | {one.subject for one in rig.decisions}
+    looked_at = {need.target for need in rig.gate.decider.cases.open} | {one.subject for one in rig.decisions}
     if len(looked_at) < 4000:
         pytest.fail("not even a budget's worth has had its turn")
     assert len(looked_at) == len(inventory["services"])

@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
-from galewatch.gate.arbiter.slots import Slots
+from galewatch.gate.decider.slots import Slots
 from galewatch.log.entries import Kind
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 import pytest
 
 from benchmarks.beliefs.census import census
-from galewatch.gate.arbiter import fences
+from galewatch.gate.decider import fences
 from galewatch.gate.gate import Gate
 from galewatch.gate.view import view
 from galewatch.gate.work import WorkWanted

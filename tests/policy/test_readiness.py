@@ -70,7 +70,7 @@ def test_a_rollbacks_own_rollout_wakes_only_the_drains_whose_hosts_it_touches(ri
     assert rig.vote("rollback_deploy", "web", params=V2_TO_V1) == ["act"]
     rig.claim(rig.last_act())
     assert [drain(rig, host) for host in ("h5", "h15")] == ["rollback_or_drain"] * 2
-    slots, considered = rig.gate.arbiter.slots, set()
+    slots, considered = rig.gate.decider.slots, set()
     consider = slots.consider
     monkeypatch.setattr(slots, "consider", lambda need: considered.add(need.target) or consider(need))
     rig.patch(updates=[{"service": "web", "remove": ["p0"]}])
@@ -169,7 +169,7 @@ def test_a_host_that_left_under_a_drain_pages_when_it_returns(rig, state):
     if state == "done":
         rig.wait(86_400)
         assert rig.pages["returned drain_host"].details == {"action": act.id, "target": "spare"}
-        assert not rig.gate.arbiter.targets["host:spare"].in_force
+        assert not rig.gate.decider.targets["host:spare"].in_force
         rig.record(records.Resolve(act.id, "done", author="ann"))
         assert "returned drain_host" not in rig.pages
 

@@ -36,7 +36,7 @@ BUGS = [
         "end a veto whose symptom went with a departure",
         "restraints",
         "a veto ended without a person",
-        "gate/arbiter/vetoes.py",
+        "gate/decider/vetoes.py",
         {
             'if one.hold.until == "recovery":': (
                 'if one.hold.until == "person" and not status.symptoms:\n'
@@ -56,7 +56,7 @@ BUGS = [
         "wake nothing that a selector covers",
         "holds",
         "a need is blocked by the wrong rule|.* under a hold",
-        "gate/arbiter/holds.py",
+        "gate/decider/holds.py",
         {"self._stir_matching(selectors)": "pass"},
     ),
     Bug(
@@ -116,28 +116,28 @@ BUGS = [
         "count only a hold-down's first kind",
         "runbooks",
         "a hold_down was broken",
-        "gate/arbiter/rules.py",
+        "gate/decider/rules.py",
         {"if past.kind in rule.actions]": "if past.kind in rule.actions[:1]]"},
     ),
     Bug(
         "apply a rule that names kinds to the others",
         "runbooks",
         "a (rate|hold_down) was broken",
-        "gate/arbiter/rules.py",
+        "gate/decider/rules.py",
         {"if rule.actions and need.kind not in": "if rule.actions and need.kind in"},
     ),
     Bug(
         "repeat an action while it settles",
         "runbooks",
         "an action was repeated before",
-        "gate/arbiter/targets.py",
+        "gate/decider/targets.py",
         {"if one.outcome is None or one.step": "if one.step"},
     ),
     Bug(
         "judge by samples from before the settling time",
         "runbooks",
         "an outcome was wrong",
-        "gate/arbiter/aftermath/outcome_checks.py",
+        "gate/decider/aftermath/outcome_checks.py",
         {
             'return "did_not_help" if ailed_ts > outcome_check.ended.time + settling_s else None': (
                 'return "did_not_help" if ailed_ts > outcome_check.ended.time else None'
@@ -148,21 +148,21 @@ BUGS = [
         "take a step without waiting for an outcome",
         "runbooks",
         "a step was skipped",
-        "gate/arbiter/targets.py",
+        "gate/decider/targets.py",
         {'self.outcome == "did_not_help"': 'self.outcome != "helped"'},
     ),
     Bug(
         "take a step twice in an episode",
         "runbooks",
         "a step was repeated",
-        "gate/arbiter/targets.py",
+        "gate/decider/targets.py",
         {"is None or one.step": "is None"},
     ),
     Bug(
         "read a step's place from the new policy",
         "episodes",
         "a step was repeated",
-        "gate/arbiter/edits.py",
+        "gate/decider/edits.py",
         {
             (
                 "return step_after(after, one.kind, one.item, earlier)._replace(halt=one.step.halt if "
@@ -178,7 +178,7 @@ BUGS = [
         "go on after a refusal or a person's undo",
         "episodes",
         "a step followed a halt",
-        "gate/arbiter/targets.py",
+        "gate/decider/targets.py",
         {
             "return outcome_check.calls_for_more and not self.halt(state, outcome_check)": (
                 "return outcome_check.calls_for_more"
@@ -189,28 +189,28 @@ BUGS = [
         "halt a ladder with no page",
         "episodes",
         "a ladder came to rest with no page",
-        "gate/arbiter/aftermath/ladders.py",
+        "gate/decider/aftermath/ladders.py",
         {"is_needed = self._targets.admits_a_step(state, outcome_check) and any(": ("is_needed = any(")},
     ),
     Bug(
         "return a host that another kind has drained",
         "episodes",
         "an undo lifted another's drain",
-        "gate/arbiter/effects.py",
+        "gate/decider/effects.py",
         {"if own not in self._kinds.rivals:": "if True:"},
     ),
     Bug(
         "let one unit's step admit another's",
         "runbooks",
         "a step was skipped",
-        "gate/arbiter/targets.py",
+        "gate/decider/targets.py",
         {" and overlap(one.item, item)": ""},
     ),
     Bug(
         "judge an item by its whole target",
         "runbooks",
         "an outcome",
-        "gate/arbiter/aftermath/outcome_checks.py",
+        "gate/decider/aftermath/outcome_checks.py",
         {
             ("status = self._status(outcome_check, target).after(outcome_check.item, outcome_check.began)"): (
                 "status = self._status(outcome_check, target)"
@@ -221,7 +221,7 @@ BUGS = [
         "serve only a target's first item",
         "runbooks",
         "a step was never taken",
-        "gate/arbiter/turns.py",
+        "gate/decider/turns.py",
         {"else status.named": "else status.named[:1]"},
     ),
     Bug(
@@ -483,28 +483,28 @@ BUGS = [
         "refund a pool when a host is relabelled",
         "pools",
         "a pool was overdrawn",
-        "gate/arbiter/commons/shares.py",
+        "gate/decider/proposing/shares.py",
         {"* former.real": "* 0"},
     ),
     Bug(
         "overdraw a budget",
         "system",
         "P2 COMPATIBLE",
-        "gate/arbiter/commons/rule_tables.py",
+        "gate/rulebook/rule_tables.py",
         {"rule.at_least, divisor, share.numerator,": "rule.at_least + 1, divisor, 2 * share.numerator,"},
     ),
     Bug(
         "act on the ruling that cleared a slot when it opened",
         "system",
         "P2 COMPATIBLE",
-        "gate/arbiter/slots.py",
+        "gate/decider/slots.py",
         {"        if ruling.block:\n": "        if ruling.block and not (backers and case.slot):\n"},
     ),
     Bug(
         "give a grant's places back in the next proposal",
         "system",
         "P2 COMPATIBLE",
-        "gate/arbiter/commons/proposer.py",
+        "gate/decider/proposing/proposer.py",
         {"share_row(of, share.slot, share.row)": 'share_row(of, share.slot, b"")'},
     ),
     Bug(
@@ -532,7 +532,7 @@ BUGS = [
         "send every kind to the default actuator",
         "system",
         r"\w+ went to another kind's actuator",
-        "gate/arbiter/fleet_orders.py",
+        "gate/commons/fleet_orders.py",
         {"refill(self._controls.named_actuators, policy.named_actuators())": "pass"},
     ),
     Bug(
@@ -546,7 +546,7 @@ BUGS = [
         "go on after a restore without a stop",
         "disasters",
         "the agent went on after a disaster",
-        "gate/arbiter/fleet_orders.py",
+        "gate/commons/fleet_orders.py",
         {'        self.stop_unasked(f"generation {order.generation}", cause)\n': ""},
     ),
     Bug(
@@ -567,7 +567,7 @@ BUGS = [
         "take what a backup shows as pending for never sent",
         "backup_falls_behind",
         ".*P2 STATE_IS_TRUE",
-        "gate/arbiter/orders.py",
+        "gate/decider/orders.py",
         {"self._lifecycle.doubt(act,": 'act.state == "pending" or self._lifecycle.doubt(act,'},
     ),
     Bug(
@@ -616,14 +616,14 @@ BUGS = [
         "go on acting past an entry that was set aside",
         "gates_fail_on_an_entry",
         "the agent went on after a disaster",
-        "gate/arbiter/mishaps.py",
+        "gate/commons/mishaps.py",
         {"        stop(key, cause)\n": ""},
     ),
     Bug(
         "count a budget's window from the clock at a restore",
         "restores",
         RESTORES_WRONGLY,
-        "gate/arbiter/arbiter.py",
+        "gate/decider/decider.py",
         {
             "        self._due: set[str] = set()\n": (
                 "        self._due: set[str] = set()\n"
@@ -637,7 +637,7 @@ BUGS = [
         "reverse the queues of blocked needs at a restore",
         "restores",
         RESTORES_WRONGLY,
-        "gate/arbiter/cases.py",
+        "gate/decider/cases.py",
         {
             "            self._follow(need, NO_CASE, case)\n": (
                 "            if its := case.waiting:\n"

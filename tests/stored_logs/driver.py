@@ -9,9 +9,10 @@ import msgspec
 from galewatch.capture import sections_in
 from galewatch.evidence import rations
 from galewatch.evidence.deploys import instance_periods, timeline, unlisted
-from galewatch.gate.arbiter import fences, hold_orders
-from galewatch.gate.arbiter.paging import notices
+from galewatch.gate.commons import hold_orders
+from galewatch.gate.commons.paging import notices
 from galewatch.gate.dealer import summarize_inventory
+from galewatch.gate.decider import fences
 from galewatch.gate.gate import Gate
 from galewatch.gate.state import pages
 from galewatch.gateway.api.decisions import ActionState

@@ -218,8 +218,8 @@ class Rehearsal:
 
     def _next_due(self, decided: bool) -> float:
         gate = self._gate
-        if decided or self._unapplied or gate.arbiter.cases.open:
+        if decided or self._unapplied or gate.decider.cases.open:
             return self.time
-        times = [gate.shard.wakes_at, gate.arbiter.cases.timers.next_at, gate.arbiter.targets.timers.next_at]
+        times = [gate.shard.wakes_at, gate.decider.cases.timers.next_at, gate.decider.targets.timers.next_at]
         times += [stances.wakes_at for _, stances in self._replicas.values()]
         return min(*times, self._timers[0][0] if self._timers else math.inf)

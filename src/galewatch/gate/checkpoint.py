@@ -25,9 +25,9 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
 from galewatch.evidence.stored.split import partitioner
-from galewatch.gate.arbiter.arbiter import ArbiterState
-from galewatch.gate.arbiter.cases import Case, Escalated
-from galewatch.gate.arbiter.coordinator import CommonsState
+from galewatch.gate.commons.coordinator import CommonsState
+from galewatch.gate.decider.cases import Case, Escalated
+from galewatch.gate.decider.decider import DeciderState
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.memory import DealerState, Memory
 from galewatch.gate.state_diff import ChangeTracker
@@ -49,7 +49,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     world: bytes
     memory: Memory
     partition: ShardState
-    arbiter: ArbiterState
+    arbiter: DeciderState
     commons: CommonsState
 
     def capture(self) -> Captured:
@@ -108,7 +108,7 @@ _PARTITION_OF_KEY: dict[str, Callable[[Any], int]] = {
 """For each of a decider's tables, gives the partition that a key belongs to."""
 
 
-def deciders_sections(state: ArbiterState) -> Iterator[Section]:
+def deciders_sections(state: DeciderState) -> Iterator[Section]:
     """Each table is sorted by key, so no layout shows in it. A blank partition has no section."""
     tables = {name: rows.copy() for name, rows in msgspec.structs.asdict(state).items()}
 
@@ -120,7 +120,7 @@ def deciders_sections(state: ArbiterState) -> Iterator[Section]:
                 keys[partition_of_key(key)][name].append(key)
         for number, by_table in sorted(keys.items()):
             own = {name: {key: tables[name][key] for key in sorted(some)} for name, some in by_table.items()}
-            yield section(f"{OF_DECIDERS}{number}", capture(ArbiterState(**own), tables))
+            yield section(f"{OF_DECIDERS}{number}", capture(DeciderState(**own), tables))
 
     return sections()
 
@@ -178,14 +178,14 @@ def commons_state(saved: Sections | None) -> tuple[Memory, CommonsState]:
     return memory, read(saved, "commons", CommonsState)
 
 
-def deciders_state(saved: Sections | None, own: Collection[int] = EVERY_PARTITION) -> ArbiterState:
-    state, names = ArbiterState(), set(saved or ())
+def deciders_state(saved: Sections | None, own: Collection[int] = EVERY_PARTITION) -> DeciderState:
+    state, names = DeciderState(), set(saved or ())
     if saved and "arbiter" in names:
-        for name, rows in msgspec.structs.asdict(read(saved, "arbiter", ArbiterState)).items():
+        for name, rows in msgspec.structs.asdict(read(saved, "arbiter", DeciderState)).items():
             setattr(state, name, {key: rows[key] for key in rows if _PARTITION_OF_KEY[name](key) in own})
     for number in sorted(own):
         if saved and (wanted := f"{OF_DECIDERS}{number}") in names:
-            for name, rows in msgspec.structs.asdict(read(saved, wanted, ArbiterState)).items():
+            for name, rows in msgspec.structs.asdict(read(saved, wanted, DeciderState)).items():
                 getattr(state, name).update(rows)
     return state
 
@@ -268,7 +268,7 @@ def watch_commons(memory: Memory, state: CommonsState) -> ChangeTracker:
     return ChangeTracker({"memory": memory, "commons": state}, _WORKING, {})
 
 
-def watch_decider(state: ArbiterState) -> ChangeTracker:
+def watch_decider(state: DeciderState) -> ChangeTracker:
     return ChangeTracker({"arbiter": state}, (), {"arbiter.cases": lasting_part})
 
 

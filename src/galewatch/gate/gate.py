@@ -1,6 +1,6 @@
 """A whole gate in one process: committed entries in, decisions out. It does no IO and reads no clock.
 
-It only puts a dealer, its shards and an arbiter together. `dealer/dealer.py` has the order of their work.
+It only puts a dealer, its shards and an decider together. `dealer/dealer.py` has the order of their work.
 
 Invariant: its state after a round depends only on the log up to there, down to the bytes of its checkpoint.
 So members agree without talking, and a failover loses nothing.
@@ -15,14 +15,14 @@ from galewatch.capture import Captured, Sections, sections_in
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
 from galewatch.gate import checkpoint as checkpoints
-from galewatch.gate.arbiter.arbiter import Arbiter
-from galewatch.gate.arbiter.coordinator import Coordinator
 from galewatch.gate.checkpoint import EVERY_PARTITION
+from galewatch.gate.commons.coordinator import Coordinator
 from galewatch.gate.dealer.arbiter_link import ArbiterLink
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.editor import Dealt
 from galewatch.gate.dealer.shard_set import LocalShard, ShardSet
 from galewatch.gate.dealer.transport import ShardTransport
+from galewatch.gate.decider.decider import Decider
 from galewatch.gate.output import Output
 from galewatch.gate.parts import assembly
 from galewatch.gate.shard.shard import Shard
@@ -101,15 +101,15 @@ class Gate:
         return cast(Coordinator, self.parts[COMMONS].coordinator)
 
     @property
-    def arbiters(self) -> list[Arbiter]:
+    def deciders(self) -> list[Decider]:
         """Returns each decider's."""
-        return [self.parts[address].arbiter for address in self.layout.decider_addresses]
+        return [self.parts[address].decider for address in self.layout.decider_addresses]
 
     @property
-    def arbiter(self) -> Arbiter:
+    def decider(self) -> Decider:
         """Returns that of a gate which has only one decider."""
-        (arbiter,) = self.arbiters
-        return arbiter
+        (decider,) = self.deciders
+        return decider
 
     @property
     def observations(self) -> Observations:

@@ -7,9 +7,9 @@ ladder ends, and pages if its symptom lasts.
 
 from collections.abc import Iterator
 
-from galewatch.gate.arbiter.edits import place_steps
-from galewatch.gate.arbiter.lifecycle import OVERDUE, SYMPTOM_GONE
-from galewatch.gate.arbiter.targets import REFUSED, TargetState
+from galewatch.gate.decider.edits import place_steps
+from galewatch.gate.decider.lifecycle import OVERDUE, SYMPTOM_GONE
+from galewatch.gate.decider.targets import REFUSED, TargetState
 from galewatch.gate.records import hold_name
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.items import Item, overlap

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from galewatch.evidence.event import Event
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
-from galewatch.gate.arbiter.arbiter import Arbiter
-from galewatch.gate.arbiter.cases import Blocked
+from galewatch.gate.decider.cases import Blocked
+from galewatch.gate.decider.decider import Decider
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.rounds import ends_round
@@ -66,8 +66,8 @@ class _Judge:
                 self._ends = {hold: end for hold, end in self._ends.items() if hold[:-1] != what}
         if ends_round(entry):
             self._check_actions()
-            for arbiter in self._gate.arbiters:
-                self._check_needs(arbiter)
+            for decider in self._gate.deciders:
+                self._check_needs(decider)
 
     def _check_actions(self) -> None:
         for act in self._gate.view.live.values():
@@ -77,12 +77,10 @@ class _Judge:
                 if act.state == "pending" or not act.abort:
                     raise Broken(f"an action went on under a hold: {act.id}")
 
-    def _check_needs(self, arbiter: Arbiter) -> None:
-        for need, case in arbiter.cases.by_need.items():
-            of = arbiter.inventory_summary.policy.actions[need.kind].target
-            item = labels_in(
-                arbiter.targets[arbiter.inventory_summary.key_of(need)].turns.get(need.kind, WHOLE)
-            )
+    def _check_needs(self, decider: Decider) -> None:
+        for need, case in decider.cases.by_need.items():
+            of = decider.summary.policy.actions[need.kind].target
+            item = labels_in(decider.targets[decider.summary.key_of(need)].turns.get(need.kind, WHOLE))
             if case.slot and self._is_held(of, need.target, (None, need.kind), item):
                 raise Broken(f"a slot stayed open under a hold: {need}")
             if isinstance(case.state, Blocked) and case.state.rule != "stop":

@@ -12,7 +12,7 @@ import msgspec
 
 from galewatch.capture import Parts, Section, Sections, as_array, sections_in, whole
 from galewatch.gate import checkpoint, records
-from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.decider.cases import Cases
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.policy.world import Need
 from galewatch_compat import steps as upgrades

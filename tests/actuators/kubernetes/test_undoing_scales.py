@@ -183,7 +183,7 @@ def test_2361_an_undo_that_0_8_0_decided_learns_what_it_undoes():
     rig.finish()
     rig.wait(3600)
     rig.request("undrain_host", "h1")
-    state = rig.gate.arbiter.targets[drain.key]
+    state = rig.gate.decider.targets[drain.key]
     assert state.unfinished.undone == drain.id
     old = msgspec.structs.replace(state.unfinished, undoes="", undone="")
     name_what_undos_undo(

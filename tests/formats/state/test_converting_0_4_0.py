@@ -75,7 +75,7 @@ def test_every_member_has_every_decision_and_action(folder, name, damage):
     done = Converted(folder, name)
     assert done.decisions.startswith(told["decisions"])
     states = {act["id"]: act["state"] for act in map(json.loads, done.actions.splitlines())}
-    states |= {act.id: act.state for act in done.gate.arbiter.targets.live.values()}
+    states |= {act.id: act.state for act in done.gate.decider.targets.live.values()}
     assert {act["id"]: act["state"] for act in told["actions"]} == states
     assert done.gate.memory.controls.stop is None
 
@@ -87,7 +87,7 @@ def test_a_checkpoint_and_the_whole_log_lead_to_the_same_state(folder):
         failing = [observations.notices(service)[-1].failing for service in ("s24", "s25")]
         assert failing == [("service_errors",), ()]
         tracks = msgspec.msgpack.encode(sorted(observations.tracks.by_series.items()))  # They hold NaNs.
-        return gate.memory, gate.arbiter.state, tracks, observations.save().rows.tobytes()
+        return gate.memory, gate.decider.state, tracks, observations.save().rows.tobytes()
 
     assert parts("n1") == parts("n4") == parts("n5")
 
@@ -124,7 +124,7 @@ def test_every_condition_keeps_its_state_and_its_run(folder):
 def test_an_action_still_waits_for_its_approval_and_can_then_be_claimed(folder):
     log = Log(folder)
     gate = Converted(folder, "n1", log).reopened()
-    (waiting,) = [act for act in gate.arbiter.targets.live.values() if act.approve_by]
+    (waiting,) = [act for act in gate.decider.targets.live.values() if act.approve_by]
     claim = Claim(waiting.id, 1, "executor", 0, actuator="http://target")
     for record in claim, Approve(waiting.id, True), claim:
         log.append(Kind.RECORD, pack_record(record))
@@ -132,7 +132,7 @@ def test_an_action_still_waits_for_its_approval_and_can_then_be_claimed(folder):
     states = []
     for entry in log.all[log.last_old.index :]:
         gate.apply([entry])
-        states.append(gate.arbiter.targets.live[waiting.id].state)
+        states.append(gate.decider.targets.live[waiting.id].state)
     assert (waiting.target, states) == ("s44", ["pending"] * 4 + ["claimed"])
 
 
@@ -160,7 +160,7 @@ def test_a_retracted_fact_is_in_doubt_without_the_replicas_checkpoint(folder):
 
 def test_a_claim_by_a_machine_that_was_not_asked_is_settled_nowhere(folder, answers):
     def states():
-        live = Converted(folder, "n1").gate.arbiter.targets.live.values()
+        live = Converted(folder, "n1").gate.decider.targets.live.values()
         return {act.state for act in live if act.claimant}
 
     assert "claimed" in states()

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from galewatch.gate import checkpoint
-from galewatch.gate.arbiter.cases import Blocked, Case, Dismissed, Escalated, Idle, Interrupted, LookAlike
+from galewatch.gate.decider.cases import Blocked, Case, Dismissed, Escalated, Idle, Interrupted, LookAlike
 from galewatch.policy.world import Need
 from galewatch_compat import steps
 from tests.gate.rig import Rig

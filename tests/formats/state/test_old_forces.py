@@ -20,7 +20,7 @@ PARAMS = {"grace_s": 30.0}
 
 def upgrade(rig, has_log=True, in_chunk=False, is_lost=False):
     """Takes from each force what 0.6.0 did not keep, and recalls it. Says whether all of that came back."""
-    before, state = dict(rig.gate.arbiter.targets.states), msgspec.msgpack.decode(rig.gate.checkpoint())
+    before, state = dict(rig.gate.decider.targets.states), msgspec.msgpack.decode(rig.gate.checkpoint())
     checkpoint.gather_deciders(state)
     for target in state["arbiter"]["targets"].values():
         for force in target.get("in_force", {}).values():
@@ -37,7 +37,7 @@ def upgrade(rig, has_log=True, in_chunk=False, is_lost=False):
             raise Lost(name)
         return b"".join(row.json + b"\n" for row in rows)
 
-    states = rig.gate.arbiter.targets.states
+    states = rig.gate.decider.targets.states
     asyncio.run(recall_forces(LogOf(rig, has_log), actions, content, states, rig.gate.world))
     return states == before
 
@@ -109,4 +109,4 @@ def test_a_half_done_rollback_that_a_person_finishes_counts():
     rig.result(act, "failed")
     assert upgrade(rig)
     rig.record(records.Resolve(act.id, "done", author="ann"))
-    assert [one.to for one in rig.gate.arbiter.targets.standing(act.key).rollbacks] == ["v1"]
+    assert [one.to for one in rig.gate.decider.targets.standing(act.key).rollbacks] == ["v1"]

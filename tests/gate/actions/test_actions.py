@@ -223,7 +223,7 @@ def test_a_need_that_is_woken_and_loses_its_place_to_another_is_not_decided_agai
     rig.wait(31)
     for host in drained[:2]:
         rig.do("undrain_host", host)
-    assert rig.gate.arbiter.cases.open == {("drain_host", "h0")}
+    assert rig.gate.decider.cases.open == {("drain_host", "h0")}
     if winner == "a person":
         assert rig.request("drain_host", "h1").action
     assert rig.vote("drain_host", "h0") == ["fleet_budget"] + ["act"] * (winner == "the older")

@@ -189,11 +189,11 @@ def test_under_a_racks_and_the_fleets_budget_room_goes_to_the_oldest_and_nobody_
             if host not in held and len(drained) < in_fleet and len(rack) < in_rack:
                 waiting.remove(host)
                 drained.append(host)
-        while slots := [need.target for need in rig.gate.arbiter.cases.open if need.kind == "drain_host"]:
+        while slots := [need.target for need in rig.gate.decider.cases.open if need.kind == "drain_host"]:
             rig.vote("drain_host", max(slots, key=hosts.index))
             for act in list(rig.live):
                 rig.finish(Followed(rig.acts, act))
-        states = rig.gate.arbiter.targets.states.values()
+        states = rig.gate.decider.targets.states.values()
         assert {rig.acts[f.action].target for one in states for f in one.in_force.values()} == set(drained)
 
     def undrain():
@@ -346,7 +346,7 @@ def test_room_is_used_within_15_s_by_the_oldest_need_that_a_slow_reasoner_backs(
     left_s = {host: rng.randint(1, 8) for host in rng.sample(hosts[2:], 3)}
     rig.record(records.Stop(False))
     for _ in range(15):
-        asked = [need.target for need in sorted(rig.gate.arbiter.cases.open) if need.target in left_s]
+        asked = [need.target for need in sorted(rig.gate.decider.cases.open) if need.target in left_s]
         rig.wait(1)
         rig.gate = Gate(rig.gate.checkpoint()) if rng.random() < 0.3 else rig.gate
         for host in asked:
@@ -357,12 +357,12 @@ def test_room_is_used_within_15_s_by_the_oldest_need_that_a_slow_reasoner_backs(
 
 
 def test_slow_votes_open_only_so_many_slots_before_their_turns(monkeypatch):
-    monkeypatch.setattr("galewatch.gate.arbiter.commons.commons.CALLED_MAX", 3)
+    monkeypatch.setattr("galewatch.gate.commons.commons.CALLED_MAX", 3)
     rig = stopped_with(HOSTS[:10])
     rig.record(records.Stop(False))
     for _ in range(12):
         rig.wait(1)
-    assert {need.target for need in rig.gate.arbiter.cases.open} == set(HOSTS[:4])
+    assert {need.target for need in rig.gate.decider.cases.open} == set(HOSTS[:4])
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -382,7 +382,7 @@ def test_among_needs_that_get_no_votes_room_goes_to_the_oldest_that_does(seed):
         rig.wait(1)
         rig.gate = Gate(rig.gate.checkpoint()) if rng.random() < 0.3 else rig.gate
         for host in reversed(backed):
-            if Need("drain_host", host) in rig.gate.arbiter.cases.open:
+            if Need("drain_host", host) in rig.gate.decider.cases.open:
                 rig.vote("drain_host", host)
     assert [act.target for act in rig.live.values()] == backed[:1]
 

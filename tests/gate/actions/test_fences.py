@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.actuators.fence import given_at
 from galewatch.gate import records
-from galewatch.gate.arbiter import fences
+from galewatch.gate.decider import fences
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
 from tests.gate.rig import Rig
@@ -137,7 +137,7 @@ def test_the_fences_of_a_target_that_was_forgotten_still_rise(rig, monkeypatch):
     rig.result(act, "done")
     claimed(rig, host="h15")
     rig.wait(1000)
-    assert list(rig.gate.arbiter.state.ranks) == ["h15"]
+    assert list(rig.gate.decider.state.ranks) == ["h15"]
     assert claimed(rig, "undrain_host").fence > first
 
 

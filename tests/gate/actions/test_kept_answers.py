@@ -1,6 +1,6 @@
 """The arbiter keeps a host's services and a need's plan. Neither may go stale, or grow without bound."""
 
-from galewatch.gate.arbiter import plans
+from galewatch.gate.decider import plans
 from galewatch.gate.exchange import Ask
 from galewatch.gate.transport import COMMONS
 from galewatch.policy.world import Need
@@ -13,7 +13,7 @@ def test_a_rule_sees_a_service_that_has_come_to_a_host_since_it_last_asked():
 
     def ruling():
         """Asks the commons that has been running, and no new one."""
-        proposer = rig.gate.arbiter.proposer
+        proposer = rig.gate.decider.proposer
         proposer.ask(Ask(Need("drain_host", "new")))
         (rulings,) = rig.gate.parts[COMMONS].commons.rule([proposer.take_proposal(rig.head)], 1)
         return proposer.read(rulings)[0]
@@ -34,7 +34,7 @@ def test_keeping_next_to_nothing_changes_no_byte(monkeypatch):
             rig.bad_deploy(service, "v2")
         for service in list(rig.gate.world.targets["service"])[:4]:
             rig.vote("rollback_deploy", service, params={"from": "v2", "to": "v1"})
-        return rig, len(rig.gate.arbiter.slots._plans._plans)
+        return rig, len(rig.gate.decider.slots._plans._plans)
 
     keeping, kept = storm()
     monkeypatch.setattr(plans, "NEEDS_MAX", 2)

@@ -260,7 +260,7 @@ def test_a_freed_budget_wakes_the_oldest_and_no_other():
     for healed, host in itertools.pairwise(hosts):
         rig.send("hung", 0, 0, 0, host=healed)
         rig.wait(0.1)
-        assert [need.target for need in rig.gate.arbiter.cases.open] == [host]
+        assert [need.target for need in rig.gate.decider.cases.open] == [host]
         rig.do("reboot", host)
     assert [rig.outcomes("reboot", host) for host in hosts[1:]] == [["one", "act"]] * 3
 

@@ -162,7 +162,7 @@ def test_separate_shards_decide_the_same(rig):
     ecc(rig, 0, 0, 0)
     assert rig.vote("undrain_host", "h5") == [WAITS, "act"]
     (split := Gate(shards=5)).apply(rig.entries)
-    assert split.arbiter.state == rig.gate.arbiter.state
+    assert split.decider.state == rig.gate.decider.state
 
 
 def test_it_waits_while_part_of_the_symptom_of_a_drain_in_force_lasts():

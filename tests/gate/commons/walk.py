@@ -6,12 +6,12 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.arbiter.commons.proposer import Proposer
-from galewatch.gate.arbiter.inventory_summary import FleetSummary, InventorySummary
-from galewatch.gate.arbiter.targets import ActiveEffect, TargetState
+from galewatch.gate.commons.commons import Commons
+from galewatch.gate.decider.proposing.proposer import Proposer
+from galewatch.gate.decider.targets import ActiveEffect, TargetState
 from galewatch.gate.exchange import Ask
 from galewatch.gate.messages import InventorySummaryChange, TargetSummary
+from galewatch.gate.rulebook.inventory_summary import FleetSummary, InventorySummary
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls

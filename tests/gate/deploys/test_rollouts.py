@@ -118,7 +118,7 @@ def test_a_successor_inherits_a_failure_only_on_the_same_version(web, successors
     web.update(successors, V2)
     hold(web, False)
     assert web.proposed == expected
-    assert web.gate.arbiter.cases[ROLLBACK].status.has_gone == (expected is None)
+    assert web.gate.decider.cases[ROLLBACK].status.has_gone == (expected is None)
 
 
 @pytest.mark.parametrize(("origin", "at_first"), [(Origin.RULE, None), (Origin.SCRAPE, ("v3", "v1"))])

@@ -32,7 +32,7 @@ def with_one_heir(policy):
 def accused(web):
     """Lists the hosts and instances that the other kind's premise holds for."""
     found = []
-    for need, case in sorted(web.gate.arbiter.cases.by_need.items()):
+    for need, case in sorted(web.gate.decider.cases.by_need.items()):
         if need.kind == "delete_pod" and case.status.symptoms:
             found += [item for item, status in case.status.items.items() if status.symptoms] or [need.target]
     return found

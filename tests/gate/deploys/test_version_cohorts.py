@@ -212,7 +212,7 @@ def test_the_heirs_of_failing_instances_fail_for_the_restored_version_by_their_o
     deploy(web, "v3", V1, V3, are_versioned=False)
     web.scrape(bad=V3, times=6)
     assert web.proposed is None
-    assert web.gate.arbiter.cases[ROLLBACK].rests
+    assert web.gate.decider.cases[ROLLBACK].rests
 
 
 @pytest.mark.parametrize("are_heirs_replaced", [False, True])

@@ -214,7 +214,7 @@ def test_replicas_hear_where_a_hosts_action_ended_if_it_ended_while_the_host_was
     rig.claim(act := rig.last_act())
     rig.patch(remove={"hosts": ["extra"]})
     rig.result(act, "done")
-    assert rig.gate.arbiter.targets.standing("host:extra").settled_at
+    assert rig.gate.decider.targets.standing("host:extra").settled_at
     patch = records.pack_patch(parse_patch(msgspec.json.encode({"hosts": [host]})))
     rig.gate.apply([rig.entry(Kind.RECORD, records.pack_record(records.Change(patch, None, 0)))])
     output = rig.gate.apply([rig.entry(Kind.TICK)])

@@ -9,9 +9,9 @@ import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
-from galewatch.gate.arbiter.inventory_summary import FleetSummary
 from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.messages import InventorySummaryChange
+from galewatch.gate.rulebook.inventory_summary import FleetSummary
 from galewatch.gate.state.clock import Clock
 from galewatch.policy import slots
 from galewatch.policy.world import World

@@ -92,9 +92,9 @@ class ContendedWalk:
     # Votes and executors. Each step speaks of many targets at once.
 
     def vote(self):
-        rig, arbiter = self.rig, self.rig.gate.arbiter
+        rig, decider = self.rig, self.rig.gate.decider
         plans = {
-            need: plan for need, plan in arbiter.slots.open_rollbacks().items() if self.rng.random() < 0.8
+            need: plan for need, plan in decider.slots.open_rollbacks().items() if self.rng.random() < 0.8
         }
         is_for = {need: self.rng.random() < 0.9 for need in plans}
         for worker in WORKERS[: self.rng.choice([3, 5])]:

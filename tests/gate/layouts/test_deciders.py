@@ -7,7 +7,7 @@ from functools import cache
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.arbiter import coordinator
+from galewatch.gate.commons import coordinator
 from galewatch.gate.gate import Gate
 from galewatch.gate.parts import commons
 from galewatch.log.entries import Kind

@@ -163,7 +163,7 @@ class WideWalk(Walk):
     def need(self):
         actions = self.world.policy.actions
         if (
-            cases := sorted(filter(self.world.knows, self.rig.gate.arbiter.state.cases))
+            cases := sorted(filter(self.world.knows, self.rig.gate.decider.state.cases))
         ) and self.rng.random() < 0.8:
             kind, target = self.rng.choice(cases)
         else:
@@ -384,7 +384,7 @@ class WideWalk(Walk):
 
     def blame(self):
         actions = self.world.policy.actions
-        for need in sorted(self.rig.gate.arbiter.cases.open):
+        for need in sorted(self.rig.gate.decider.cases.open):
             if actions[need.kind].reverts_deploy_within_s:
                 self.rig.vote(
                     *need, "nnnnn", cause=Culprit("dependency", self.rng.choice([*SERVICES, "none"]))
@@ -394,7 +394,7 @@ class WideWalk(Walk):
         """Every open need is acted on. At times that cures all, or a person goes against it."""
         self.resume()
         for _ in range(2):
-            for _ in range(len(self.rig.gate.arbiter.cases.open)):
+            for _ in range(len(self.rig.gate.decider.cases.open)):
                 self.vote()
                 self.execute()
             self.rng.choice([self.ailing.clear, self.ailing.clear, self.veto])()

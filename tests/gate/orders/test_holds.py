@@ -6,10 +6,10 @@ from unittest import mock
 import pytest
 
 from galewatch.evidence.portrait import portray
-from galewatch.gate.arbiter import hold_orders
-from galewatch.gate.arbiter.inventory_summary import FleetSummary
+from galewatch.gate.commons import hold_orders
 from galewatch.gate.gate import Gate
 from galewatch.gate.records import Hold, NewGeneration, Stop
+from galewatch.gate.rulebook.inventory_summary import FleetSummary
 from galewatch.gate.state.controls import Controls, Placed
 from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.view.prospects import explain
@@ -42,7 +42,7 @@ class Held(Rig):
         self.wait(0)
 
     def is_asked(self, host="h5"):
-        return Need(DRAIN, host) in self.gate.arbiter.cases.open
+        return Need(DRAIN, host) in self.gate.decider.cases.open
 
     def pending(self):
         self.fail("h5")

@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.gate import records
-from galewatch.gate.arbiter.fleet_orders import ACTUATORS_MAX
+from galewatch.gate.commons.fleet_orders import ACTUATORS_MAX
 from galewatch.gate.gate import Gate
 from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.gate.rig import ACTUATOR, Rig

@@ -72,11 +72,11 @@ class Walk:
 
     def vote(self):
         gate, (kind, _, target) = self.rig.gate, self.need()
-        if open_needs := sorted(gate.arbiter.cases.open):
+        if open_needs := sorted(gate.decider.cases.open):
             kind, target = self.rng.choice(open_needs)
         params = {}
         if gate.world.knows(need := Need(kind, target)):
-            standing = gate.arbiter.targets.standing(gate.world.key_of(need))
+            standing = gate.decider.targets.standing(gate.world.key_of(need))
             notices, action = notices_for(need, gate.observations), gate.world.policy.actions[kind]
             params = (
                 planned.params if (planned := plan(kind, action, standing, notices, self.rig.time)) else {}

@@ -39,4 +39,4 @@ def test_a_need_that_waits_for_a_rule_survives_its_name_going_to_another(rig):
         .replace(b"rack_budget", b"throttle_budget")
     )
     assert rig.configure(text).error is None
-    assert rig.gate.arbiter.cases[Need("throttle_tenant", "t2")].state.rule == "other"
+    assert rig.gate.decider.cases[Need("throttle_tenant", "t2")].state.rule == "other"

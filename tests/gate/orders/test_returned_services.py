@@ -59,4 +59,4 @@ def test_a_rollback_is_forgotten_if_its_service_stays_away(rig):
     rig.finish()
     rig.patch(remove={"services": ["s4"]})
     rig.wait(31 * 86_400)
-    assert not rig.gate.arbiter.targets.states
+    assert not rig.gate.decider.targets.states

@@ -45,7 +45,7 @@ def test_a_shadow_with_another_share_changes_no_wait_of_the_real_rollback(share,
     web.deploy("v2")
     web.scrape(bad=HOSTS, times=10, variant=RULE)
     assert (web.proposed == ("v2", "v1")) == (were_failing == 1)
-    actions, notice = web.gate.world.policy.actions, web.gate.arbiter.cases.status(*ROLLBACK).notices[-1]
+    actions, notice = web.gate.world.policy.actions, web.gate.decider.cases.status(*ROLLBACK).notices[-1]
     for kind, its in (ROLLBACK[0], 0.5), ("rollback_trial", share):
         assert (notice.counts_from_for(actions[kind]) > web.time) == (were_failing / 3 > its)
 

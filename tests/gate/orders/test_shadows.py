@@ -57,7 +57,7 @@ def test_shadows_change_no_real_decision_and_nothing_that_real_replicas_are_told
                 rig.claim(act)
                 rig.result(act, "done")
             rig.wait(rng.choice([1, 40]))
-            told += [rig.gate.arbiter.targets.standing(key) for key in ("host:h5", "service:s4")]
+            told += [rig.gate.decider.targets.standing(key) for key in ("host:h5", "service:s4")]
         real = [one for one in rig.decisions if one.kind not in ("rollback_slow", "reboot")]
         assert (len(real) < len(rig.decisions)) == pretends
         return told, [(one.kind, one.outcome, one.rule, one.action and one.action.params) for one in real]
@@ -73,7 +73,7 @@ def test_only_the_replicas_of_a_shadow_wait_for_a_shadows_hold_down():
     assert {kind: one.free_at for kind, one in update.shadow_standings["host:h5"].items()} == {
         "reboot": rig.time + 30
     }
-    assert rig.gate.arbiter.targets.standing_for(Need("drain_host", "h5")).settled_at == 0
+    assert rig.gate.decider.targets.standing_for(Need("drain_host", "h5")).settled_at == 0
 
 
 @pytest.mark.parametrize(("mode", "last_good"), [("shadow", "v2"), ("live", "v1")])

@@ -21,8 +21,8 @@ def plant_in_gate(name):
     from galewatch.cluster import sizing
     from galewatch.errors import Unavailable
     from galewatch.gate import api, checkpoint
-    from galewatch.gate.arbiter.slots import Slots
     from galewatch.gate.dealer.dealer import Dealer
+    from galewatch.gate.decider.slots import Slots
     from galewatch.gate.history import cadence, rows, snapshot
     from galewatch.gate.pipeline import part_process
     from galewatch.gate.server import handover, layout

@@ -37,7 +37,7 @@ def test_only_a_cluster_that_acts_on_their_fleet_goes_on_stopping_them(
     monkeypatch.setattr(steps, "upgrade", upgrade)
     rig = Rig()
     if mode != "live":  # The first policy's kinds are live with no order.
-        for kind in rig.gate.arbiter.inventory_summary.policy.actions:
+        for kind in rig.gate.decider.summary.policy.actions:
             rig.record(records.SetMode(kind, mode))
     if is_stopped:
         rig.record(records.Stop(True))

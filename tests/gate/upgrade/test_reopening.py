@@ -44,7 +44,7 @@ def test_rows_that_were_marked_and_never_confirmed_are_dropped(rig):
     rig.do("drain_host", "h11")
     gate, history = reopened(confirmed, mark_of(rig.entries)[0])
     assert (history.total, len(history.actions.recent)) == (1, 1)
-    assert list(gate.arbiter.state.targets) == ["host:h1"]
+    assert list(gate.decider.state.targets) == ["host:h1"]
 
 
 def test_rows_that_do_not_match_their_digest_are_never_used(rig):
@@ -67,7 +67,7 @@ def test_a_release_that_numbers_series_otherwise_still_reads_the_frames(rig, mon
     monkeypatch.setattr(slots, "_stack", lambda blanks: stack(blanks)[::-1])
     reopening = Reopening(History(), None, marked.between("", digest), digest)
     reopening.refold(rig.entries, Attested())
-    cases = reopening.finish().arbiter.state.cases
+    cases = reopening.finish().decider.state.cases
     assert [need.target for need, case in cases.items() if case.status.symptoms] == ["one"]
 
 
@@ -100,7 +100,7 @@ def test_a_need_that_was_blocked_is_not_decided_again_and_keeps_its_place(rig):
     assert len(rig.decisions) == decided
     rig.request("undrain_host", "h1", override_hold_down=True)
     rig.finish()
-    assert rig.gate.arbiter.cases.open == {("drain_host", "h9")}
+    assert rig.gate.decider.cases.open == {("drain_host", "h9")}
 
 
 class State(msgspec.Struct):

@@ -3,8 +3,8 @@
 import msgspec
 
 from galewatch.evidence.causes import Culprit
-from galewatch.gate.arbiter.coordinator import CommonsState
-from galewatch.gate.arbiter.fences import Rank
+from galewatch.gate.commons.coordinator import CommonsState
+from galewatch.gate.decider.fences import Rank
 from galewatch.gate.result import Excused
 from galewatch_compat.from_0_9.arbiter import divide_the_arbiter
 from galewatch_compat.from_0_9.page_keys import type_page_keys

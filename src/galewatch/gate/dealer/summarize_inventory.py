@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 from msgspec import UNSET
 
-from galewatch.gate.arbiter.inventory_summary import Details, FleetSummary, InventorySummary
 from galewatch.gate.messages import InstancesMoved, InventorySummaryChange, TargetSummary, Trait
+from galewatch.gate.rulebook.inventory_summary import Details, FleetSummary, InventorySummary
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.catalog import Numbers
 from galewatch.policy.inventory import Patch

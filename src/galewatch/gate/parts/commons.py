@@ -10,20 +10,19 @@ from msgspec.structs import replace
 from galewatch.capture import Section, Sections
 from galewatch.gate import checkpoint, lockstep, records
 from galewatch.gate import messages as commands
-from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.arbiter.coordinator import Coordinator
-from galewatch.gate.arbiter.fleet_orders import FleetOrders, refusal_of_unknown
-from galewatch.gate.arbiter.hold_table import is_fleet_wide
-from galewatch.gate.arbiter.inventory_summary import FleetSummary, InventorySummary
-from galewatch.gate.arbiter.mishaps import Mishaps
-from galewatch.gate.arbiter.paging.requests import keys_of_deciders
-from galewatch.gate.arbiter.repeats import earlier_answer, keep_answer
-from galewatch.gate.arbiter.veto_records import VetoRecords
+from galewatch.gate.commons.commons import Commons
+from galewatch.gate.commons.coordinator import Coordinator
+from galewatch.gate.commons.fleet_orders import FleetOrders, refusal_of_unknown
+from galewatch.gate.commons.mishaps import Mishaps
+from galewatch.gate.commons.repeats import earlier_answer, keep_answer
+from galewatch.gate.commons.veto_records import VetoRecords
 from galewatch.gate.division import decider_of
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, ControlFlags
 from galewatch.gate.news import News
 from galewatch.gate.parts.lockstep import TARGETED_ORDERS, Barrier, LockstepPart, Task
 from galewatch.gate.records import Hold
+from galewatch.gate.rulebook.hold_table import is_fleet_wide
+from galewatch.gate.rulebook.inventory_summary import FleetSummary, InventorySummary
 from galewatch.gate.state.answers import OrderAnswers
 from galewatch.gate.state.controls import Placed
 from galewatch.gate.state.memory import OrderAnswer
@@ -71,7 +70,7 @@ class CommonsPart(LockstepPart):
             for name, held in controls.holds.items()
         ]
         shared = self._shared()
-        page_keys = keys_of_deciders(memory.pages).items()
+        page_keys = [row for row in memory.pages.sources.items() if row[0].sort in ("need", "target")]
         for decider in self._deciders:
             holds = [row for row in rows if self._concerns(decider.number, row.standing[0].hold)]
             own = {

@@ -2,7 +2,7 @@
 
 A policy may have several kinds of drain, such as one for heat and one for ECC errors. Any of their undos
 returns the host, so each must wait for all the causes. This reads their evidence. The arbiter adds what
-depends on actions and modes (`arbiter/effects.py`).
+depends on actions and modes (`decider/effects.py`).
 """
 
 from itertools import filterfalse

@@ -1,4 +1,4 @@
-"""An action, from its commit to its end. `arbiter/lifecycle.py` moves it along."""
+"""An action, from its commit to its end. `decider/lifecycle.py` moves it along."""
 
 from typing import Literal
 

@@ -3,7 +3,7 @@
 from operator import attrgetter
 
 from galewatch.gate.api import Departed, InForce, Overview, WorkerView
-from galewatch.gate.arbiter.commons.rule_tables import kinds_that_count
+from galewatch.gate.rulebook.rule_tables import kinds_that_count
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import RosterWorker
 from galewatch.gate.view.view import GateView

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Standing, plan
 from galewatch.gate.api import Explanation, Prospect
-from galewatch.gate.arbiter.effects import OTHER_CAUSE, hold_on_other_undo
+from galewatch.gate.decider.effects import OTHER_CAUSE, hold_on_other_undo
 from galewatch.gate.records import Hold
 from galewatch.gate.state.coverage import Coverage, Labels
 from galewatch.gate.view.view import GateView

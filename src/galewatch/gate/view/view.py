@@ -11,7 +11,7 @@ from collections import OrderedDict, deque
 import msgspec
 
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.arbiter.targets import Standings, TargetState
+from galewatch.gate.decider.targets import Standings, TargetState
 from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
 from galewatch.gate.state.answers import ANSWERS_KEPT_S, ANSWERS_MAX
 from galewatch.gate.state.clock import Clock
@@ -37,7 +37,7 @@ class _Memory(msgspec.Struct):
 
 
 class _State(msgspec.Struct):
-    """Likewise of `ArbiterState`."""
+    """Likewise of `DeciderState`."""
 
     targets: dict[str, TargetState]
 

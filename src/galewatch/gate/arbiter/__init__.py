@@ -1,1 +1,0 @@
-"""Rules, actions and the one sequence of decisions. It knows the evidence only by partitions' statuses."""

@@ -1,0 +1,1 @@
+"""A decider: the needs, actions and rules of the targets in some partitions."""

@@ -1,0 +1,111 @@
+"""Ladders: kinds that follow one another by `after`, each once the one before did not help.
+
+A ladder's progress on a target is the outcome checks of its steps that the target still keeps. Each has a
+`LadderStep`, which ties it to an *episode* whatever the policy becomes. A kept outcome check stops its kind
+from being taken again, and may admit the next (`Standings.admits_a_step`). An episode ends by dropping its
+outcome checks.
+
+Invariant: while an episode's symptom lasts, a step is under way, settling or needed, or a person is paged.
+"""
+
+from galewatch.gate.decider.cases import Cases
+from galewatch.gate.decider.plans import Plans
+from galewatch.gate.decider.rules import Rules
+from galewatch.gate.decider.targets import LadderStep, OutcomeCheck, Targets
+from galewatch.gate.rulebook.inventory_summary import InventorySummary
+from galewatch.policy.items import WHOLE, Item, overlap
+from galewatch.policy.world import Need
+
+
+class Ladders:
+    def __init__(
+        self, summary: InventorySummary, targets: Targets, cases: Cases, plans: Plans, rules: Rules
+    ) -> None:
+        self._summary, self._targets, self._cases = summary, targets, cases
+        self._plans, self._rules = plans, rules
+
+    def is_in_episode(
+        self,
+        outcome_check: OutcomeCheck,
+        step: LadderStep,
+        target: str,
+        earlier: list[OutcomeCheck],
+        outcome_checks: list[OutcomeCheck],
+    ) -> bool:
+        """For a step that has been judged. `earlier` are those before it that are kept, of all
+        `outcome_checks`."""
+        need = Need(outcome_check.kind, target)
+        if step.after:
+            return any(
+                one.step and one.kind == step.after and overlap(one.item, outcome_check.item)
+                for one in earlier
+            )
+        if self._cases[need].status.lasts_after(outcome_check.item, outcome_check.began):
+            return True
+        awaited = [
+            (one.step, one.item)
+            for one in outcome_checks
+            if one.outcome is None and outcome_check.shadow >= one.shadow
+        ]
+        state = self._targets[self._summary.key_of(need)]
+        if (act := state.unfinished) and act.state != "pending":
+            awaited.append((state.past[-1].step, act.item))
+        return any(
+            its and its.first == outcome_check.kind and overlap(item, outcome_check.item)
+            for its, item in awaited
+        )
+
+    def why_it_ends(self, outcome_check: OutcomeCheck, target: str) -> str | None:
+        """For a judged step whose symptom lasts: what to page, unless the ladder goes on."""
+        what, state = (
+            f"{outcome_check.kind} of {target}",
+            self._targets[self._summary.key_of(Need(outcome_check.kind, target))],
+        )
+        if outcome_check.outcome == "helped":  # After a later step, the one before it pages.
+            return (
+                None
+                if outcome_check.step and outcome_check.step.after
+                else f"{what} helped, but its symptom is back"
+            )
+        if self._goes_on_after(outcome_check, target):
+            return None
+        if halt := self._targets.halt(state, outcome_check):
+            return f"The agent takes no step after {what}, because {halt}"
+        if outcome_check.outcome == "unknown":
+            return f"The agent cannot tell whether {what} helped, so it takes no further step"
+        return f"{what} did not help"
+
+    def _goes_on_after(self, outcome_check: OutcomeCheck, target: str) -> bool:
+        """Whether a next step has followed it, or is needed. A shadow remedies nothing, so it is neither."""
+        if (kind := self._summary.next_steps.get(outcome_check.kind)) is None:
+            return False
+        state = self._targets[self._summary.key_of(need := Need(kind, target))]
+        if (act := state.unfinished) and act.kind == kind and overlap(act.item, outcome_check.item):
+            return True
+        taken = {one.item: one for one in state.outcome_checks if one.kind == kind and not one.shadow}
+        status = self._cases[need].status
+        for one in (
+            one
+            for one in taken.values()
+            if one.number > outcome_check.number and overlap(one.item, outcome_check.item)
+        ):
+            # A step with a symptom of its own may cure only that, and then pages for nothing.
+            if one.outcome is None or (one.outcome != "helped" and status.lasts_after(one.item, one.began)):
+                return True
+        items = status.named if kind in self._summary.sources else [WHOLE]
+        is_needed = self._targets.admits_a_step(state, outcome_check) and any(
+            status.of(one).symptoms and not self._rules.is_held_back(need, one)
+            for one in items
+            if one not in taken and overlap(one, outcome_check.item) and not self._is_in_force(need, one)
+        )
+        if not is_needed or status.look_alike or self._targets.is_shadow(need):
+            return False
+        if not status.notices:
+            return True
+        planned = self._plans.plan(need, self._targets.standing_for(need), status.notices)
+        return planned is not None and not planned.look_alike  # A rollback also needs a deploy to revert.
+
+    def _is_in_force(self, need: Need, item: Item) -> bool:
+        """By a person, or from an earlier episode. The agent then has nothing to take."""
+        active_effect = self._targets[self._summary.key_of(need)].in_force.get(need.kind + item)
+        return need.kind in self._summary.undos and active_effect is not None and not active_effect.shadow

@@ -1,0 +1,214 @@
+"""What a new policy does to the actions that the decider remembers.
+
+All that it remembers of a kind of action is filed under the kind's name. A policy that drops or renames the
+kind would orphan that, so it is refused while any of it still matters.
+"""
+
+import math
+from collections.abc import Iterator
+from operator import itemgetter
+
+from msgspec.structs import replace
+
+from galewatch.actuators.credentials import place_of
+from galewatch.evidence.premises import AGENT
+from galewatch.gate.decider.aftermath.expiry import Expiry
+from galewatch.gate.decider.targets import (
+    LadderStep,
+    OutcomeCheck,
+    PastAction,
+    Spent,
+    TargetState,
+    step_after,
+)
+from galewatch.gate.lockstep import Objection
+from galewatch.gate.rulebook.kinds import kinds_lacking
+from galewatch.gate.state.controls import Controls
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import split_key
+
+_Found = Iterator[tuple[str, str]]
+"""Yields each subject that stands in the way of a policy, with the cause."""
+
+
+def objection(
+    old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls
+) -> Objection | None:
+    """Returns the first reason for which these targets cannot take the new policy, in an order that does not
+    depend on how targets are shared among deciders."""
+    finders = _orphans, _orphaned_holds, _moves, _regroupings, _regrouped_vetoes
+    for rank, find in enumerate(finders):
+        if found := min(find(old, new, states, controls), key=itemgetter(0), default=None):
+            return Objection(rank, *found)
+    return None
+
+
+def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    dropped = kinds_lacking(old, new)
+    added_on = {new.actions[kind].target for kind in kinds_lacking(new, old) if not new.actions[kind].undoes}
+    renamed = {kind for kind in dropped if old.actions[kind].target in added_on}
+    stranded = {
+        kind for kind in old.actions if old.undo_of(kind) and (kind in dropped or not new.undo_of(kind))
+    }
+    for key, state in states.items() if dropped or stranded else ():
+        of, target = split_key(key)
+        if (act := state.unfinished) and act.kind in dropped | stranded:
+            yield (
+                key,
+                f"{act.kind} on the {of} {target} ({act.id}) is unfinished. Let it end, or cancel it, first",
+            )
+        for kind, active_effect in state.active_effects():
+            if kind in stranded and not active_effect.shadow:
+                yield (
+                    key,
+                    f"{kind} is in force on the {of} {target}, and nothing could undo it. Undo it first",
+                )
+            elif kind in dropped and not active_effect.shadow:
+                until = "Resolve it" if active_effect.half_done else "Let its symptom go, or resolve it,"
+                yield key, f"{kind} is in force on the {of} {target} ({active_effect.action}). {until} first"
+        for kind in sorted(renamed & _still_ailing(state)):
+            cause = (
+                f"the {of} {target} still has the symptom that it had {kind} for, and no other name would"
+                f" know that. Let the symptom go first, or drop {kind} in one edit and add kinds in the next"
+            )
+            yield key, cause
+
+
+def _orphaned_holds(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    dropped = kinds_lacking(old, new)
+    for hold in (one for one in controls.all_holds if one.kind in dropped):
+        wholes = controls.holds.get(replace(hold, kind=None).name, ())
+        if all((one.hold.expires or math.inf) < (hold.expires or math.inf) for one in wholes):
+            what = hold.subject if hold.select else f"{hold.of} {hold.target}"
+            cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
+            remedy = f"Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
+            yield (
+                hold.name,
+                f"{cause}. {remedy}",
+            )
+
+
+def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    """An undo goes to its kind's present actuator, which must be the one that has something to undo."""
+    after = replace(controls, named_actuators=new.named_actuators())
+    moved = {
+        kind
+        for kind, action in old.actions.items()
+        if new.undo_of(kind) and new.actions[kind].actuator != action.actuator
+    }
+    for key, state in states.items() if moved else ():
+        sent = [(kind, active_effect.actuator) for kind, active_effect in state.active_effects()]
+        sent += [(act.kind, act.actuator)] if (act := state.unfinished) else []
+        for kind, actuator in sent:
+            place = place_of(after.actuator_for(kind, split_key(key)[1]) or "")
+            if actuator and kind in moved and place_of(actuator) != place:
+                yield (
+                    key,
+                    (
+                        f"{kind} is in force or under way on the {' '.join(split_key(key))}, and another"
+                        " actuator could not undo it. Undo it first"
+                    ),
+                )
+
+
+def _regrouped_kinds(old: Policy, new: Policy) -> dict[str, str]:
+    """A signal's series start afresh under another `of`, so a healthy one could pass for a recovery."""
+    changed = {
+        name for name in old.signals.keys() & new.signals if old.signals[name].of != new.signals[name].of
+    }
+    return {
+        kind: f"and this changes the `of` of {signal}, which forgets the series that fired"
+        for kind, action in old.actions.items()
+        for premise in action.when
+        for name in old.members(premise.condition)
+        if (signal := old.conditions[name].signal) in changed
+    }
+
+
+def _regroupings(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    causes = _regrouped_kinds(old, new)
+    for key, state in states.items() if causes else ():
+        standing = [kind for kind, active_effect in state.active_effects() if not active_effect.shadow]
+        standing += [act.kind] if (act := state.unfinished) else []
+        for kind in (kind for kind in standing if kind in causes and old.undo_of(kind)):
+            subject = " ".join(split_key(key))
+            yield key, f"{kind} is in force or under way on the {subject}, {causes[kind]}. Undo it first"
+
+
+def _regrouped_vetoes(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
+    causes = _regrouped_kinds(old, new)
+    for hold in controls.all_holds:
+        if hold.kind in causes and hold.until == "recovery":
+            subject = f"{hold.of} {hold.target}"
+            yield hold.name, f"{hold.kind} is vetoed on the {subject}, {causes[hold.kind]}. Release it first"
+
+
+def _still_ailing(state: TargetState) -> set[str]:
+    """The kinds that a target remembers until their symptoms go, though they may not be in force."""
+    steps = {one.kind for one in state.outcome_checks if one.step and not one.shadow}
+    return steps | {one.kind for one in state.undone}
+
+
+def _bequeathed(spent: tuple[Spent, ...], dropped: set[str], added: set[str]) -> tuple[Spent, ...]:
+    """Any kind that comes as another goes may be its new name, so it inherits what that one spent."""
+    inherited = (replace(one, kind=kind) for one in spent if one.kind in dropped for kind in sorted(added))
+    return tuple(dict.fromkeys([*spent, *inherited]))
+
+
+def _without(outcome_checks: tuple[OutcomeCheck, ...], dropped: set[str]) -> tuple[OutcomeCheck, ...]:
+    """With no kind, an outcome check is judged as unknown at its next review."""
+    return tuple(replace(one, kind="", step=None) if one.kind in dropped else one for one in outcome_checks)
+
+
+def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: bool = False) -> None:
+    """Gives each of the agent's actions that is now a step its place in an episode, if it has none.
+
+    A step whose predecessor has been dropped follows the one that the policy now names, or begins an episode.
+    `may_be_merged`: a person's action may have begun as the agent's, wherever the agent could have taken it.
+    """
+    steps = {name for kind, one in policy.actions.items() if one.after for name in (kind, one.after)}
+
+    def place(
+        one: OutcomeCheck | PastAction, is_agents: bool, earlier: list[OutcomeCheck]
+    ) -> LadderStep | None:
+        taken = [(each.kind, each.item) for each in earlier if each.step]
+        if may_be_merged and one.kind in steps and (one.kind, one.item) not in taken:
+            before = policy.actions[one.kind].after
+            is_agents |= not before or any(each.kind == before and each.calls_for_more for each in earlier)
+        if not (one.step or (is_agents and one.kind in steps)):
+            return None
+        is_linked = one.step and (not one.step.after or one.step.after in [each.kind for each in earlier])
+        after = one.step.after if one.step and is_linked else policy.actions[one.kind].after
+        return step_after(after, one.kind, one.item, earlier)._replace(halt=one.step.halt if one.step else "")
+
+    for key, state in states.items():
+        outcome_checks: list[OutcomeCheck] = []
+        for outcome_check in state.outcome_checks:
+            outcome_checks.append(
+                replace(outcome_check, step=place(outcome_check, not outcome_check.by_person, outcome_checks))
+            )
+        past = state.past
+        if act := state.unfinished:
+            past = *past[:-1], replace(past[-1], step=place(past[-1], act.by == AGENT, outcome_checks))
+        if (placed := replace(state, outcome_checks=tuple(outcome_checks), past=past)) != state:
+            states[key] = placed
+
+
+def follow_policy(old: Policy, new: Policy, states: dict[str, TargetState], expiry: Expiry) -> None:
+    """Rids the targets of the kinds that the new policy has dropped. `expiry` is that of the old policy."""
+    dropped, added = kinds_lacking(old, new), kinds_lacking(new, old)
+    for key, state in states.items() if dropped else ():
+        states[key] = replace(
+            state,
+            in_force={
+                k: active_effect
+                for k, active_effect in state.in_force.items()
+                if active_effect.kind(k) not in dropped
+            },
+            turns={kind: item for kind, item in state.turns.items() if kind not in dropped},
+            rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in dropped),
+            spent=_bequeathed(expiry.spent(key, None, dropped), dropped, added),
+            departures=expiry.departures(key, dropped),
+            outcome_checks=_without(state.outcome_checks, dropped),
+        )
+    place_steps(new, states)

@@ -1,0 +1,67 @@
+"""What a person's hold means for a decider, once the commons has accepted it.
+
+Each change makes the needs and unfinished actions that it covers due, and `rules.py` does the rest. So it
+costs in proportion to those, however many healthy targets a selector matches.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from galewatch.gate.decider.cases import Cases
+from galewatch.gate.decider.targets import Targets
+from galewatch.gate.messages import InventorySummaryChange
+from galewatch.gate.records import Hold
+from galewatch.gate.rulebook.hold_table import HoldTable
+from galewatch.gate.rulebook.inventory_summary import InventorySummary
+from galewatch.gate.state.controls import Controls, Placed
+from galewatch.gate.state.coverage import Coverage
+from galewatch.policy.items import HOST
+from galewatch.policy.world import target_key
+
+
+class Holds:
+    def __init__(self, summary: InventorySummary, table: HoldTable, targets: Targets, cases: Cases) -> None:
+        self._summary, self.table, self._targets, self._cases = summary, table, targets, cases
+        self._on_instances = {kind for kind, labels in summary.sources.items() if HOST in labels.values()}
+
+    def obey(self, order: Hold) -> None:
+        self.table.obey(order)
+        self._stir([order])
+
+    def place_copies(self, copies: list[Placed]) -> None:
+        """Places the holds that new parts of a service inherit."""
+        for placed in copies:
+            self.table.place(placed)
+            self._stir([placed.hold])
+
+    def expire(self) -> None:
+        if ended := self.table.expire():
+            self._stir(ended)
+
+    def follow(self, change: InventorySummaryChange) -> None:
+        """A patch makes its own targets due. A host's new labels also bear on the instances there."""
+        if self.table.coverage.has_selectors("host") and any(of == "host" for of, _, _ in change.details):
+            self._stir_instances()
+
+    def _stir(self, holds: list[Hold]) -> None:
+        self._targets.changed.update(target_key(hold.of, hold.target) for hold in holds if not hold.select)
+        if selectors := [hold for hold in holds if hold.select]:
+            self._stir_matching(selectors)
+        if any(hold.of == "host" and hold.kind is None for hold in holds):
+            self._stir_instances()
+
+    def _stir_matching(self, holds: Iterable[Hold]) -> None:
+        whole = [replace(hold, kind=None, held=True) for hold in holds]
+        controls = Controls(holds={hold.name: (Placed(hold, 0, 0),) for hold in whole})
+        coverage = Coverage(controls, self.table.labels_of)
+        sorts = {kind: of for of in {hold.of for hold in whole} for kind in self._summary.kinds_on[of]}
+        busy = {(sorts[kind], target) for kind, target in self._cases.by_need if kind in sorts}
+        busy.update((act.of, act.target) for act in self._targets.live.values() if act.kind in sorts)
+        self._targets.changed.update(target_key(*target) for target in busy if coverage.hold_on(*target))
+
+    def _stir_instances(self) -> None:
+        """A hold on a host also covers the instances on it."""
+        if kinds := self._on_instances:
+            self._cases.due.update(need for need in self._cases.by_need if need.kind in kinds)
+            self._targets.changed.update(act.key for act in self._targets.live.values() if act.kind in kinds)

@@ -1,0 +1,196 @@
+"""What people's orders mean for a decider's targets.
+
+The commons judges the orders that bind the whole fleet, and sends the controls as they then are. An order
+about one action is judged here: it takes effect whole, or raises and changes nothing.
+"""
+
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from galewatch.errors import FORBIDDEN, Refusal
+from galewatch.gate import records
+from galewatch.gate.decider.cases import Cases
+from galewatch.gate.decider.effects import OTHER_CAUSE
+from galewatch.gate.decider.lifecycle import Lifecycle
+from galewatch.gate.decider.memory import DeciderMemory
+from galewatch.gate.decider.rules import SITE_RULE, STOP_RULE
+from galewatch.gate.decider.targets import Targets, TargetState
+from galewatch.gate.rulebook.inventory_summary import InventorySummary
+from galewatch.gate.state.actions import ActionRecord, number_of
+from galewatch.gate.state.clock import Moment
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.memory import OrderAnswer
+from galewatch.policy.world import split_key
+
+
+class Orders:
+    def __init__(
+        self,
+        summary: InventorySummary,
+        memory: DeciderMemory,
+        targets: Targets,
+        cases: Cases,
+        lifecycle: Lifecycle,
+    ) -> None:
+        self._summary, self._clock, self._controls = summary, memory.clock, memory.controls
+        self._targets, self._cases, self._lifecycle = targets, cases, lifecycle
+
+    # The controls
+
+    def follow_controls(self, before: Controls) -> None:
+        """Makes due whatever a change of the controls may bear on. It runs no rule."""
+        controls = self._controls
+        if before.stops != controls.stops:
+            self._stir_actions()
+            self._cases.due |= self._cases.open
+            self._cases.wake_blocked_by(STOP_RULE)
+        if (before.sites, before.kubeconfig_sites) != (controls.sites, controls.kubeconfig_sites):
+            self._stir_actions()
+        if _read_modes(before) != _read_modes(controls):
+            self._cases.wake_blocked_by(SITE_RULE)
+            self._follow_modes(before)
+
+    def doubt_all(self, cause: str) -> None:
+        """Begins a generation. The log may have lost the claim of any unfinished action."""
+        for act in list(self._targets.live.values()):
+            self._lifecycle.doubt(act, cause)
+
+    def _stir_actions(self) -> None:
+        self._targets.changed.update(act.key for act in self._targets.live.values())
+
+    def _follow_modes(self, before: Controls) -> None:
+        """When a kind leaves shadow mode, what it only pretended to do must not keep it from doing it."""
+        targets, controls, by_sites = self._targets, self._controls, dict[tuple[str, str], set[str]]()
+
+        def changed_kinds(target: str) -> set[str]:
+            if (sites := (before.site_of(target), controls.site_of(target))) not in by_sites:
+                by_sites[sites] = {
+                    kind
+                    for kind in self._summary.policy.actions
+                    if _way_of(before, kind, target) != _way_of(controls, kind, target)
+                }
+            return by_sites[sites]
+
+        targets.changed.update(
+            act.key for act in targets.live.values() if act.kind in changed_kinds(act.target)
+        )
+        for need, case in self._cases.by_need.items():
+            if (kinds := changed_kinds(need.target)) and (need.kind in kinds or case.blocker == OTHER_CAUSE):
+                self._cases.due.add(need)
+        for key, state in targets.states.items():
+            if not (kinds := changed_kinds(target := split_key(key)[1])):
+                continue
+            if state.may_have_shadows:
+                targets.changed.add(key)
+            real = {kind for kind in kinds if controls.mode(kind, target) != "shadow"}
+            if real and (left := self._without_shadows(state, real)) != state:
+                targets.put(key, replace(left, settled_at=self._clock.position))
+
+    def _without_shadows(self, state: TargetState, kinds: set[str]) -> TargetState:
+        in_force = {
+            kind + effect.item: replace(effect, undo_pretended=False)
+            if self._summary.undos.get(kind) in kinds
+            else effect
+            for kind, effect in state.active_effects()
+            if not (effect.shadow and kind in kinds)
+        }
+        return replace(
+            state,
+            in_force=in_force,
+            past=tuple(past for past in state.past if not (past.shadow and past.kind in kinds)),
+            rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in kinds),
+            outcome_checks=tuple(
+                check for check in state.outcome_checks if not (check.shadow and check.kind in kinds)
+            ),
+        )
+
+    # Orders about one action. Each returns None if this decider has no action that the order applies to.
+
+    def approve(self, order: records.Approve) -> OrderAnswer | None:
+        if (act := self._targets.live.get(order.action)) is None:
+            return None
+        if order.only_if_awaited and act.approve_by is None:
+            cause = f"action {order.action!r} does not await approval"
+            raise Refusal(FORBIDDEN, f"{cause}, and the token {order.author!r} may rule on no other")
+        if not order.approved:
+            self._lifecycle.decline(act, order.author, f"{order.author} cancelled it{_because(order)}")
+        elif act.state == "pending":
+            note, time = f"approved by {order.author}{_because(order)}", self._clock.time
+            self._targets.put_act(replace(act, approved=True, approve_by=None, note=note, waiting_since=time))
+        else:
+            raise Refusal("conflict", f"action {order.action!r} is not pending")
+        self._targets.changed.add(act.key)
+        return OrderAnswer()
+
+    def resolve(self, order: records.Resolve) -> OrderAnswer | None:
+        """A person has looked at the target: the action took its whole effect, or has left none."""
+        targets = self._targets
+        if act := targets.live.get(order.action):
+            if not _may_never_end(act):
+                return None
+            note = f"resolved by {order.author}{_because(order)}"
+            self._lifecycle.end(act, order.state, "all" if order.state == "done" else "none", note)
+            targets.put(act.key, targets[act.key].resolved(act.id, order.state == "failed"))
+            return OrderAnswer()
+        if targets.forget_departure(order.action):
+            return OrderAnswer()
+        for key, state in targets.states.items():
+            for name in state.in_force:
+                if resolved := self._with_effect_resolved(state, name, order):
+                    targets.put(key, resolved)
+                    return OrderAnswer()
+        return None
+
+    def _with_effect_resolved(
+        self, state: TargetState, name: str, order: records.Resolve
+    ) -> TargetState | None:
+        """Returns None unless the order settles something about the effect of that name."""
+        effect, is_done = state.in_force[name], order.state == "done"
+        # A drain with no undo is in force once it is finished, and over if it is resolved when whole.
+        lasts = effect.kind(name) in (self._summary.lasting if effect.half_done else self._summary.undos)
+        is_of_undo = bool(effect.half_undone) and effect.half_undone == order.action
+        is_open = effect.half_done or effect.half_undone or not lasts
+        if not (is_of_undo or (effect.action == order.action and is_open)):
+            return None
+        in_force = {other: kept for other, kept in state.in_force.items() if other != name}
+        if is_of_undo:
+            if not is_done:
+                in_force[name] = replace(effect, half_undone="")
+        elif lasts and is_done:
+            in_force[name] = replace(effect, half_done=False, half_undone="", over=None)
+        elif effect.over:
+            in_force[name] = effect.over
+        if (rollback := effect.rollback) and is_done:
+            earliest = min(rollback.earliest, rollback.time)  # A person finished it since then.
+            state = state.rolled_back(rollback._replace(time=self._clock.time, earliest=earliest))
+        state = _with_step_resolved(state, number_of(order.action), self._clock.now if is_done else None)
+        state = state.resolved(order.action, left_nothing=not is_done)
+        return replace(state, in_force=in_force, settled_at=self._clock.position)
+
+
+_read_modes = attrgetter("modes", "settings", "named_actuators", "sites", "kubeconfig_sites")
+"""Reads all that says whether and where an action would be carried out."""
+
+
+def _way_of(controls: Controls, kind: str, target: str) -> tuple[object, ...]:
+    return controls.modes.get(kind), controls.mode(kind, target), controls.actuator_for(kind, target)
+
+
+def _with_step_resolved(state: TargetState, number: int, finished: Moment | None) -> TargetState:
+    """An interrupted step settles from when a person finished it. If it left no effect, it is taken again."""
+    outcome_checks = []
+    for one in state.outcome_checks:
+        if one.number != number or not one.was_interrupted:
+            outcome_checks.append(one)
+        elif finished:
+            outcome_checks.append(replace(one, ended=finished, outcome=None, is_cut_short=False))
+    return replace(state, outcome_checks=tuple(outcome_checks))
+
+
+def _may_never_end(act: ActionRecord) -> bool:
+    return act.state == "unknown" or (act.state == "claimed" and bool(act.abort))
+
+
+def _because(order: records.Order) -> str:
+    return f": {order.reason}" if order.reason else ""

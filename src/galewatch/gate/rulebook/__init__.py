@@ -1,0 +1,1 @@
+"""What both deciders and the commons read: the inventory, the holds, and the policy as tables."""
