@@ -19,7 +19,7 @@ import numpy as np
 
 from galewatch.gate.commons.commons import Commons
 from galewatch.gate.decider.proposing.proposer import Proposer
-from galewatch.gate.decider.targets import ActiveEffect, BudgetWindow, TargetState
+from galewatch.gate.decider.target_state import ActiveEffect, BudgetWindow, TargetState
 from galewatch.gate.exchange import LAST, Ask, Verdict, Want
 from galewatch.gate.messages import InventorySummaryChange, TargetSummary
 from galewatch.gate.rulebook.inventory_summary import Details, FleetSummary, InventorySummary

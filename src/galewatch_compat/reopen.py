@@ -27,7 +27,7 @@ from galewatch.gate import checkpoint, records, state_diff
 from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
 from galewatch.gate.dealer.editor import Editor
 from galewatch.gate.dealer.shard_set import LocalShard
-from galewatch.gate.decider.targets import TargetState
+from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History, HistoryRow
 from galewatch.gate.shard.end import ShardEnd

@@ -83,11 +83,11 @@ def added():
 @pytest.mark.parametrize(
     ("story", "rule", "answer", "check"),
     [
-        (refused, "targets.Standings.halt", "", "IN_TURN"),
-        (undone, "targets.Standings.halt", "", "IN_TURN"),
-        (partial(stopped, "done"), "lifecycle.Lifecycle._was_only_held", False, "OUTCOME"),
+        (refused, "standings.Standings.halt", "", "IN_TURN"),
+        (undone, "standings.Standings.halt", "", "IN_TURN"),
+        (partial(stopped, "done"), "endings.Endings._was_only_held", False, "OUTCOME"),
         (partial(stopped, "failed"), "aftermath.ladders.Ladders.why_it_ends", None, "NO_BETTER_PAGES"),
-        (added, "targets.Standings._skipped", "", "IN_TURN"),
+        (added, "standings.Standings._skipped", "", "IN_TURN"),
         (evacuated, "effects.Effects.other_cause", None, "OTHER_CAUSE"),
     ],
 )

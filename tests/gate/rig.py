@@ -251,7 +251,7 @@ class Rig:
     def block_on(self, kind, target):
         """Returns what would block the agent's action now, whether or not it is needed."""
         need, (commons, proposers) = Need(kind, target), recount(self.gate)
-        if block := self.decider_for(target)._rules.at_commit(need, {}):
+        if block := self.decider_for(target).rules.at_commit(need, {}, "", False):
             return block
         (proposer := proposers[decider_of(target, self.gate.layout.deciders)]).ask(Ask(need, params={}))
         (rulings,) = commons.rule([proposer.take_proposal(0)], 1)

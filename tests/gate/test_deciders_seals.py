@@ -31,8 +31,8 @@ def shares(saved, count):
 def test_each_row_is_opened_by_exactly_one_decider(saved, is_one_piece):
     whole = checkpoint.decode(saved)
     states = [state for _, state in shares(checkpoint.encode(whole) if is_one_piece else saved, 7)]
-    assert sum(bool(state.cases) for state in states) > 1 and whole.decider.ranks
-    for name, table in msgspec.structs.asdict(whole.decider).items():
+    assert sum(bool(state.cases) for state in states) > 1 and whole.arbiter.ranks
+    for name, table in msgspec.structs.asdict(whole.arbiter).items():
         rows = [row for state in states for row in getattr(state, name).items()]
         assert len(rows) == len(table) and dict(rows) == table
 

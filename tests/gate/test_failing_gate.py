@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.decider.decider import Decider
+from galewatch.gate.decider.ballots import Ballots
+from galewatch.gate.decider.reviews import TargetReviews
 from galewatch.gate.decider.slots import Slots
 from galewatch.gate.gate import Gate
 from galewatch.gate.shard.watches import NeedWatch
@@ -69,7 +70,8 @@ class Members(Rig):
 
 
 @pytest.mark.parametrize(
-    ("owner", "name"), [(Slots, "consider"), (Slots, "_voters"), (Decider, "_review"), (NeedWatch, "read")]
+    ("owner", "name"),
+    [(Slots, "consider"), (Ballots, "voters"), (TargetReviews, "_review"), (NeedWatch, "read")],
 )
 def test_a_person_gets_the_gates_out_of_any_error_while_deciding(monkeypatch, owner, name):
     rig, sound = Members(), getattr(owner, name)
@@ -106,7 +108,7 @@ def test_a_halted_gate_aborts_what_runs_and_keeps_its_result(monkeypatch):
     rig.vote("drain_host", "h5")
     rig.claim(act := rig.last_act())
     with monkeypatch.context() as patch:
-        patch.setattr(Decider, "_review", lambda *_: 10.0**1000)
+        patch.setattr(TargetReviews, "_review", lambda *_: 10.0**1000)
         rig.heal("h5")
         for _ in range(5):
             rig.wait(1)

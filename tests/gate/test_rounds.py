@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.decider.lifecycle import Lifecycle
+from galewatch.gate.decider.attempts import Attempts
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.cadence import SEAL_EVERY_S
 from galewatch.gate.history.rows import History
@@ -201,14 +201,14 @@ def test_a_record_that_makes_the_tick_fail_is_the_one_that_is_set_aside(rig, mon
         rig.claim(good)
         rig.claim(bad)
         rig.report("n1")
-    tick, sound = len(rig.entries), Lifecycle.claim
+    tick, sound = len(rig.entries), Attempts.claim
 
-    def claim(lifecycle, act, record):
+    def claim(attempts, act, record):
         if act.id == bad.id:
             raise OverflowError("planted")
-        return sound(lifecycle, act, record)
+        return sound(attempts, act, record)
 
-    monkeypatch.setattr(Lifecycle, "claim", claim)
+    monkeypatch.setattr(Attempts, "claim", claim)
     attested, failed_at = Attested(index=tick), []
     for _ in range(2):
         with pytest.raises(Failed) as raised:

@@ -38,10 +38,10 @@ BUGS = [
         "a veto ended without a person",
         "gate/decider/vetoes.py",
         {
-            'if one.hold.until == "recovery":': (
-                'if one.hold.until == "person" and not status.symptoms:\n'
-                "                self._end(one)\n"
-                '            elif one.hold.until == "recovery":'
+            'if placed.hold.until == "recovery":': (
+                'if placed.hold.until == "person" and not status.symptoms:\n'
+                "                self._end(placed)\n"
+                '            elif placed.hold.until == "recovery":'
             )
         },
     ),
@@ -50,7 +50,7 @@ BUGS = [
         "holds",
         "a need is blocked by the wrong rule|.* under a hold",
         "gate/state/controls.py",
-        {"(one.author, one.until, one.labels,": "(one.until, one.labels,"},
+        {"(hold.author, hold.until, hold.labels,": "(hold.until, hold.labels,"},
     ),
     Bug(
         "wake nothing that a selector covers",
@@ -130,8 +130,8 @@ BUGS = [
         "repeat an action while it settles",
         "runbooks",
         "an action was repeated before",
-        "gate/decider/targets.py",
-        {"if one.outcome is None or one.step": "if one.step"},
+        "gate/decider/standings.py",
+        {"if check.outcome is None or check.step": "if check.step"},
     ),
     Bug(
         "judge by samples from before the settling time",
@@ -148,15 +148,15 @@ BUGS = [
         "take a step without waiting for an outcome",
         "runbooks",
         "a step was skipped",
-        "gate/decider/targets.py",
+        "gate/decider/target_state.py",
         {'self.outcome == "did_not_help"': 'self.outcome != "helped"'},
     ),
     Bug(
         "take a step twice in an episode",
         "runbooks",
         "a step was repeated",
-        "gate/decider/targets.py",
-        {"is None or one.step": "is None"},
+        "gate/decider/standings.py",
+        {"is None or check.step": "is None"},
     ),
     Bug(
         "read a step's place from the new policy",
@@ -164,13 +164,8 @@ BUGS = [
         "a step was repeated",
         "gate/decider/edits.py",
         {
-            (
-                "return step_after(after, one.kind, one.item, earlier)._replace(halt=one.step.halt if "
-                'one.step else "")'
-            ): (
-                'return LadderStep("", policy.actions[one.kind].after or "")._replace(\n'
-                '            halt=one.step.halt if one.step else ""\n'
-                "        )"
+            "step_after(after, action.kind, action.item, earlier)": (
+                'LadderStep("", policy.actions[action.kind].after or "")'
             )
         },
     ),
@@ -178,12 +173,8 @@ BUGS = [
         "go on after a refusal or a person's undo",
         "episodes",
         "a step followed a halt",
-        "gate/decider/targets.py",
-        {
-            "return outcome_check.calls_for_more and not self.halt(state, outcome_check)": (
-                "return outcome_check.calls_for_more"
-            )
-        },
+        "gate/decider/standings.py",
+        {".calls_for_more and not self.halt(state, outcome_check)": ".calls_for_more"},
     ),
     Bug(
         "halt a ladder with no page",
@@ -197,14 +188,14 @@ BUGS = [
         "episodes",
         "an undo lifted another's drain",
         "gate/decider/effects.py",
-        {"if own not in self._kinds.rivals:": "if True:"},
+        {"if own not in self._summary.rivals:": "if True:"},
     ),
     Bug(
         "let one unit's step admit another's",
         "runbooks",
         "a step was skipped",
-        "gate/decider/targets.py",
-        {" and overlap(one.item, item)": ""},
+        "gate/decider/standings.py",
+        {" and overlap(check.item, item)": ""},
     ),
     Bug(
         "judge an item by its whole target",
@@ -547,7 +538,7 @@ BUGS = [
         "disasters",
         "the agent went on after a disaster",
         "gate/commons/fleet_orders.py",
-        {'        self.stop_unasked(f"generation {order.generation}", cause)\n': ""},
+        {'self.stop_unasked(PageKey("generation", detail=str(order.generation)), cause)': "pass"},
     ),
     Bug(
         "take a restore for a restart",
@@ -623,13 +614,10 @@ BUGS = [
         "count a budget's window from the clock at a restore",
         "restores",
         RESTORES_WRONGLY,
-        "gate/decider/decider.py",
+        "gate/decider/reviews.py",
         {
-            "        self._due: set[str] = set()\n": (
-                "        self._due: set[str] = set()\n"
-                "        for key in list(state.targets):\n"
-                "            self.expiry.review(key)\n"
-                "            self.proposer.recount(key)\n"
+            "self.expiry = Expiry(context)": (
+                "self.expiry = Expiry(context); list(map(self.expiry.review, list(self._targets.states)))"
             )
         },
     ),

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.gate.exchange import Proposal, Rulings
-from galewatch.gate.messages import PatchVerdicts
+from galewatch.gate.messages import InstancesMoved, PatchVerdicts
 from galewatch.gate.records import Hold
 from galewatch.gate.result import OutageNews, Result, SentResult
 from galewatch.gate.state.controls import Controls, EndedVeto, Placed
@@ -26,7 +26,7 @@ from galewatch.gate.state.sequence import Totals
 from galewatch.policy.items import Item
 from galewatch.policy.world import Need
 
-FOR_THE_COMMONS = (PatchVerdicts,)
+FOR_THE_COMMONS = PatchVerdicts, InstancesMoved
 """The dealer's commands that deciders are not sent."""
 
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from galewatch.errors import Unavailable
 from galewatch.evidence.deploys.releases import Rollback
 from galewatch.gate import records
-from galewatch.gate.decider.targets import ActiveEffect, TargetState
+from galewatch.gate.decider.target_state import ActiveEffect, TargetState
 from galewatch.gate.history.repair import Lost
 from galewatch.gate.history.rows import HistoryRows
 from galewatch.gate.state.actions import ActionRecord

@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.decider.targets import TargetState
+from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.history.repair import Lost
 from galewatch.gate.history.rows import HistoryRows
 from galewatch.gate.records import Hold, hold_name

@@ -8,8 +8,8 @@ ladder ends, and pages if its symptom lasts.
 from collections.abc import Iterator
 
 from galewatch.gate.decider.edits import place_steps
-from galewatch.gate.decider.lifecycle import OVERDUE, SYMPTOM_GONE
-from galewatch.gate.decider.targets import REFUSED, TargetState
+from galewatch.gate.decider.endings import OVERDUE, SYMPTOM_GONE
+from galewatch.gate.decider.target_state import REFUSED, TargetState
 from galewatch.gate.records import hold_name
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.items import Item, overlap

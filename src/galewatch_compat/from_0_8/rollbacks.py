@@ -8,7 +8,7 @@ from contextlib import aclosing
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import Rollback
-from galewatch.gate.decider.targets import TargetState
+from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.history.rows import HistoryRows
 from galewatch.policy.schema import Policy
 from galewatch_compat.from_0_6.forces import Content

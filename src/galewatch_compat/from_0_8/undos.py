@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from galewatch.gate.decider.targets import TargetState
+from galewatch.gate.decider.target_state import TargetState
 from galewatch.policy.schema import Policy
 
 

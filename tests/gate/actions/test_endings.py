@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.decider.lifecycle import OVERDUE
+from galewatch.gate.decider.endings import OVERDUE
 from tests.runbooks.test_outcomes import WHEN, rig_with
 
 

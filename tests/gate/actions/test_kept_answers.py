@@ -34,7 +34,7 @@ def test_keeping_next_to_nothing_changes_no_byte(monkeypatch):
             rig.bad_deploy(service, "v2")
         for service in list(rig.gate.world.targets["service"])[:4]:
             rig.vote("rollback_deploy", service, params={"from": "v2", "to": "v1"})
-        return rig, len(rig.gate.decider.slots._plans._plans)
+        return rig, len(rig.gate.decider.rules._plans._plans)
 
     keeping, kept = storm()
     monkeypatch.setattr(plans, "NEEDS_MAX", 2)

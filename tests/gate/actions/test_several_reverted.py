@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.decider.targets import TargetState, Undone
+from galewatch.gate.decider.target_state import TargetState, Undone
 from galewatch.gate.gate import Gate
 from galewatch_compat.steps import STEPS
 from tests.gate.actions.test_several_drains import drain, ecc, two_drains

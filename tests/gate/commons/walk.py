@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from galewatch.gate.commons.commons import Commons
 from galewatch.gate.decider.proposing.proposer import Proposer
-from galewatch.gate.decider.targets import ActiveEffect, TargetState
+from galewatch.gate.decider.target_state import ActiveEffect, TargetState
 from galewatch.gate.exchange import Ask
 from galewatch.gate.messages import InventorySummaryChange, TargetSummary
 from galewatch.gate.rulebook.inventory_summary import FleetSummary, InventorySummary

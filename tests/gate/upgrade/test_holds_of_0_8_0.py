@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from galewatch.gate import checkpoint, records
-from galewatch.gate.decider.targets import TargetState
+from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.history.rows import Chunk, History, HistoryRow, HistoryRows
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import UNAPPROVED, Controls, Placed

@@ -32,7 +32,7 @@ def test_only_a_new_deploy_is_rolled_back_again(monkeypatch, left, version, age_
     rig.wait(10)
     assert vote(rig) == ["act"]
     with monkeypatch.context() as patch:
-        patch.setattr("galewatch.gate.decider.lifecycle._reverted", lambda _: "")
+        patch.setattr("galewatch.gate.decider.endings.reverted_version", lambda _: "")
         rig.finish()
     ended = rig.acts[rig.last_act().id]
     if left != "after the upgrade":

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from galewatch.actuators.credentials import place_of
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.decider.aftermath.expiry import Expiry
-from galewatch.gate.decider.targets import (
+from galewatch.gate.decider.target_state import (
     LadderStep,
     OutcomeCheck,
     PastAction,
@@ -57,15 +57,15 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
                 key,
                 f"{act.kind} on the {of} {target} ({act.id}) is unfinished. Let it end, or cancel it, first",
             )
-        for kind, active_effect in state.active_effects():
-            if kind in stranded and not active_effect.shadow:
+        for kind, effect in state.active_effects():
+            if kind in stranded and not effect.shadow:
                 yield (
                     key,
                     f"{kind} is in force on the {of} {target}, and nothing could undo it. Undo it first",
                 )
-            elif kind in dropped and not active_effect.shadow:
-                until = "Resolve it" if active_effect.half_done else "Let its symptom go, or resolve it,"
-                yield key, f"{kind} is in force on the {of} {target} ({active_effect.action}). {until} first"
+            elif kind in dropped and not effect.shadow:
+                until = "Resolve it" if effect.half_done else "Let its symptom go, or resolve it,"
+                yield key, f"{kind} is in force on the {of} {target} ({effect.action}). {until} first"
         for kind in sorted(renamed & _still_ailing(state)):
             cause = (
                 f"the {of} {target} still has the symptom that it had {kind} for, and no other name would"
@@ -76,16 +76,13 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
 
 def _orphaned_holds(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
     dropped = kinds_lacking(old, new)
-    for hold in (one for one in controls.all_holds if one.kind in dropped):
+    for hold in (hold for hold in controls.all_holds if hold.kind in dropped):
         wholes = controls.holds.get(replace(hold, kind=None).name, ())
-        if all((one.hold.expires or math.inf) < (hold.expires or math.inf) for one in wholes):
+        if all((whole.hold.expires or math.inf) < (hold.expires or math.inf) for whole in wholes):
             what = hold.subject if hold.select else f"{hold.of} {hold.target}"
             cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
             remedy = f"Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
-            yield (
-                hold.name,
-                f"{cause}. {remedy}",
-            )
+            yield (hold.name, f"{cause}. {remedy}")
 
 
 def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
@@ -97,7 +94,7 @@ def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: C
         if new.undo_of(kind) and new.actions[kind].actuator != action.actuator
     }
     for key, state in states.items() if moved else ():
-        sent = [(kind, active_effect.actuator) for kind, active_effect in state.active_effects()]
+        sent = [(kind, effect.actuator) for kind, effect in state.active_effects()]
         sent += [(act.kind, act.actuator)] if (act := state.unfinished) else []
         for kind, actuator in sent:
             place = place_of(after.actuator_for(kind, split_key(key)[1]) or "")
@@ -128,7 +125,7 @@ def _regrouped_kinds(old: Policy, new: Policy) -> dict[str, str]:
 def _regroupings(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> _Found:
     causes = _regrouped_kinds(old, new)
     for key, state in states.items() if causes else ():
-        standing = [kind for kind, active_effect in state.active_effects() if not active_effect.shadow]
+        standing = [kind for kind, effect in state.active_effects() if not effect.shadow]
         standing += [act.kind] if (act := state.unfinished) else []
         for kind in (kind for kind in standing if kind in causes and old.undo_of(kind)):
             subject = " ".join(split_key(key))
@@ -145,19 +142,23 @@ def _regrouped_vetoes(old: Policy, new: Policy, states: dict[str, TargetState], 
 
 def _still_ailing(state: TargetState) -> set[str]:
     """The kinds that a target remembers until their symptoms go, though they may not be in force."""
-    steps = {one.kind for one in state.outcome_checks if one.step and not one.shadow}
-    return steps | {one.kind for one in state.undone}
+    steps = {check.kind for check in state.outcome_checks if check.step and not check.shadow}
+    return steps | {undoing.kind for undoing in state.undone}
 
 
 def _bequeathed(spent: tuple[Spent, ...], dropped: set[str], added: set[str]) -> tuple[Spent, ...]:
     """Any kind that comes as another goes may be its new name, so it inherits what that one spent."""
-    inherited = (replace(one, kind=kind) for one in spent if one.kind in dropped for kind in sorted(added))
+    inherited = (
+        replace(place, kind=kind) for place in spent if place.kind in dropped for kind in sorted(added)
+    )
     return tuple(dict.fromkeys([*spent, *inherited]))
 
 
 def _without(outcome_checks: tuple[OutcomeCheck, ...], dropped: set[str]) -> tuple[OutcomeCheck, ...]:
     """With no kind, an outcome check is judged as unknown at its next review."""
-    return tuple(replace(one, kind="", step=None) if one.kind in dropped else one for one in outcome_checks)
+    return tuple(
+        replace(check, kind="", step=None) if check.kind in dropped else check for check in outcome_checks
+    )
 
 
 def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: bool = False) -> None:
@@ -166,20 +167,24 @@ def place_steps(policy: Policy, states: dict[str, TargetState], may_be_merged: b
     A step whose predecessor has been dropped follows the one that the policy now names, or begins an episode.
     `may_be_merged`: a person's action may have begun as the agent's, wherever the agent could have taken it.
     """
-    steps = {name for kind, one in policy.actions.items() if one.after for name in (kind, one.after)}
+    steps = {name for kind, action in policy.actions.items() if action.after for name in (kind, action.after)}
 
     def place(
-        one: OutcomeCheck | PastAction, is_agents: bool, earlier: list[OutcomeCheck]
+        action: OutcomeCheck | PastAction, is_agents: bool, earlier: list[OutcomeCheck]
     ) -> LadderStep | None:
-        taken = [(each.kind, each.item) for each in earlier if each.step]
-        if may_be_merged and one.kind in steps and (one.kind, one.item) not in taken:
-            before = policy.actions[one.kind].after
-            is_agents |= not before or any(each.kind == before and each.calls_for_more for each in earlier)
-        if not (one.step or (is_agents and one.kind in steps)):
+        taken = [(check.kind, check.item) for check in earlier if check.step]
+        if may_be_merged and action.kind in steps and (action.kind, action.item) not in taken:
+            before = policy.actions[action.kind].after
+            is_agents |= not before or any(check.kind == before and check.calls_for_more for check in earlier)
+        if not (action.step or (is_agents and action.kind in steps)):
             return None
-        is_linked = one.step and (not one.step.after or one.step.after in [each.kind for each in earlier])
-        after = one.step.after if one.step and is_linked else policy.actions[one.kind].after
-        return step_after(after, one.kind, one.item, earlier)._replace(halt=one.step.halt if one.step else "")
+        is_linked = action.step and (
+            not action.step.after or action.step.after in [check.kind for check in earlier]
+        )
+        after = action.step.after if action.step and is_linked else policy.actions[action.kind].after
+        return step_after(after, action.kind, action.item, earlier)._replace(
+            halt=action.step.halt if action.step else ""
+        )
 
     for key, state in states.items():
         outcome_checks: list[OutcomeCheck] = []
@@ -201,9 +206,7 @@ def follow_policy(old: Policy, new: Policy, states: dict[str, TargetState], expi
         states[key] = replace(
             state,
             in_force={
-                k: active_effect
-                for k, active_effect in state.in_force.items()
-                if active_effect.kind(k) not in dropped
+                name: effect for name, effect in state.in_force.items() if effect.kind(name) not in dropped
             },
             turns={kind: item for kind, item in state.turns.items() if kind not in dropped},
             rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in dropped),

@@ -16,11 +16,8 @@ from msgspec.structs import replace
 
 from galewatch.evidence.causes import Culprit, Excuse
 from galewatch.evidence.deploys.releases import current_release
-from galewatch.gate.decider.cases import Cases
-from galewatch.gate.decider.targets import Targets
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.result import Excused, OutageNews
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
-from galewatch.gate.state.clock import Clock
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Target
 from galewatch.policy.world import Need, split_key, target_key
@@ -33,23 +30,16 @@ REMEDY_HELPS_IN_S = 60.0
 _NO_NEWS = OutageNews()
 
 
-class Excuses:
-    def __init__(
-        self,
-        summary: InventorySummary,
-        clock: Clock,
-        targets: Targets,
-        cases: Cases,
-    ) -> None:
-        self._summary, self._clock = summary, clock
-        self._targets, self._cases = targets, cases
+class Excuses(Component):
+    def __init__(self, context: Context) -> None:
+        super().__init__(context)
         self.changes: dict[str, Excused | None] = {}
         """The excuses that have begun or ended in this round, by service."""
         self._news, self._about_to_page = _NO_NEWS, dict[Need, None]()
         """These two are of this round."""
         self._excused = defaultdict[Culprit, set[str]](set)
         """The keys of the targets that each culprit excuses."""
-        for key, state in targets.states.items():
+        for key, state in self._targets.states.items():
             if state.excuse and state.excuse.stands:
                 self._excused[state.excuse.culprit].add(key)
 
@@ -90,7 +80,7 @@ class Excuses:
         state, time = self._targets[key], self._clock.time
         if (excuse := state.excuse) is None:
             return NEVER
-        action = self._summary.policy.actions.get(excuse.kind)
+        action = self._actions.get(excuse.kind)
         within_s = (action and action.reverts_deploy_within_s) or 0
         if not excuse.stands:
             if time > (kept_until := excuse.until + max(within_s, EXCUSE_S_MAX)):

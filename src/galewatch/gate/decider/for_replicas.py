@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 from galewatch.evidence.premises import Plan, Standing
-from galewatch.gate.decider.targets import Standings
+from galewatch.gate.decider.standings import Standings
 from galewatch.gate.support import Mood
 from galewatch.gate.view_changes import CaseQuestion
 from galewatch.policy.world import Need

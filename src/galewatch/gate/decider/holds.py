@@ -8,22 +8,23 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from galewatch.gate.decider.cases import Cases
-from galewatch.gate.decider.targets import Targets
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.records import Hold
 from galewatch.gate.rulebook.hold_table import HoldTable
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.state.controls import Controls, Placed
 from galewatch.gate.state.coverage import Coverage
 from galewatch.policy.items import HOST
 from galewatch.policy.world import target_key
 
 
-class Holds:
-    def __init__(self, summary: InventorySummary, table: HoldTable, targets: Targets, cases: Cases) -> None:
-        self._summary, self.table, self._targets, self._cases = summary, table, targets, cases
-        self._on_instances = {kind for kind, labels in summary.sources.items() if HOST in labels.values()}
+class Holds(Component):
+    def __init__(self, context: Context) -> None:
+        super().__init__(context)
+        self.table = HoldTable(self._summary, self._clock, self._controls)
+        self._on_instances = {
+            kind for kind, labels in self._summary.sources.items() if HOST in labels.values()
+        }
 
     def obey(self, order: Hold) -> None:
         self.table.obey(order)

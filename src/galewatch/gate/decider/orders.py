@@ -10,13 +10,12 @@ from msgspec.structs import replace
 
 from galewatch.errors import FORBIDDEN, Refusal
 from galewatch.gate import records
-from galewatch.gate.decider.cases import Cases
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.effects import OTHER_CAUSE
+from galewatch.gate.decider.endings import Endings
 from galewatch.gate.decider.lifecycle import Lifecycle
-from galewatch.gate.decider.memory import DeciderMemory
 from galewatch.gate.decider.rules import SITE_RULE, STOP_RULE
-from galewatch.gate.decider.targets import Targets, TargetState
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
+from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.state.actions import ActionRecord, number_of
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import Controls
@@ -24,17 +23,10 @@ from galewatch.gate.state.memory import OrderAnswer
 from galewatch.policy.world import split_key
 
 
-class Orders:
-    def __init__(
-        self,
-        summary: InventorySummary,
-        memory: DeciderMemory,
-        targets: Targets,
-        cases: Cases,
-        lifecycle: Lifecycle,
-    ) -> None:
-        self._summary, self._clock, self._controls = summary, memory.clock, memory.controls
-        self._targets, self._cases, self._lifecycle = targets, cases, lifecycle
+class Orders(Component):
+    def __init__(self, context: Context, lifecycle: Lifecycle, endings: Endings) -> None:
+        super().__init__(context)
+        self._lifecycle, self._endings = lifecycle, endings
 
     # The controls
 
@@ -67,7 +59,7 @@ class Orders:
             if (sites := (before.site_of(target), controls.site_of(target))) not in by_sites:
                 by_sites[sites] = {
                     kind
-                    for kind in self._summary.policy.actions
+                    for kind in self._actions
                     if _way_of(before, kind, target) != _way_of(controls, kind, target)
                 }
             return by_sites[sites]
@@ -130,7 +122,7 @@ class Orders:
             if not _may_never_end(act):
                 return None
             note = f"resolved by {order.author}{_because(order)}"
-            self._lifecycle.end(act, order.state, "all" if order.state == "done" else "none", note)
+            self._endings.end(act, order.state, "all" if order.state == "done" else "none", note)
             targets.put(act.key, targets[act.key].resolved(act.id, order.state == "failed"))
             return OrderAnswer()
         if targets.forget_departure(order.action):
@@ -180,11 +172,11 @@ def _way_of(controls: Controls, kind: str, target: str) -> tuple[object, ...]:
 def _with_step_resolved(state: TargetState, number: int, finished: Moment | None) -> TargetState:
     """An interrupted step settles from when a person finished it. If it left no effect, it is taken again."""
     outcome_checks = []
-    for one in state.outcome_checks:
-        if one.number != number or not one.was_interrupted:
-            outcome_checks.append(one)
+    for check in state.outcome_checks:
+        if check.number != number or not check.was_interrupted:
+            outcome_checks.append(check)
         elif finished:
-            outcome_checks.append(replace(one, ended=finished, outcome=None, is_cut_short=False))
+            outcome_checks.append(replace(check, ended=finished, outcome=None, is_cut_short=False))
     return replace(state, outcome_checks=tuple(outcome_checks))
 
 

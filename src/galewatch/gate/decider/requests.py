@@ -9,54 +9,28 @@ from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_release
 from galewatch.evidence.premises import Plan, declared_params
 from galewatch.gate.decider.asking import OpenAsks
-from galewatch.gate.decider.cases import Cases
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.effects import lifted_by
 from galewatch.gate.decider.lifecycle import Lifecycle
 from galewatch.gate.decider.rules import Rules
-from galewatch.gate.decider.targets import Targets
 from galewatch.gate.decider.vetoes import Vetoes
 from galewatch.gate.decisions import Outcome
 from galewatch.gate.exchange import Ask, Block, Ruling, Want
 from galewatch.gate.records import Request
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
-from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
-from galewatch.policy.items import (
-    HOST,
-    INSTANCE,
-    WHOLE,
-    Item,
-    item_of,
-    labels_in,
-)
+from galewatch.policy.items import HOST, INSTANCE, WHOLE, Item, item_of, labels_in
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need
 
 
-class OperatorRequests:
+class OperatorRequests(Component):
     def __init__(
-        self,
-        inventory_summary: InventorySummary,
-        clock: Clock,
-        controls: Controls,
-        targets: Targets,
-        cases: Cases,
-        rules: Rules,
-        vetoes: Vetoes,
-        lifecycle: Lifecycle,
-        sequence: DecisionSequence,
-        asks: OpenAsks,
+        self, context: Context, rules: Rules, asks: OpenAsks, lifecycle: Lifecycle, sequence: DecisionSequence
     ) -> None:
-        self._summary, self._clock, self._targets, self._cases = (
-            inventory_summary,
-            clock,
-            targets,
-            cases,
-        )
-        self._controls, self._asks = controls, asks
-        self._rules, self._vetoes, self._lifecycle, self._sequence = rules, vetoes, lifecycle, sequence
+        super().__init__(context)
+        self._rules, self._asks, self._lifecycle, self._sequence = rules, asks, lifecycle, sequence
+        self._vetoes = Vetoes(context)
 
     def consider(self, request: Request) -> None:
         """Refuses the request, decides it, or asks the commons. It then is decided when the ruling comes."""
@@ -71,13 +45,14 @@ class OperatorRequests:
             raise Refusal("stale", f"the cluster was recovered or restored after position {request.prefix}")
         if not self._clock.is_fresh(request.prefix):
             raise Refusal("stale", f"prefix {request.prefix} is not fresh at position {self._clock.position}")
+        is_shadow = self._targets.is_shadow(need, item)
         if self._merges(need, item, params, release, request):
             self._close(request, "merged", f"{need.kind} is already in force")
         elif block := (
             self._makes_no_sense(need, item, params, release)
             or self._held_elsewhere(need, item)
             or self._rules.at_commit(
-                need, params, item, by_person=True, override_hold_down=request.override_hold_down
+                need, params, item, is_shadow, by_person=True, override_hold_down=request.override_hold_down
             )
         ):
             self._close(request, "blocked", block.reason, rule=block.rule)
@@ -88,7 +63,7 @@ class OperatorRequests:
                 if release
                 else Plan(params, item=item)
             )
-            ask = Ask(need, self._targets.is_shadow(need, item), True, None, params, item, Want.TAKE)
+            ask = Ask(need, is_shadow, True, None, params, item, Want.TAKE)
             self._asks.post(self._summary.key_of(need), ask, partial(self._obey, request, ask, planned))
 
     def _obey(self, request: Request, ask: Ask, planned: Plan, ruling: Ruling) -> None:
@@ -98,7 +73,7 @@ class OperatorRequests:
         if not ask.is_shadow:
             self._lift_vetoes(ask.need, ask.item)
         self._veto_what_it_undoes(ask.need, ask.item, request.author)
-        action = self._lifecycle.commit(ask.need, planned, request.author, ruling.number)
+        action = self._lifecycle.commit(ask.need, planned, request.author, ruling.number, ask.is_shadow)
         reason = (
             request.reason or "an operator asked"
         ) + " (hold-down overridden)" * request.override_hold_down
@@ -120,9 +95,9 @@ class OperatorRequests:
                 self._vetoes.lift(Need(undo, need.target), in_force[name].item)
 
     def _release(self, need: Need) -> Release | None:
-        declared = self._summary.policy.actions.get(need.kind)
+        declared = self._actions.get(need.kind)
         if declared is None:
-            raise InvalidInput(f"kind: {need.kind!r} is not one of {', '.join(self._summary.policy.actions)}")
+            raise InvalidInput(f"kind: {need.kind!r} is not one of {', '.join(self._actions)}")
         if not self._summary.knows(need):
             raise InvalidInput(f"target: the inventory has no {declared.target} {need.target!r}")
         if declared.reverts_deploy_within_s is None:
@@ -134,7 +109,7 @@ class OperatorRequests:
 
     def _complete(self, need: Need, given: Params, release: Release | None) -> Params:
         sources = self._summary.sources.get(need.kind, {})
-        params = declared_params(self._summary.policy.actions[need.kind])
+        params = declared_params(self._actions[need.kind])
         params.update(dict.fromkeys(sources, ""))
         if HOST in sources.values():
             given = self._host_of(need, given.get("instance")) | given
@@ -157,8 +132,8 @@ class OperatorRequests:
     def _host_of(self, need: Need, instance: object) -> Params:
         """The decider knows only the instances that have a symptom, or an action in force."""
         active_effects = self._targets[self._summary.key_of(need)].in_force.values()
-        status, is_undo = self._cases[need].status, self._summary.policy.actions[need.kind].undoes
-        items = [*status.named, *(active_effect.item for active_effect in active_effects)]
+        status, is_undo = self._cases[need].status, self._actions[need.kind].undoes
+        items = [*status.named, *(effect.item for effect in active_effects)]
         known = (labels_in(item) for item in items if is_undo or status.of(item).left_at == NEVER)
         hosts = {labels[HOST] for labels in known if instance and labels.get(INSTANCE) == instance}
         return {"host": hosts.pop()} if len(hosts) == 1 else {}
@@ -180,8 +155,8 @@ class OperatorRequests:
         Only if it is the same action, and is known to be running its course or to have its whole effect.
         """
         key, by = self._summary.key_of(need), request.author
-        state, is_alike = self._targets[key], self._summary.policy.actions[need.kind].is_alike
-        act, active_effect = (
+        state, is_alike = self._targets[key], self._actions[need.kind].is_alike
+        act, effect = (
             state.unfinished,
             state.in_force.get(need.kind + item) if need.kind in self._summary.undos else None,
         )
@@ -195,15 +170,9 @@ class OperatorRequests:
         is_being_lifted = act and need.kind + item in lifted_by(
             self._summary, state.in_force, act.kind, act.item
         )
-        if (
-            active_effect
-            and active_effect.is_whole
-            and is_alike(active_effect.params, params)
-            and not is_being_lifted
-        ):
+        if effect and effect.is_whole and is_alike(effect.params, params) and not is_being_lifted:
             self._targets.put(
-                key,
-                replace(state, in_force=state.in_force | {need.kind + item: replace(active_effect, by=by)}),
+                key, replace(state, in_force=state.in_force | {need.kind + item: replace(effect, by=by)})
             )
             return True
         return (
@@ -217,7 +186,7 @@ class OperatorRequests:
     def _makes_no_sense(
         self, need: Need, item: Item, params: Params, release: Release | None
     ) -> Block | None:
-        undoes = self._summary.policy.actions[need.kind].undoes
+        undoes = self._actions[need.kind].undoes
         if release and release.version not in (params["from"], UNKNOWN):
             return Block("version", f"{need.target} runs {release.version}, not {params['from']}")
         if self._was_rolled_back(need, release):
@@ -232,6 +201,6 @@ class OperatorRequests:
         return None
 
     def _veto_what_it_undoes(self, need: Need, item: Item, by: str) -> None:
-        if undoes := self._summary.policy.actions[need.kind].undoes:
+        if undoes := self._actions[need.kind].undoes:
             self._targets.halt_after(Need(undoes, need.target), item, f"was undone by {by}")
             self._vetoes.cast(Need(undoes, need.target), by, f"{by} undid it", item=item)

@@ -64,11 +64,11 @@ class ResultWriter:
 
     def _take_view_changes(self, decider: Decider) -> ViewChanges | None:
         cases, plans, blockers = decider.cases, decider.slots.planned, decider.cases.take_blockers()
-        if not (decider.retitled or cases.asked or self._polls or plans or blockers):
+        if not (decider.reviews.retitled or cases.asked or self._polls or plans or blockers):
             return None
         questions = self._questions.follow(cases.asked, self._polls, plans)
-        changes = ViewChanges(*standings_of(decider.retitled, decider.targets), questions, blockers)
-        for sent in decider.retitled, cases.asked, self._polls, plans:
+        changes = ViewChanges(*standings_of(decider.reviews.retitled, decider.targets), questions, blockers)
+        for sent in decider.reviews.retitled, cases.asked, self._polls, plans:
             sent.clear()
         return changes
 

@@ -6,45 +6,30 @@ The rules about its own target are here, and come first. The commons rules on th
 import math
 
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.decider.cases import Cases
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.doubts import doubt_about
 from galewatch.gate.decider.effects import Effects, hold_on_other_undo
 from galewatch.gate.decider.proposing.proposer import STOP_QUEUE
-from galewatch.gate.decider.targets import PastAction, Targets
+from galewatch.gate.decider.target_state import PastAction
 from galewatch.gate.exchange import PAGE_AFTER_S, Block
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.state.actions import ActionRecord
-from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.controls import Controls, is_unapproved
+from galewatch.gate.state.controls import is_unapproved
 from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.state.page_keys import PageKey
 from galewatch.matchers import compiled
 from galewatch.policy import windows
-from galewatch.policy.items import (
-    WHOLE,
-    Item,
-    overlap,
-)
+from galewatch.policy.items import WHOLE, Item, overlap
 from galewatch.policy.schema import HoldDown, Params, Rate, Target, Window
 from galewatch.policy.world import Need
 
 STOP_RULE, SITE_RULE = "stop", "site"
 
 
-class Rules:
-    def __init__(
-        self,
-        summary: InventorySummary,
-        targets: Targets,
-        cases: Cases,
-        controls: Controls,
-        clock: Clock,
-        coverage: Coverage,
-    ) -> None:
-        self._summary, self._targets = summary, targets
-        self._controls, self._clock, self._coverage = controls, clock, coverage
-        self._effects = Effects(summary, targets, cases, controls)
-        rules = summary.rules.items()
+class Rules(Component):
+    def __init__(self, context: Context, coverage: Coverage) -> None:
+        super().__init__(context)
+        self._coverage, self._effects = coverage, Effects(context)
+        rules = self._summary.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
         self._windows = [(name, rule) for name, rule in rules if isinstance(rule, Window)]
 
@@ -52,7 +37,8 @@ class Rules:
         self,
         need: Need,
         params: Params,
-        item: Item = WHOLE,
+        item: Item,
+        is_shadow: bool,
         *,
         by_person: bool = False,
         override_hold_down: bool = False,
@@ -63,13 +49,7 @@ class Rules:
         # A closed window goes first, since it pages nobody.
         if self._windows and not by_person and (block := self.closed_window(need)):
             return block
-        state, is_shadow = (
-            self._targets[self._summary.key_of(need)],
-            self._targets.is_shadow(need, item),
-        )
-        if not is_shadow and (reason := self._controls.why_unserved(*need)):
-            page_key = PageKey(SITE_RULE, detail=self._controls.site_of(need.target))
-            return Block(SITE_RULE, reason, page_key=page_key, page_after_s=0)
+        state = self._targets[self._summary.key_of(need)]
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block(
@@ -85,7 +65,9 @@ class Rules:
     def holds_back_s(self, need: Need, params: Params, item: Item) -> float:
         """For how long the rules that can tell a target's items apart block the agent's action on one."""
         is_shadow = self._targets.is_shadow(need, item)
-        taken = [one for one in self._targets[self._summary.key_of(need)].past if is_shadow or not one.shadow]
+        taken = [
+            taken for taken in self._targets[self._summary.key_of(need)].past if is_shadow or not taken.shadow
+        ]
         block = self.objection(need, False, item) or self._on_target(need, params, taken, True)
         return block.wait_s if block else 0.0
 
@@ -110,7 +92,7 @@ class Rules:
         time = self._clock.time
         for name, rule in self._windows:
             if need.kind in rule.actions and not windows.allows(rule, time):
-                of = self._summary.policy.actions[need.kind].target
+                of = self._actions[need.kind].target
                 if compiled(rule.select).match(self._summary.fleet.labels_of(of, need.target)):
                     reason = f"{need.kind} may start {windows.in_words(rule)}"
                     return Block(name, reason, wait_s=windows.unchanged_for_s(rule, time))
@@ -138,7 +120,7 @@ class Rules:
 
     def objection(self, need: Need, by_person: bool, item: Item = WHOLE) -> Block | None:
         """A person's own action overrules a hold on its kind alone, and protection."""
-        controls, of = self._controls, self._summary.policy.actions[need.kind].target
+        controls, of = self._controls, self._actions[need.kind].target
         if controls.stop:
             return Block(STOP_RULE, controls.stop.as_reason, STOP_QUEUE)
         if controls.holds and (block := self._hold(need, of, by_person, item)):
@@ -150,7 +132,7 @@ class Rules:
 
     def is_held_back(self, need: Need, item: Item) -> bool:
         """Whether a person has vetoed this very kind on the target, or put it on hold."""
-        block = self._hold(need, self._summary.policy.actions[need.kind].target, False, item)
+        block = self._hold(need, self._actions[need.kind].target, False, item)
         is_unapproved_veto = block and block.page_key and block.page_key.topic == "unapproved"
         return block is not None and block.rule == "operator" and not is_unapproved_veto
 
@@ -195,10 +177,7 @@ class Rules:
     def _rate(
         self, name: str, rule: Rate, need: Need, params: Params, taken: list[PastAction]
     ) -> Block | None:
-        action, alike = (
-            self._summary.policy.actions[need.kind],
-            [p for p in taken if p.kind == need.kind],
-        )
+        action, alike = (self._actions[need.kind], [past for past in taken if past.kind == need.kind])
         if action.reverts_deploy_within_s:  # A refusal says nothing against another deploy's rollback.
             alike = [past for past in alike if not past.refused or action.is_alike(past.params, params)]
         if rule.same_params:  # It binds a kind with no parameters only if it names it.

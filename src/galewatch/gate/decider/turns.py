@@ -7,11 +7,9 @@ import math
 
 from msgspec.structs import replace
 
-from galewatch.gate.decider.plans import Plans
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.rules import Rules
-from galewatch.gate.decider.targets import Targets
 from galewatch.gate.need_status import QUIET, NeedStatus
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
@@ -22,26 +20,17 @@ LABELS_AWAITED_S = 120.0
 """After an edit, a firing series' labels may be unknown until its next bad sample."""
 
 
-class ItemTurns:
-    def __init__(
-        self, inventory_summary: InventorySummary, targets: Targets, plans: Plans, rules: Rules
-    ) -> None:
-        self._summary, self._targets, self._plans, self._rules = (
-            inventory_summary,
-            targets,
-            plans,
-            rules,
-        )
+class ItemTurns(Component):
+    def __init__(self, context: Context, rules: Rules) -> None:
+        super().__init__(context)
+        self._rules = rules
 
     def choose(self, need: Need, status: NeedStatus) -> Item:
         """`WHOLE` if no item needs the action now."""
-        key, undoes = (
-            self._summary.key_of(need),
-            self._summary.policy.actions[need.kind].undoes,
-        )
+        key, undoes = (self._summary.key_of(need), self._actions[need.kind].undoes)
         state = self._targets[key]
         items = (
-            [active_effect.item for kind, active_effect in state.active_effects() if kind == undoes]
+            [effect.item for kind, effect in state.active_effects() if kind == undoes]
             if undoes
             else status.named
         )
@@ -61,7 +50,7 @@ class ItemTurns:
             return None
         # Only a vote makes a shard read an undo's newer samples, so one that awaits those still needs a turn.
         awaits_samples = not planned.is_shown_by(symptoms)
-        if awaits_samples and not self._summary.policy.actions[need.kind].undoes:
+        if awaits_samples and not self._actions[need.kind].undoes:
             return None
         served = planned.dated_from if planned.dated_from > status.of(item).failing_since else -math.inf
         return (
@@ -89,7 +78,7 @@ class ItemTurns:
     def unnamed(self, need: Need, status: NeedStatus, time: float) -> tuple[list[PageRequest], float]:
         """The page for a symptom that no action can name, and when to look again."""
         page_at = status.items.get(OTHERS, QUIET).failing_since + LABELS_AWAITED_S
-        action = self._summary.policy.actions[need.kind]
+        action = self._actions[need.kind]
         if action.undoes or status.look_alike:
             return [], NEVER
         if time < page_at and not status.items.get(UNNAMED, QUIET).symptoms:

@@ -17,12 +17,9 @@ from galewatch.evidence.deploys.look_back import look_back_s
 from galewatch.evidence.deploys.releases import UNKNOWN, History, Release
 from galewatch.evidence.premises import window
 from galewatch.gate.decider.cases import Blocked, Case, Dismissed, Open
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.excuses import Excuses
-from galewatch.gate.decider.plans import Plans
 from galewatch.gate.decider.rules import Rules
-from galewatch.gate.decider.targets import Targets
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
-from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
@@ -47,25 +44,10 @@ class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return [PageRequest(key, self.summary, details, is_own_incident=True)] if key else []
 
 
-class Unremedied:
-    def __init__(
-        self,
-        inventory_summary: InventorySummary,
-        clock: Clock,
-        targets: Targets,
-        plans: Plans,
-        rules: Rules,
-        excuses: Excuses,
-        rows: dict[Need, BadDeploy],
-    ) -> None:
-        self._summary, self._clock, self._targets, self._rules, self._rows = (
-            inventory_summary,
-            clock,
-            targets,
-            rules,
-            rows,
-        )
-        self._plans, self._excuses = plans, excuses
+class Unremedied(Component):
+    def __init__(self, context: Context, rules: Rules, excuses: Excuses, rows: dict[Need, BadDeploy]) -> None:
+        super().__init__(context)
+        self._rules, self._excuses, self._rows = rules, excuses, rows
 
     def has_row(self, need: Need) -> bool:
         return need in self._rows
@@ -77,7 +59,7 @@ class Unremedied:
         soonest = since + (WITHHELD_S if status.symptoms else FAILING_S)
         if not (row or status.is_stalled or is_paged or time >= soonest):
             return [], soonest
-        action = self._summary.policy.actions.get(need.kind)
+        action = self._actions.get(need.kind)
         if not (action and action.reverts_deploy_within_s and self._summary.knows(need)):
             self._rows.pop(need, None)
             return [], NEVER
@@ -103,7 +85,7 @@ class Unremedied:
         past = self._targets[key].past
         if standing.unfinished == need.kind:  # It may yet be cancelled.
             return [], NEVER
-        if is_paged or any(one.kind == need.kind and one.committed.time >= release.ts for one in past):
+        if is_paged or any(taken.kind == need.kind and taken.committed.time >= release.ts for taken in past):
             self._rows[need] = BadDeploy(release.position)
             return [], NEVER
         counts_from, expires = window(release, standing.excuse, within_s)
@@ -128,9 +110,11 @@ class Unremedied:
 
     def _why_not(self, need: Need, case: Case, release: Release, expires: float) -> tuple[str, str]:
         """The cause, by which pages are grouped, and its words."""
-        action, status = self._summary.policy.actions[need.kind], case.status
+        action, status = self._actions[need.kind], case.status
         no_better = (
-            one.because for one in action.unless if one.failing_before_deploy in release.failing_before
+            look_alike.because
+            for look_alike in action.unless
+            if look_alike.failing_before_deploy in release.failing_before
         )
         if status.failing_since == NEVER and status.down_since < NEVER:
             return "not ready", "too many of its instances answer no scrape, and so show no errors"
@@ -166,7 +150,7 @@ class Unremedied:
                 "too soon",
                 "a recording rule may still be averaging the errors of the pods that it replaced",
             )
-        looks_back = any(look_back_s(self._summary.policy, one.condition) for one in action.when)
+        looks_back = any(look_back_s(self._summary.policy, premise.condition) for premise in action.when)
         if status.symptoms and looks_back and status.symptoms.dated < release.ts:
             return "too soon", "its signal's range may still hold the errors of the version before it"
         if status.symptoms and status.symptoms.came_by < release.ts:

@@ -17,40 +17,18 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import changes, current_release
-from galewatch.gate.decider.cases import Cases
-from galewatch.gate.decider.memory import DeciderMemory
-from galewatch.gate.decider.targets import Targets
+from galewatch.gate.decider.context import Component
 from galewatch.gate.lockstep import VetoEnded, VetoesOverruled
 from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.need_status import AWAY_S_MAX, NeedStatus
 from galewatch.gate.records import Hold, hold_name
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.rulebook.kinds import reads_instances
 from galewatch.gate.state.controls import EndedVeto, Placed, for_a_person, is_repeat, is_unapproved
-from galewatch.policy.items import (
-    WHOLE,
-    Item,
-    labels_in,
-    overlap,
-)
+from galewatch.policy.items import WHOLE, Item, labels_in, overlap
 from galewatch.policy.world import Need, target_key
 
 
-class Vetoes:
-    def __init__(
-        self,
-        summary: InventorySummary,
-        memory: DeciderMemory,
-        targets: Targets,
-        cases: Cases,
-    ) -> None:
-        self._summary, self._clock, self._controls = (
-            summary,
-            memory.clock,
-            memory.controls,
-        )
-        self._memory, self._targets, self._cases = memory, targets, cases
-
+class Vetoes(Component):
     def cast(
         self,
         need: Need,
@@ -62,7 +40,7 @@ class Vetoes:
     ) -> None:
         if not self._summary.knows(need):
             return
-        of, labels = self._summary.policy.actions[need.kind].target, dict(labels_in(item)) or None
+        of, labels = self._actions[need.kind].target, dict(labels_in(item)) or None
         veto = Hold(of, need.target, True, need.kind, "recovery", labels=labels, author=by, reason=reason)
         if deploy is not None:
             self._place(replace(veto, until="deploy", deploy=deploy, version=version), self._clock.time)
@@ -71,7 +49,9 @@ class Vetoes:
         elif self._cases[need].status.of(item).has_gone:
             # The recovery came first, at some time after the action.
             state = self._targets[self._summary.key_of(need)]
-            taken = (one.committed.time for one in state.past if (one.kind, one.item) == (need.kind, item))
+            taken = (
+                taken.committed.time for taken in state.past if (taken.kind, taken.item) == (need.kind, item)
+            )
             self._remember(veto, max(taken, default=0.0), 0)
         else:
             self._place(veto, self._clock.time)
@@ -98,18 +78,18 @@ class Vetoes:
 
     def hear(self, need: Need, status: NeedStatus) -> None:
         """Ends each of the need's vetoes for which this status shows what it was waiting for."""
-        for one in self._of(need):
-            within_s = self._summary.policy.actions[need.kind].reverts_deploy_within_s
-            if one.hold.until == "recovery":
-                if self._has_recovered(need, one, status):
-                    self._end_by_recovery(one)
+        for placed in self._of(need):
+            within_s = self._actions[need.kind].reverts_deploy_within_s
+            if placed.hold.until == "recovery":
+                if self._has_recovered(need, placed, status):
+                    self._end_by_recovery(placed)
             elif (
-                one.hold.until == "deploy"
+                placed.hold.until == "deploy"
                 and status.notices
                 and within_s
-                and self._has_next_deploy(need, one, status, within_s)
+                and self._has_next_deploy(need, placed, status, within_s)
             ):
-                self._end(one)
+                self._end(placed)
 
     def _has_next_deploy(self, need: Need, veto: Placed, status: NeedStatus, within_s: float) -> bool:
         """A service that returns begins a new history, in which old deploys may be heard of again. So there
@@ -134,13 +114,13 @@ class Vetoes:
 
     def _ends_with_target(self, need: Need, veto: Placed) -> bool:
         """For an undo, any one item's failure ends the whole target's health, and says nothing of others."""
-        return not (veto.hold.labels and self._summary.policy.actions[need.kind].undoes)
+        return not (veto.hold.labels and self._actions[need.kind].undoes)
 
     def end_by_recovery(self, need: Need) -> None:
         """Of its whole target."""
-        for one in self._of(need):
-            if one.hold.until == "recovery" and self._ends_with_target(need, one):
-                self._end_by_recovery(one)
+        for placed in self._of(need):
+            if placed.hold.until == "recovery" and self._ends_with_target(need, placed):
+                self._end_by_recovery(placed)
 
     def _end_by_recovery(self, veto: Placed) -> None:
         self._end(veto)
@@ -153,53 +133,57 @@ class Vetoes:
     def restore(self, ended: EndedVeto) -> None:
         """Its recovery has been retracted. An action that has started since is cancelled or aborted."""
         veto = ended.veto
-        if not any(is_repeat(one.hold, veto) for one in self._controls.holds.get(veto.name, ())):
+        if not any(is_repeat(placed.hold, veto) for placed in self._controls.holds.get(veto.name, ())):
             self._place(veto, ended.since)
 
     def lift(self, need: Need, item: Item = WHOLE) -> None:
         """A person has taken the action themselves."""
         self._memory.veto_endings.append(VetoesOverruled(self._name(need), item))
-        for one in self._of(need):
-            if overlap(one.hold.item, item):
-                self._end(one)
+        for placed in self._of(need):
+            if overlap(placed.hold.item, item):
+                self._end(placed)
 
     def follow(self, change: InventorySummaryChange) -> None:
         """After a patch. A target that returns is a new one, so its approval may be asked for again."""
-        for one in change.targets:
-            if one.slot is None:
-                for kind in self._summary.kinds_on[one.of]:
-                    self._see_off(Need(kind, one.name), change.now.time)
+        for target in change.targets:
+            if target.slot is None:
+                for kind in self._summary.kinds_on[target.of]:
+                    self._see_off(Need(kind, target.name), change.now.time)
 
     def _see_off(self, need: Need, time: float) -> None:
-        for one in self._of(need):
-            if is_unapproved(one.hold):
-                self._end(one)
+        for placed in self._of(need):
+            if is_unapproved(placed.hold):
+                self._end(placed)
         if staying := self._controls.holds.get(name := self._name(need)):
-            last = "".join(one.version for one in self._cases[need].status.notices[-1:])
+            last = "".join(notice.version for notice in self._cases[need].status.notices[-1:])
             self._controls.holds[name] = tuple(
-                replace(one, since=time, hold=_departed(one, last)) for one in staying
+                replace(placed, since=time, hold=_departed(placed, last)) for placed in staying
             )
 
     def forget_departed(self) -> None:
-        for one in self._all():
-            is_away = one.hold.target not in self._summary.targets[one.hold.of]
-            if is_away and self._clock.time - one.since > AWAY_S_MAX:
-                self._end(one)
+        for placed in self._all():
+            is_away = placed.hold.target not in self._summary.targets[placed.hold.of]
+            if is_away and self._clock.time - placed.since > AWAY_S_MAX:
+                self._end(placed)
 
     def needs(self) -> list[Need]:
         """Those that are under a veto."""
-        return list(filter(self._summary.knows, dict.fromkeys(_need_of(one.hold) for one in self._all())))
+        return list(
+            filter(self._summary.knows, dict.fromkeys(_need_of(placed.hold) for placed in self._all()))
+        )
 
     def _all(self) -> list[Placed]:
-        return [one for its in self._controls.holds.values() for one in its if one.hold.is_veto]
+        return [
+            placed for standing in self._controls.holds.values() for placed in standing if placed.hold.is_veto
+        ]
 
     def _of(self, need: Need) -> list[Placed]:
-        if need.kind not in self._summary.policy.actions:
+        if need.kind not in self._actions:
             return []
-        return [one for one in self._controls.holds.get(self._name(need), ()) if one.hold.is_veto]
+        return [placed for placed in self._controls.holds.get(self._name(need), ()) if placed.hold.is_veto]
 
     def _name(self, need: Need) -> str:
-        return hold_name(self._summary.policy.actions[need.kind].target, need.target, need.kind)
+        return hold_name(self._actions[need.kind].target, need.target, need.kind)
 
     def _place(self, veto: Hold, since: float) -> None:
         self._controls.place(Placed(veto, self._clock.position, since))
@@ -213,10 +197,10 @@ class Vetoes:
         self._targets.changed.add(target_key(veto.of, veto.target))
 
 
-def _departed(one: Placed, last_version: str) -> Hold:
-    if (hold := one.hold).until != "deploy":
+def _departed(placed: Placed, last_version: str) -> Hold:
+    if (hold := placed.hold).until != "deploy":
         return for_a_person(hold)
-    return replace(hold, version=hold.version or last_version, cast_at=hold.cast_at or one.since)
+    return replace(hold, version=hold.version or last_version, cast_at=hold.cast_at or placed.since)
 
 
 def _need_of(veto: Hold) -> Need:

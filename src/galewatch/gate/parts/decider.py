@@ -9,6 +9,7 @@ from galewatch.gate import messages as commands
 from galewatch.gate.decider import edits
 from galewatch.gate.decider.decider import Decider
 from galewatch.gate.decider.memory import DeciderMemory
+from galewatch.gate.decider.own_fleet import own_pieces
 from galewatch.gate.decider.page_requests import PageRequests
 from galewatch.gate.decider.result_writer import ResultWriter
 from galewatch.gate.messages import ArbiterCommand
@@ -44,7 +45,10 @@ class DeciderPart(LockstepPart):
         return decider_partition(target) in self._own
 
     def _open(self, opening: commands.OpenArbiter) -> Task[None]:
-        summary = InventorySummary(opening.policy, FleetSummary(map(commands.open_piece, opening.pieces)))
+        fleet, whole = FleetSummary([]), commands.InventorySummaryChange([], packed=opening.pieces)
+        for piece in own_pieces(whole, fleet, self._owns):
+            fleet.follow(piece)
+        summary = InventorySummary(opening.policy, fleet)
         state, self._saved = checkpoint.deciders_state(self._saved, self._own), None
         self._results = ResultWriter(checkpoint.watch_decider(state))
         (from_commons,) = yield from self._gather(_COMMONS)
@@ -57,9 +61,8 @@ class DeciderPart(LockstepPart):
             case commands.Advance(lapse):
                 memory.clock.follow(lapse)
             case commands.InventorySummaryChange():
-                self.decider.follow(command)
-            case commands.InstancesMoved():
-                self.decider.follow_moves(command)
+                for piece in own_pieces(command, self.decider.summary.fleet, self._owns):
+                    self.decider.follow(piece)
             case commands.Chores():
                 self._do_chores(command)
             case commands.WorkerLiveness() | commands.PlacementChanged():
@@ -105,7 +108,7 @@ class DeciderPart(LockstepPart):
         decider = self.decider
         match record:
             case records.Report():
-                decider.slots.confirm(record.worker, record.prefix)
+                decider.ballots.confirm(record.worker, record.prefix)
             case records.Steps():
                 live = decider.targets.live
                 for step in [step for step in record.steps if step.action in live]:
@@ -173,7 +176,7 @@ class DeciderPart(LockstepPart):
         """Does the work that needs no word from the commons, so that the commons hears what came of it."""
         vetoes = self.decider.vetoes
         if isinstance(barrier, commands.StayHaltedOrResume):
-            self.decider.review_targets()
+            self.decider.reviews.run()
         elif isinstance(barrier, commands.Hindsight):
             for need, ended in barrier.findings.undermined:
                 if self._owns(need.target):

@@ -49,7 +49,7 @@ def is_unapproved(hold: Hold) -> bool:
 
 def is_repeat(old: Hold, new: Hold) -> bool:
     """For two of one name."""
-    first, second = ((one.author, one.until, one.labels, is_unapproved(one)) for one in (old, new))
+    first, second = ((hold.author, hold.until, hold.labels, is_unapproved(hold)) for hold in (old, new))
     return first == second
 
 
@@ -177,7 +177,11 @@ class Controls(msgspec.Struct):
     @property
     def actuators(self) -> list[str]:
         """All that are set, named or not, but for the sites' own."""
-        return [one.value for name, one in self.settings.items() if one.value and role_of(name) == "actuator"]
+        return [
+            setting.value
+            for name, setting in self.settings.items()
+            if setting.value and role_of(name) == "actuator"
+        ]
 
     def actuator_setting(self, kind: str) -> SettingName:
         return self.named_actuators.get(kind, "actuator")
@@ -250,11 +254,13 @@ class Controls(msgspec.Struct):
 
     @property
     def all_holds(self) -> list[Hold]:
-        return [one.hold for its in self.holds.values() for one in its]
+        return [placed.hold for standing in self.holds.values() for placed in standing]
 
     def types_on_hold(self, target: str, kinds: Iterable[str]) -> list[Target]:
         """Which of a host, a tenant and a service with this id are on hold, wholly or for these kinds."""
-        return [of for of in get_args(Target) if any(self.placed_on(of, target, k) for k in (None, *kinds))]
+        return [
+            of for of in get_args(Target) if any(self.placed_on(of, target, kind) for kind in (None, *kinds))
+        ]
 
     def add_stop(self, order: Stop, position: int) -> None:
         others = (stop for stop in self.stops if stop.author != order.author)
@@ -294,9 +300,9 @@ class Controls(msgspec.Struct):
 
     def place(self, new: Placed) -> None:
         before = self.holds.get(name := new.hold.name, ())
-        for old in (one for one in before if is_repeat(one.hold, new.hold)):
+        for old in (placed for placed in before if is_repeat(placed.hold, new.hold)):
             new = replace(new, outlasted=old.outlasted)
-        self.holds[name] = (*(one for one in before if not is_repeat(one.hold, new.hold)), new)
+        self.holds[name] = (*(placed for placed in before if not is_repeat(placed.hold, new.hold)), new)
         self.set_at[name] = new.position
 
     def amend(self, old: Placed, new: Placed) -> None:
@@ -308,12 +314,12 @@ class Controls(msgspec.Struct):
         """If others stay, the switch counts as set anew: a late release was not meant for those."""
         if not lifted:
             return
-        authors = {one.hold.author for one in lifted}
-        ended = [(one.position, one.hold) for one in lifted]  # They may have outlasted others since.
+        authors = {placed.hold.author for placed in lifted}
+        ended = [(placed.position, placed.hold) for placed in lifted]  # They may have outlasted others since.
         staying = tuple(
-            replace(one, outlasted=tuple(sorted(authors.union(one.outlasted))))
-            for one in self.holds[name]
-            if (one.position, one.hold) not in ended
+            replace(placed, outlasted=tuple(sorted(authors.union(placed.outlasted))))
+            for placed in self.holds[name]
+            if (placed.position, placed.hold) not in ended
         )
         if staying:
             self.holds[name], self.set_at[name] = staying, position
@@ -332,22 +338,24 @@ class Controls(msgspec.Struct):
         """
         every = self.holds.get(order.name, ())
         if order.placed_by is not None:
-            return [one for one in every if one.hold.author == order.placed_by]
-        authors = {name for one in every for name in (one.hold.author, *one.outlasted)}
+            return [placed for placed in every if placed.hold.author == order.placed_by]
+        authors = {name for placed in every for name in (placed.hold.author, *placed.outlasted)}
         names = {order.author} & authors or {name for name in authors if speaks_for(order.author, name)}
-        own = [one for one in every if one.hold.author in names]
-        if any(one.hold.is_veto for one in own):
-            return [one for one in every if one.hold.author in (*names, AGENT)]
+        own = [placed for placed in every if placed.hold.author in names]
+        if any(placed.hold.is_veto for placed in own):
+            return [placed for placed in every if placed.hold.author in (*names, AGENT)]
         return own if names else list(every)
 
     def release(self, order: Hold, position: int) -> None:
         """No retraction brings back a veto of those whose word it lifts."""
         lifted = self.released_by(order)
         self.lift(order.name, lifted, position)
-        self.forget_ended(order.name, lambda veto: any(one.hold.author == veto.author for one in lifted))
+        self.forget_ended(
+            order.name, lambda veto: any(placed.hold.author == veto.author for placed in lifted)
+        )
 
     def forget_ended(self, name: str, is_void: Callable[[Hold], bool]) -> None:
-        if kept := tuple(one for one in self.ended_vetoes.get(name, ()) if not is_void(one.veto)):
+        if kept := tuple(ended for ended in self.ended_vetoes.get(name, ()) if not is_void(ended.veto)):
             self.ended_vetoes[name] = kept
         else:
             self.ended_vetoes.pop(name, None)
@@ -432,7 +440,7 @@ def check_tenants(
     actuators: Iterable[str | None], source: str | None, has_tenants_by_label: bool = False
 ) -> None:
     """Refuses settings under which the Kubernetes actuator could throttle the wrong namespace."""
-    if not any(one and one.startswith(kubernetes.PREFIX) for one in actuators):
+    if not any(actuator and actuator.startswith(kubernetes.PREFIX) for actuator in actuators):
         return
     cause = "the Kubernetes actuator takes a tenant's name for a namespace"
     if source and source.startswith(kubernetes.PREFIX) and "tenant" in parse_qs(source.partition("?")[2]):

@@ -11,7 +11,8 @@ from collections import OrderedDict, deque
 import msgspec
 
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate.decider.targets import Standings, TargetState
+from galewatch.gate.decider.standings import Standings
+from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
 from galewatch.gate.state.answers import ANSWERS_KEPT_S, ANSWERS_MAX
 from galewatch.gate.state.clock import Clock

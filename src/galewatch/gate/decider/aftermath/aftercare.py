@@ -6,20 +6,14 @@ from galewatch.evidence.conditions.conditions import FIRING
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.decider.aftermath.expiry import RETURN_AWAITED_S
 from galewatch.gate.decider.aftermath.outcome_checks import no_better
-from galewatch.gate.decider.cases import Cases
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.effects import OTHER_CAUSE, came_back
-from galewatch.gate.decider.plans import Plans
-from galewatch.gate.decider.targets import ActiveEffect, Targets, TargetState, Undone
+from galewatch.gate.decider.target_state import ActiveEffect, TargetState, Undone
 from galewatch.gate.need_status import QUIET
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
-from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
-from galewatch.policy.items import (
-    WHOLE,
-    Item,
-)
+from galewatch.policy.items import WHOLE, Item
 from galewatch.policy.schema import Budget, HoldDown, Rate
 from galewatch.policy.world import Need, split_key
 
@@ -30,17 +24,10 @@ REMEMBERED_S_MIN = 3600.0
 """So that a rule which an edit adds has a past to count."""
 
 
-class Aftercare:
-    def __init__(
-        self, inventory_summary: InventorySummary, clock: Clock, targets: Targets, cases: Cases, plans: Plans
-    ) -> None:
-        self._summary, self._clock, self._targets, self._cases = (
-            inventory_summary,
-            clock,
-            targets,
-            cases,
-        )
-        self._plans, rules = plans, inventory_summary.rules.values()
+class Aftercare(Component):
+    def __init__(self, context: Context) -> None:
+        super().__init__(context)
+        rules = self._summary.rules.values()
         self._remembered_s = max(
             [
                 REMEMBERED_S_MIN,
@@ -65,10 +52,10 @@ class Aftercare:
         for name, held in state.in_force.items():
             if not self._is_spent(held.kind(name), target, held):
                 in_force[name] = held
-        for one in state.past:
-            left_s = self._clock.left_s(one.finished, self._remembered_s) if one.finished else NEVER
+        for taken in state.past:
+            left_s = self._clock.left_s(taken.finished, self._remembered_s) if taken.finished else NEVER
             if left_s >= 0:
-                past.append(one)
+                past.append(taken)
                 wake_at = min(wake_at, time + left_s)
         if len(in_force) < len(state.in_force) or len(past) < len(state.past):
             self._targets.put(key, replace(state, in_force=in_force, past=tuple(past)))
@@ -87,14 +74,14 @@ class Aftercare:
                     PageRequest(PageKey("reverted", undone.kind, target), summary, {"target": target})
                 )
         for name, (finished, until) in self._remedies(target, state, in_force).items():
-            active_effect = in_force.get(name)
-            kind, item = (active_effect.kind(name), active_effect.item) if active_effect else (name, WHOLE)
+            effect = in_force.get(name)
+            kind, item = (effect.kind(name), effect.item) if effect else (name, WHOLE)
             status = self._cases.status(kind, target).of(item)
             if not (status.persists if status.notices else status.symptoms or status.shows is FIRING):
                 continue
-            if self._has_a_outcome_check(state, kind, item, active_effect):
+            if self._has_a_outcome_check(state, kind, item, effect):
                 continue
-            due_at = finished + self._summary.policy.actions[kind].settling_s
+            due_at = finished + self._actions[kind].settling_s
             wake_at = min(wake_at, until if time >= due_at else due_at)
             if time >= due_at:
                 causes.append(no_better(Need(kind, target), f"{kind} of {target} did not help"))
@@ -102,19 +89,19 @@ class Aftercare:
 
     def _wake_undos(self, target: str, in_force: dict[str, ActiveEffect]) -> None:
         """One that waits for another symptom depends on other statuses than its own."""
-        for name, active_effect in in_force.items():
-            undo = self._summary.undos.get(active_effect.kind(name))
+        for name, effect in in_force.items():
+            undo = self._summary.undos.get(effect.kind(name))
             if undo and self._cases[need := Need(undo, target)].blocker == OTHER_CAUSE:
                 self._cases.due.add(need)
 
     def _has_a_outcome_check(
-        self, state: TargetState, kind: str, item: Item, active_effect: ActiveEffect | None
+        self, state: TargetState, kind: str, item: Item, effect: ActiveEffect | None
     ) -> bool:
         """Whether its outcome check pages for it. A step may be in force with no episode."""
-        if any(one.step and (one.kind, one.item) == (kind, item) for one in state.outcome_checks):
+        if any(check.step and (check.kind, check.item) == (kind, item) for check in state.outcome_checks):
             return True
         is_judged = kind in self._summary.closely_judged and kind not in self._summary.steps
-        return is_judged and (active_effect is None or active_effect.by == AGENT)
+        return is_judged and (effect is None or effect.by == AGENT)
 
     def _bypassed(self, target: str, in_force: dict[str, ActiveEffect]) -> list[PageRequest]:
         """The agent takes no action twice while it is in force, so only a person can restore its effect."""
@@ -123,22 +110,20 @@ class Aftercare:
                 PageKey("back in service", kind),
                 f"{target} needs {kind}, which counts as in force, but another action's undo has lifted it."
                 f" To take it again, run `galewatch act {kind} {target}`",
-                {"action": active_effect.action, "target": target},
+                {"action": effect.action, "target": target},
             )
-            for name, active_effect in in_force.items()
-            if active_effect.is_bypassed and not active_effect.shadow
-            if self._cases[Need(kind := active_effect.kind(name), target)]
-            .status.of(active_effect.item)
-            .symptoms
+            for name, effect in in_force.items()
+            if effect.is_bypassed and not effect.shadow
+            if self._cases[Need(kind := effect.kind(name), target)].status.of(effect.item).symptoms
         ]
 
     def _still_undone(self, key: str) -> tuple[Undone, ...]:
         state, target = self._targets[key], split_key(key)[1]
         undone = tuple(
-            one
-            for one in state.undone
-            if one.kind + one.item not in state.in_force
-            and not self._cases.status(one.kind, target).of(one.item).has_gone
+            undoing
+            for undoing in state.undone
+            if undoing.kind + undoing.item not in state.in_force
+            and not self._cases.status(undoing.kind, target).of(undoing.item).has_gone
         )
         if len(undone) < len(state.undone):
             self._targets.put(key, replace(state, undone=undone))
@@ -149,15 +134,14 @@ class Aftercare:
     ) -> dict[str, tuple[float, float]]:
         """Each action that should have ended its symptom: when it finished, and until when it is watched."""
         found = {
-            name: (active_effect.first_finished or active_effect.finished, NEVER)
-            for name, active_effect in in_force.items()
-            if not (active_effect.shadow or active_effect.half_done)
-            and self._should_cure(active_effect.kind(name), active_effect)
+            name: (effect.first_finished or effect.finished, NEVER)
+            for name, effect in in_force.items()
+            if not (effect.shadow or effect.half_done) and self._should_cure(effect.kind(name), effect)
         }
-        if not (rollbacks := tuple([one for one, pretended in state.rollbacks if not pretended])):
+        if not (rollbacks := tuple([rollback for rollback, pretended in state.rollbacks if not pretended])):
             return found
         for kind in dict.fromkeys([*found, *[past.kind for past in state.past if not past.shadow]]):
-            action, rollback = self._summary.policy.actions.get(kind), rollbacks[-1]
+            action, rollback = self._actions.get(kind), rollbacks[-1]
             status = self._cases.status(kind, target)
             if action and action.reverts_deploy_within_s and status.notices and status.persists:
                 # While it settles, only a timer depends on whose errors they are.
@@ -173,25 +157,25 @@ class Aftercare:
                     found.setdefault(kind, (rollback.time, rollback.time + WATCHED_S))
         return found
 
-    def _should_cure(self, kind: str, active_effect: ActiveEffect) -> bool:
+    def _should_cure(self, kind: str, effect: ActiveEffect) -> bool:
         """A kind with an undo need only contain its symptom, unless the agent took it as a step."""
-        return kind not in self._summary.undos or (kind in self._summary.steps and active_effect.by == AGENT)
+        return kind not in self._summary.undos or (kind in self._summary.steps and effect.by == AGENT)
 
     def _unknowns(self, target: str, in_force: dict[str, ActiveEffect]) -> tuple[list[PageRequest], float]:
         """Pages for the agent's actions whose target's state is unknown, and when the next one is due."""
         causes, wake_at = [], NEVER
-        for name, active_effect in in_force.items():
-            if active_effect.by != AGENT or active_effect.shadow:
+        for name, effect in in_force.items():
+            if effect.by != AGENT or effect.shadow:
                 continue
-            kind = active_effect.kind(name)
-            own = self._cases.status(kind, target).of(active_effect.item)
-            undos = self._cases.status(self._summary.undos.get(kind, kind), target).of(active_effect.item)
+            kind = effect.kind(name)
+            own = self._cases.status(kind, target).of(effect.item)
+            undos = self._cases.status(self._summary.undos.get(kind, kind), target).of(effect.item)
             page_at = min(own.unsettled_since, undos.unsettled_since) + SHOULD_SETTLE_IN_S
-            details = {"action": active_effect.action, "target": target}
+            details = {"action": effect.action, "target": target}
             if (
                 own.is_silent
                 or undos.is_silent
-                or (active_effect.item and self._is_stranded(Need(kind, target), active_effect))
+                or (effect.item and self._is_stranded(Need(kind, target), effect))
             ):
                 summary = (
                     f"{target} has stopped reporting since its {kind}, so the agent cannot tell if it is"
@@ -208,41 +192,39 @@ class Aftercare:
                 wake_at = min(wake_at, page_at)
         return causes, wake_at
 
-    def _is_stranded(self, need: Need, active_effect: ActiveEffect) -> bool:
+    def _is_stranded(self, need: Need, effect: ActiveEffect) -> bool:
         """Whether it awaits an undo for an item that has no series left."""
         undo = self._summary.undos.get(need.kind)
         if not (undo and self._summary.knows(need)):
             return False
-        return active_effect.item not in self._cases[Need(undo, need.target)].status.items
+        return effect.item not in self._cases[Need(undo, need.target)].status.items
 
-    def _is_spent(self, kind: str, target: str, active_effect: ActiveEffect) -> bool:
+    def _is_spent(self, kind: str, target: str, effect: ActiveEffect) -> bool:
         """An action with no undo counts until its symptom has gone. A half-done one must be resolved.
 
         A person's drain or throttle needs no symptom, so it counts for as long as an undo could lift it.
         """
         if (
-            active_effect.by != AGENT
+            effect.by != AGENT
             and kind in self._summary.waiting_undos
-            and not (active_effect.is_bypassed or active_effect.shadow)
+            and not (effect.is_bypassed or effect.shadow)
         ):
             return False
         return (
             kind not in self._summary.undos
-            and not active_effect.half_done
-            and self._cases.status(kind, target).of(active_effect.item).has_gone
-            and not self._may_be_down(Need(kind, target), active_effect)
+            and not effect.half_done
+            and self._cases.status(kind, target).of(effect.item).has_gone
+            and not self._may_be_down(Need(kind, target), effect)
         )
 
-    def _may_be_down(self, need: Need, active_effect: ActiveEffect) -> bool:
+    def _may_be_down(self, need: Need, effect: ActiveEffect) -> bool:
         """Whether a drained host's symptom went only with its failing instances, as it does if it is dead."""
         status, inventory_summary = self._cases[need].status, self._summary
         heard = status.leavers_heard
-        if heard == QUIET.leavers_heard or (
-            active_effect.item and status.of(active_effect.item).left_at == NEVER
-        ):
+        if heard == QUIET.leavers_heard or (effect.item and status.of(effect.item).left_at == NEVER):
             return False
         return any(
-            not came_back(heard, active_effect, drain, inventory_summary.policy.actions[need.kind].settling_s)
+            not came_back(heard, effect, drain, inventory_summary.policy.actions[need.kind].settling_s)
             for name, drain in self._targets[inventory_summary.key_of(need)].in_force.items()
             if drain.kind(name) in inventory_summary.taking_out
             and drain.kind(name) in inventory_summary.undos

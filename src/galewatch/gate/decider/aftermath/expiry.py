@@ -9,9 +9,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from galewatch.gate.decider.targets import BudgetWindow, Departure, Spent, Targets, TargetState
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
-from galewatch.gate.state.clock import Clock, Moment
+from galewatch.gate.decider.context import Component, Context
+from galewatch.gate.decider.target_state import BudgetWindow, Departure, Spent, TargetState
+from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
@@ -34,10 +34,10 @@ class _Timed(NamedTuple):
     label: str
 
 
-class Expiry:
-    def __init__(self, inventory_summary: InventorySummary, clock: Clock, targets: Targets) -> None:
-        self._summary, self._clock, self._targets = inventory_summary, clock, targets
-        actions, rules = inventory_summary.policy.actions, inventory_summary.rules
+class Expiry(Component):
+    def __init__(self, context: Context) -> None:
+        super().__init__(context)
+        actions, rules = self._actions, self._summary.rules
         self._timed = [
             _Timed(
                 name,
@@ -61,8 +61,14 @@ class Expiry:
         departures, causes = state.departures, []
         if departures:
             is_back = target in self._summary.targets[of]
-            departures = tuple([aged for one in departures if (aged := self._age(one, is_back, lefts_s))])
-            causes = [_return_of(target, one) for one in departures if one.returned and one.needs_undoing]
+            departures = tuple(
+                [aged for departure in departures if (aged := self._age(departure, is_back, lefts_s))]
+            )
+            causes = [
+                _return_of(target, departure)
+                for departure in departures
+                if departure.returned and departure.needs_undoing
+            ]
         if (windows, spent, departures) != (state.windows, state.spent, state.departures):
             self._targets.states[key] = replace(state, windows=windows, spent=spent, departures=departures)
         return causes, self._clock.time + min(lefts_s) if lefts_s else NEVER
@@ -70,7 +76,7 @@ class Expiry:
     def spent(self, key: str, rack: str | None, kinds: Container[str]) -> tuple[Spent, ...]:
         """What a target is to go on taking of the timed budgets, once its past of these kinds is lost."""
         state, of = self._targets[key], split_key(key)[0]
-        earlier = (replace(one, rack=rack) if one.rack is None else one for one in state.spent)
+        earlier = (replace(place, rack=rack) if place.rack is None else place for place in state.spent)
         later = (
             Spent(timed.name, past.kind, past.dated, rack, past.finished is None, deed)
             for timed in self._timed
@@ -83,12 +89,15 @@ class Expiry:
         """Each names its budgets if its kind is dropped, so that a new name for that frees none."""
         rules = self._summary.rules
 
-        def named(one: Departure) -> Departure:
+        def named(departure: Departure) -> Departure:
             budgets = (name for name, rule in rules.items() if isinstance(rule, Budget) and not rule.within_s)
-            taken = (name for name in budgets if bears_on(rules[name], one.kind, rules.values()))
-            return replace(one, budgets=tuple(taken))
+            taken = (name for name in budgets if bears_on(rules[name], departure.kind, rules.values()))
+            return replace(departure, budgets=tuple(taken))
 
-        return tuple(named(one) if one.kind in dropped else one for one in self._targets[key].departures)
+        return tuple(
+            named(departure) if departure.kind in dropped else departure
+            for departure in self._targets[key].departures
+        )
 
     def _open_windows(
         self, of: Target, state: TargetState, lefts_s: list[float]
@@ -100,14 +109,14 @@ class Expiry:
             if counted != of:
                 continue
             places: dict[tuple[str, str, Moment], BudgetWindow] = {}
-            for one in state.spent:
-                is_its = one.rule == name or one.kind in kinds
-                if is_its and (left_s := self._left_s(one.dated, within_s, one.is_unfinished)) >= 0:
-                    places[one.kind, one.deed, one.dated] = window = BudgetWindow(
-                        name, False, _pool_of(one, label)
+            for place in state.spent:
+                is_its = place.rule == name or place.kind in kinds
+                if is_its and (left_s := self._left_s(place.dated, within_s, place.is_unfinished)) >= 0:
+                    places[place.kind, place.deed, place.dated] = window = BudgetWindow(
+                        name, False, _pool_of(place, label)
                     )
                     windows[window] = None
-                    counting.add(one)
+                    counting.add(place)
                     lefts_s.append(left_s)
             for deed, past in state.deeds(self._summary.policy):
                 left_s = self._left_s(past.dated, within_s, past.finished is None)

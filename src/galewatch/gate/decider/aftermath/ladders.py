@@ -8,21 +8,17 @@ outcome checks.
 Invariant: while an episode's symptom lasts, a step is under way, settling or needed, or a person is paged.
 """
 
-from galewatch.gate.decider.cases import Cases
-from galewatch.gate.decider.plans import Plans
+from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.rules import Rules
-from galewatch.gate.decider.targets import LadderStep, OutcomeCheck, Targets
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
+from galewatch.gate.decider.target_state import LadderStep, OutcomeCheck
 from galewatch.policy.items import WHOLE, Item, overlap
 from galewatch.policy.world import Need
 
 
-class Ladders:
-    def __init__(
-        self, summary: InventorySummary, targets: Targets, cases: Cases, plans: Plans, rules: Rules
-    ) -> None:
-        self._summary, self._targets, self._cases = summary, targets, cases
-        self._plans, self._rules = plans, rules
+class Ladders(Component):
+    def __init__(self, context: Context, rules: Rules) -> None:
+        super().__init__(context)
+        self._rules = rules
 
     def is_in_episode(
         self,
@@ -37,22 +33,22 @@ class Ladders:
         need = Need(outcome_check.kind, target)
         if step.after:
             return any(
-                one.step and one.kind == step.after and overlap(one.item, outcome_check.item)
-                for one in earlier
+                check.step and check.kind == step.after and overlap(check.item, outcome_check.item)
+                for check in earlier
             )
         if self._cases[need].status.lasts_after(outcome_check.item, outcome_check.began):
             return True
         awaited = [
-            (one.step, one.item)
-            for one in outcome_checks
-            if one.outcome is None and outcome_check.shadow >= one.shadow
+            (check.step, check.item)
+            for check in outcome_checks
+            if check.outcome is None and outcome_check.shadow >= check.shadow
         ]
         state = self._targets[self._summary.key_of(need)]
         if (act := state.unfinished) and act.state != "pending":
             awaited.append((state.past[-1].step, act.item))
         return any(
-            its and its.first == outcome_check.kind and overlap(item, outcome_check.item)
-            for its, item in awaited
+            awaited_step and awaited_step.first == outcome_check.kind and overlap(item, outcome_check.item)
+            for awaited_step, item in awaited
         )
 
     def why_it_ends(self, outcome_check: OutcomeCheck, target: str) -> str | None:
@@ -82,21 +78,27 @@ class Ladders:
         state = self._targets[self._summary.key_of(need := Need(kind, target))]
         if (act := state.unfinished) and act.kind == kind and overlap(act.item, outcome_check.item):
             return True
-        taken = {one.item: one for one in state.outcome_checks if one.kind == kind and not one.shadow}
+        taken = {
+            check.item: check for check in state.outcome_checks if check.kind == kind and not check.shadow
+        }
         status = self._cases[need].status
-        for one in (
-            one
-            for one in taken.values()
-            if one.number > outcome_check.number and overlap(one.item, outcome_check.item)
+        for check in (
+            check
+            for check in taken.values()
+            if check.number > outcome_check.number and overlap(check.item, outcome_check.item)
         ):
             # A step with a symptom of its own may cure only that, and then pages for nothing.
-            if one.outcome is None or (one.outcome != "helped" and status.lasts_after(one.item, one.began)):
+            if check.outcome is None or (
+                check.outcome != "helped" and status.lasts_after(check.item, check.began)
+            ):
                 return True
         items = status.named if kind in self._summary.sources else [WHOLE]
         is_needed = self._targets.admits_a_step(state, outcome_check) and any(
-            status.of(one).symptoms and not self._rules.is_held_back(need, one)
-            for one in items
-            if one not in taken and overlap(one, outcome_check.item) and not self._is_in_force(need, one)
+            status.of(next_item).symptoms and not self._rules.is_held_back(need, next_item)
+            for next_item in items
+            if next_item not in taken
+            and overlap(next_item, outcome_check.item)
+            and not self._is_in_force(need, next_item)
         )
         if not is_needed or status.look_alike or self._targets.is_shadow(need):
             return False
@@ -107,5 +109,5 @@ class Ladders:
 
     def _is_in_force(self, need: Need, item: Item) -> bool:
         """By a person, or from an earlier episode. The agent then has nothing to take."""
-        active_effect = self._targets[self._summary.key_of(need)].in_force.get(need.kind + item)
-        return need.kind in self._summary.undos and active_effect is not None and not active_effect.shadow
+        effect = self._targets[self._summary.key_of(need)].in_force.get(need.kind + item)
+        return need.kind in self._summary.undos and effect is not None and not effect.shadow

@@ -10,33 +10,19 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import CLEAR, UNKNOWN
 from galewatch.gate.decider.aftermath.ladders import Ladders
-from galewatch.gate.decider.cases import Cases
-from galewatch.gate.decider.targets import OutcomeCheck, Targets
+from galewatch.gate.decider.context import Component, Context
+from galewatch.gate.decider.target_state import OutcomeCheck
 from galewatch.gate.need_status import NeedStatus
-from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.state.actions import Judgement
-from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.page_keys import PageKey
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need, split_key
 
 
-class OutcomeChecks:
-    def __init__(
-        self,
-        inventory_summary: InventorySummary,
-        clock: Clock,
-        targets: Targets,
-        cases: Cases,
-        ladders: Ladders,
-    ) -> None:
-        self._summary, self._clock, self._targets, self._cases = (
-            inventory_summary,
-            clock,
-            targets,
-            cases,
-        )
+class OutcomeChecks(Component):
+    def __init__(self, context: Context, ladders: Ladders) -> None:
+        super().__init__(context)
         self._ladders = ladders
 
     def review(self, key: str) -> tuple[list[PageRequest], float]:
@@ -47,7 +33,7 @@ class OutcomeChecks:
         target, wake_at, outcome_checks, has_outcomes = split_key(key)[1], NEVER, [], False
         for outcome_check in state.outcome_checks:
             if outcome_check.outcome is None:
-                action = self._summary.policy.actions.get(outcome_check.kind)
+                action = self._actions.get(outcome_check.kind)
                 if action and (left_s := self._clock.left_s(outcome_check.ended, action.settling_s)) > 0:
                     wake_at = min(wake_at, self._clock.time + left_s)
                 elif (
@@ -95,7 +81,7 @@ class OutcomeChecks:
                 matters = False
             else:
                 is_latest = (outcome_check.kind, outcome_check.item) not in [
-                    (one.kind, one.item) for one in outcome_checks[at + 1 :] if one.outcome
+                    (check.kind, check.item) for check in outcome_checks[at + 1 :] if check.outcome
                 ]
                 matters = is_latest and self._page(outcome_check, target) is not None
             kept += [outcome_check] * matters

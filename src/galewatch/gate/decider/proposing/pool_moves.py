@@ -6,7 +6,7 @@ Otherwise relabelling or deleting a drained host would refund its pool's budget.
 from msgspec.structs import replace
 
 from galewatch.gate.decider.proposing.shares import Shares
-from galewatch.gate.decider.targets import FormerPool, TargetState
+from galewatch.gate.decider.target_state import FormerPool, TargetState
 from galewatch.gate.rulebook.inventory_summary import FleetSummary
 from galewatch.gate.rulebook.rule_tables import RuleTables
 from galewatch.policy.pools import pool_label

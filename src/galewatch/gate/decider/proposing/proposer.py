@@ -10,7 +10,8 @@ from typing import NamedTuple
 from galewatch.gate.decider.proposing import wording
 from galewatch.gate.decider.proposing.pool_moves import PoolMoves
 from galewatch.gate.decider.proposing.shares import NO_SHARE, Shares, share_row
-from galewatch.gate.decider.targets import Targets, TargetState
+from galewatch.gate.decider.target_state import TargetState
+from galewatch.gate.decider.targets import Targets
 from galewatch.gate.exchange import LAST, Ask, Block, Proposal, Ruling, Rulings, Share, Verdict, Want
 from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.rulebook.rule_tables import RuleTables
@@ -43,11 +44,7 @@ class _Waiter(NamedTuple):
 
 class Proposer:
     def __init__(self, summary: InventorySummary, targets: Targets, clock: Clock) -> None:
-        self._summary, self._fleet, self._states = (
-            summary,
-            summary.fleet,
-            targets.states,
-        )
+        self._summary, self._fleet, self._states = (summary, summary.fleet, targets.states)
         self._tables = tables = RuleTables(summary)
         self._shares = Shares(summary, tables, clock)
         self._moves = PoolMoves(self._fleet, tables, self._shares)

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from functools import lru_cache
 
-from galewatch.gate.decider.targets import FormerPool, TargetState, deed_of
+from galewatch.gate.decider.target_state import FormerPool, TargetState, deed_of
 from galewatch.gate.exchange import Ask, Share
 from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.rulebook.rule_tables import RuleTables

@@ -1,0 +1,37 @@
+"""Tells a deploy of a version that was rolled back from a repeat of its old notice."""
+
+import msgspec
+
+from galewatch.evidence.deploys.redeploys import Repeat
+from galewatch.gate.decider.context import Component
+from galewatch.gate.need_status import NeedStatus
+from galewatch.policy.world import target_key
+
+
+class Redeploys(Component):
+    def after(self, status: NeedStatus, was: NeedStatus) -> NeedStatus:
+        """Returns the status as it counts. A redeploy voids the symptoms until they show again, and every
+        vote from before they do."""
+        if status.items:
+            items = {item: self.after(own, was.of(item)) for item, own in status.items.items()}
+            return msgspec.structs.replace(status, items=items)
+        if not (status.symptoms and (status.repeats or status.repeats_in_episode or was.redeployed_at)):
+            return status
+        voided_at = self._last_redeploy(status.repeats)
+        at = max(was.redeployed_at, voided_at, self._last_redeploy(status.repeats_in_episode))
+        if voided_at:
+            return msgspec.structs.replace(status, symptoms=None, tally=None, redeployed_at=at)
+        if status.notices or not at:  # A rollback's plan names its deploy.
+            return status
+        votes_from = was.votes_from if was.symptoms and at == was.redeployed_at else self._clock.position
+        return msgspec.structs.replace(status, redeployed_at=at, votes_from=votes_from)
+
+    def _last_redeploy(self, repeats: tuple[Repeat, ...]) -> int:
+        """Returns the position of the last redeploy, or 0. A rollback in shadow mode never ran, so no notice
+        redeploys what it would have undone."""
+        position = 0
+        for repeat in repeats:
+            rollbacks = self._targets[target_key("service", repeat.service)].rollbacks
+            if repeat.is_a_deploy([rollback for rollback, pretended in rollbacks if not pretended]):
+                position = max(position, repeat.notices[-1].position)
+        return position
