@@ -27,6 +27,15 @@ Marks of 0.9.0 and earlier are still checked by the old formula, in `galewatch_c
 
 A sum does not cover the order of a table's rows, and some tables, such as the receipts, forget their oldest first. Each of those belongs to one process, whose order is deterministic, and seals do compare it.
 
+## Typed keys
+
+Routing used to parse the text of keys and sources, by a list of phrases that each new page had to join. A key is now a `PageKey` (topic, kind, target, detail), and a source a `Source` (sort, aspect, target).
+Pages are still filed under the key's text, since that is what people and receivers know, and a page that 0.9.0 left standing must be the same page as one that is requested afresh.
+The parser survives only in the step from 0.9.0, and in a small way for gateways' warnings, which the log has as text.
+
+For all 1,540 requests in the stored logs, of 55 topics, the typed key gives the same labels as the parsed text, and no transcript changed.
+An incident can later ask each source for its target, and a site's page puts the site in `detail`.
+
 ## What changed in the stored logs
 
 Of 373 logs, 14 differed in more than the numbers and order of decisions. No decision or action differed.

@@ -23,7 +23,7 @@ from galewatch.gate.state.clock import Lapse, Moment
 from galewatch.gate.state.controls import EndedVeto
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.roster import Roster, RosterWorker
-from galewatch.gate.state_diff import EncodedRows, encode_rows
+from galewatch.gate.state_diff import EncodedRows
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.slices.cut import Cut, PolicyCut
 from galewatch.policy.topology import ClosedEpoch
@@ -402,12 +402,6 @@ class Hindsight(PartCommand, frozen=True):
     """Put the vetoes right by what the shards have found."""
 
     findings: ShardReply
-
-
-class DealerChanges:
-    """Encodes the dealer's lasting rows for a `Close`."""
-
-    of = staticmethod(encode_rows)
 
 
 class Close(PartCommand, frozen=True):

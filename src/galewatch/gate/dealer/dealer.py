@@ -349,7 +349,7 @@ class Dealer:
             self._share_attendance()
 
     def _close(self) -> None:
-        self._tell(commands.Close(commands.DealerChanges.of(self._lasting.take())))
+        self._tell(commands.Close(state_diff.encode_rows(self._lasting.take())))
 
     def _stay_halted_or_resume(self) -> None:
         self._shards.tell(commands.HaltedRound())
