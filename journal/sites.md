@@ -35,17 +35,17 @@ The simulator's scope `sites` has real replicas. Every decision needs a fault of
 
 | | 200 sites of 2,000 services | 1,000 sites of 10 |
 |---|---|---|
-| Setting them all, one after another, until all are listed | 104 s | 58 s |
-| `settings set` for one more, until it is listed | 1.8 s | 1.9 s |
+| Setting them all, one after another, until all are listed | 92 s | 71 s |
+| `settings set` for one more, until it is listed | 2.0 s | 2.2 s |
 | From hot samples to a finished drain | 0.3 s | 0.3 s |
-| `GET /v1/sites`, `/v1/status` or `/metrics` | under 0.1 s | 0.04 to 0.12 s |
-| `status` | 0.8 s | 1.1 s |
-| `doctor` | 4.8 s | 4.8 s |
-| Sites that one machine follows | 22 to 56 | 188 to 206 |
-| CPU of all five machines, when idle | 1.3 cores | 1.2 cores |
-| Their memory | 9.0 GiB | 2.9 GiB |
+| `GET /v1/sites`, `/v1/status` or `/metrics` | under 0.1 s | under 0.1 s |
+| `status` | 0.8 s | 1.2 s |
+| `doctor` | 0.6 s | 0.7 s |
+| Sites that one machine follows | 23 to 52 | 188 to 206 |
+| CPU of all five machines, when idle | 0.7 cores | 1.1 cores |
+| Their memory | 8.0 GiB | 2.9 GiB |
 
-`doctor`'s probes of the actuators swamped the benchmark's one webhook, so its time is mostly their patience.
+All sites share one webhook. `doctor` took 4.8 s, and swamped it, until each machine probed a shared URL only once.
 
 ## Short names
 
