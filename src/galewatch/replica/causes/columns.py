@@ -13,6 +13,7 @@ Slots = NDArray[np.int32]
 REPACKED_AT_SHARE, REPACKED_AT_LEAST = 0.05, 1000
 """Of the items that have moved since they were last sorted by owner."""
 FOUND_KEPT = 10_000
+_UNCHANGED, _NO_GAIN, _FIRST_GAIN = range(3)
 
 
 def _packed(items: Slots, keys: Slots) -> tuple[memoryview, memoryview]:
@@ -37,32 +38,39 @@ class Memberships:
         self.owners = lengthened(self.owners, item_count, BLANK)
         items = np.flatnonzero(self.owners != BLANK).astype(np.int32)
         self.owner_of, self._packed = self.owners.data, _packed(items, self.owners[items])
-        self._has_changed = np.zeros(owner_count + 1, np.bool_)
-        """By owner, since the packing. `BLANK` takes the last place."""
-        self._moved, self._moved_to = np.empty(
-            (2, REPACKED_AT_LEAST + int(REPACKED_AT_SHARE * item_count)), "i4"
-        )
-        self._moves = 0
+        self._last_gains = np.zeros(owner_count + 1, np.int32).data
+        """By owner: `_UNCHANGED` since the packing, `_NO_GAIN`, or the number of its last gain. `BLANK` takes
+        the last place."""
+        room = _FIRST_GAIN + REPACKED_AT_LEAST + int(REPACKED_AT_SHARE * item_count)
+        self._gained, self._earlier_gains = np.empty(room, np.int32).data, np.empty(room, np.int32).data
+        """By the number of a gain: its item, and the gain of the same owner before it."""
+        self._next_gain = _FIRST_GAIN
 
     def of(self, owner: int) -> list[int]:
-        """In rising order."""
+        """Lists an owner's items in rising order."""
         items = _unpacked(*self._packed, owner)
-        if owner == BLANK or not self._has_changed.item(owner):
+        if owner == BLANK or (gain := self._last_gains[owner]) == _UNCHANGED:
             return items
-        items += self._moved.take((self._moved_to[: self._moves] == owner).nonzero()[0]).tolist()
-        return sorted({item for item in items if self.owner_of[item] == owner})
+        while gain >= _FIRST_GAIN:
+            items.append(self._gained[gain])
+            gain = self._earlier_gains[gain]
+        owner_of = self.owner_of
+        return sorted({item for item in items if owner_of[item] == owner})
 
     def move(self, items: Integers, owners: Integers) -> list[int]:
-        """Each item once. Returns their last owners and their new ones."""
-        changed = np.concatenate([self.owners.take(items), owners])
-        self.owners[items], self._has_changed[changed] = owners, True
-        start, self._moves = self._moves, self._moves + len(items)
-        if self._moves > len(self._moved):
-            self.fit(len(self.owners), len(self._has_changed) - 1)
-        else:
-            self._moved[start : self._moves], self._moved_to[start : self._moves] = items, owners
-        listed: list[int] = changed.tolist()
-        return listed
+        """Gives each of some distinct items an owner. Returns their last owners and their new ones."""
+        old, new, last_gains = self.owners.take(items).tolist(), owners.tolist(), self._last_gains
+        self.owners[items] = owners
+        if self._next_gain + len(new) > len(self._gained):
+            self.fit(len(self.owners), len(last_gains) - 1)
+            return [*old, *new]
+        for gain, (item, loser, owner) in enumerate(
+            zip(items.tolist(), old, new, strict=True), self._next_gain
+        ):
+            last_gains[loser] = last_gains[loser] or _NO_GAIN
+            self._gained[gain], self._earlier_gains[gain], last_gains[owner] = item, last_gains[owner], gain
+        self._next_gain += len(new)
+        return [*old, *new]
 
 
 class Edges:

@@ -301,17 +301,16 @@ class Stances:
             if not world.knows(need):
                 self._drop(need)
                 continue
-            if (kept := prospects.of(need, self._time)) and (
-                kept.holds or need not in self._gate_updates.open
-            ):
-                self._take_stances(need, kept, self._standing(need), None)
-            elif self._has_in_mind(need) or not self._is_far(need):
-                self._recheck(need)
+            standing, kept = self._standing(need), prospects.of(need, self._time)
+            if kept and (kept.holds or need not in self._gate_updates.open):
+                self._take_stances(need, kept, standing, None)
+            elif self._has_in_mind(need) or not self._is_far(need, standing):
+                self._recheck(need, standing)
 
-    def _recheck(self, need: Need) -> None:
+    def _recheck(self, need: Need, standing: Standing) -> None:
         self._prospects.forget(need)
         found = evidence = None
-        if (standing := self._standing(need)).unfinished is None:
+        if standing.unfinished is None:
             if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
                 return
             backlog.hurry_if_failing(need, self.beliefs.observations)
@@ -327,10 +326,10 @@ class Stances:
         has_stance = (need, "") in self._stances or need in self._seconds
         return has_stance or need in self._gate_updates.asked or need in self._prospects
 
-    def _is_far(self, need: Need) -> bool:
+    def _is_far(self, need: Need, standing: Standing) -> bool:
         """Whether it is plainly not worth a call: there is nothing to undo, the target is busy, or too few
         of its instances turn."""
-        if (standing := self._standing(need)).unfinished is not None:
+        if standing.unfinished is not None:
             return True
         is_undo = self._world.policy.actions[need.kind].undoes is not None
         return not standing.in_force if is_undo else self.beliefs.foresight.is_far(need)
@@ -470,26 +469,33 @@ class Stances:
         need = stance.seat.need
         if not self._is_surveyed(need):
             return NOTHING_SUSPECTED
-        if stance.survey is None or is_urgent or self._time >= stance.survey_at:
-            # A vote that the gate has may decide at once, so that survey cannot be put off.
-            is_told = is_urgent and stance.is_told
-            if not (is_told or self._is_admitted(stance)):
-                stance.survey_at = 0.0
-                return None
-            last = None if is_for_a_call else stance.survey
-            survey = self.beliefs.surroundings.survey(need, last, stance.needs_news)
-            if not is_told and (survey is None or survey is last):
-                self._pace.refund()
-            if survey is None:
-                stance.survey_at = 0.0
-                self._awaiting.add(need)
-                return None
-            is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._gate_updates.open)
-            stance.survey, stance.survey_at = survey, self._pace.next_at(survey, is_pressing, self._time)
+        is_due = stance.survey is None or is_urgent or self._time >= stance.survey_at
+        if is_due and not self._survey_again(stance, is_urgent, is_for_a_call):
+            stance.survey_at = 0.0
+            return None
+        assert stance.survey
         self._alarms.look_again(need, stance.survey_at - self._time)
         if stance.survey.awaits_s and self._alarms.is_quiet:
             self._alarms.is_time(need, max(stance.survey.awaits_s, stance.survey_at - self._time))
         return stance.survey
+
+    def _survey_again(self, stance: Stance, is_urgent: bool, is_for_a_call: bool) -> bool:
+        """Gives a stance a new survey. Returns False if that must wait for its turn, or for summaries."""
+        need = stance.seat.need
+        # A vote that the gate has may decide at once, so its survey cannot be put off.
+        is_told = is_urgent and stance.is_told
+        if not (is_told or self._is_admitted(stance)):
+            return False
+        last = None if is_for_a_call else stance.survey
+        survey = self.beliefs.surroundings.survey(need, last, stance.needs_news)
+        if not is_told and (survey is None or survey is last):
+            self._pace.refund()
+        if survey is None:
+            self._awaiting.add(need)
+            return False
+        is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._gate_updates.open)
+        stance.survey, stance.survey_at = survey, self._pace.next_at(survey, is_pressing, self._time)
+        return True
 
     def _is_admitted(self, stance: Stance) -> bool:
         need, second = stance.seat
