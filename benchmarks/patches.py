@@ -1,8 +1,6 @@
 """How long one gate is busy with each kind of edit, in CPU time, with no cluster.
 
-    python benchmarks/patches.py [--scale 1] [--hosts 570000]
-
-It also runs against 0.5.0, which skips the lines about listed instances.
+python benchmarks/patches.py [--scale 1] [--hosts 570000]
 """
 
 import argparse
@@ -46,7 +44,9 @@ def fold(gate, record):
 
 
 def change(**parts):
-    return records.Change(records.pack_patch(schema.parse_patch(msgspec.json.encode(parts))), None, 0)
+    return records.Change(
+        records.pack_patch(schema.parse_patch(msgspec.json.encode(parts), of_any_size=True)), None, 0
+    )
 
 
 def main(scale, hosts):

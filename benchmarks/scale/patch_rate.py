@@ -31,6 +31,7 @@ from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import DealerState
 from galewatch.gate.transport import Layout
 from galewatch.log.entries import Entry, Kind
+from galewatch.native.arenas import use_huge_pages
 from galewatch.policy.inventory import Host, Instance, Inventory, Patch, Removed, Update
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Edit, World
@@ -122,6 +123,7 @@ def feeders_rounds(world: World, rounds: list[list[Patch]]) -> Iterator[Callable
 
 
 def main(part: str, scale: float, pods: bool, rounds: int, profile: bool) -> None:
+    use_huge_pages()  # As the product does.
     inventory = msgspec.json.decode(msgspec.json.encode(Fleet(scale, 1, 0.25).inventory()), type=Inventory)
     world, patches = World.of(parse_policy(default_policy_text()), inventory), churn(inventory, pods)
     work = [[next(patches) for _ in range(PATCHES_PER_ROUND)] for _ in range(WARMING_ROUNDS + rounds)]

@@ -1,20 +1,17 @@
 """Runs of moves, against the same patches applied one by one."""
 
 import contextlib
-import random
 
 import pytest
-from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.policy import slots
-from galewatch.policy.inventory import Patch
 from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.patching.mover import Mover
 from galewatch.policy.slices.audience import ByPartition
 from galewatch.policy.slices.cutter import Cutter
 from galewatch.policy.world import World
-from tests.policy.random_patches import RandomPatches
+from galewatch_lab.simulation.random_patches import RandomPatches
 from tests.policy.test_topology import POLICY
 
 
@@ -23,21 +20,6 @@ def cutter_of(first):
     world.topology.is_brief = True
     world.apply(first)
     return Cutter(world, ByPartition({number: range(number, PARTITIONS, 3) for number in range(3)}))
-
-
-def mostly_moves(patch, topology, rng):
-    """Gives most services the descriptions that they have."""
-
-    def described(service):
-        if service.id not in topology or rng.random() < 0.1:
-            return service
-        known = topology[service.id]
-        gone = tuple(host for host in known.gone if host in service.hosts and service.instances is None)
-        return replace(known, hosts=service.hosts, instances=service.instances, gone=gone, aliases={})
-
-    if rng.random() < 0.2:
-        return patch
-    return Patch(services=list(map(described, patch.services)), updates=patch.updates)
 
 
 def apply_alone(cutter, patch, time):
@@ -51,11 +33,11 @@ def apply_alone(cutter, patch, time):
 @pytest.mark.parametrize("seed", range(12))
 def test_a_run_gives_the_same_world_and_the_same_cuts_as_its_patches_alone(seed, monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 24))
-    patches, rng, longest, with_lost_aliases = RandomPatches(seed), random.Random(seed), 0, 0
+    patches, longest, with_lost_aliases = RandomPatches(seed), 0, 0
     alone, in_runs = map(cutter_of, [patches.first()] * 2)
     for time in range(0, 3000, 10):
         mover, wanted = Mover(in_runs.world, 0, time), []
-        while mover.stage(patch := mostly_moves(patches.next(), alone.world.topology, rng)):
+        while mover.stage(patch := patches.mostly_moves(alone.world.topology)):
             wanted.append(apply_alone(alone, patch, time))
         if wanted:
             assert [(in_runs.cut_move(moved), moved[4]) for moved in mover.commit()] == wanted

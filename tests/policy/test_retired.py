@@ -11,7 +11,7 @@ from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Host, Instance, Patch, Removed, Service, Tenant
 from galewatch.policy.slots import Numbering
 from galewatch.policy.world import World
-from tests.policy.random_patches import RandomPatches
+from galewatch_lab.simulation.random_patches import RandomPatches
 from tests.policy.test_topology import POLICY, founded
 
 

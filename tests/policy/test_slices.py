@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.event import Event
+from galewatch.evidence.facts.early import may_be_short_name
 from galewatch.evidence.frames.dealing import Dealing, resolver_for
 from galewatch.evidence.frames.resolver import Resolver
 from galewatch.evidence.frames.samples import Samples
@@ -265,6 +266,8 @@ class Stage:
                 return False
         if not is_stray and signal in self.cutter.audience.unread(self.world.policy):
             return False
+        if is_stray and declared.role != "sample" and may_be_short_name(service or ""):
+            return True  # It may be of a service in any namespace, and so in any slice.
         if declared.of in ("service", "instance"):
             return self.reads(consumer, "service", service)
         return declared.role != "sample" or self.reads(consumer, declared.of, host or tenant)

@@ -656,6 +656,20 @@ BUGS = [
         {"if change.session and change.session not in flags.following:": "if False:"},
     ),
     Bug(
+        "take a service twice in one run of moves",
+        "patches",
+        "layouts |.*(Index|Value|Key)Error",
+        "policy/patching/mover.py",
+        {"slots[update.service]) in items or": "slots[update.service]) < 0 or"},
+    ),
+    Bug(
+        "take a new version for a mere move",
+        "patches",
+        "layouts ",
+        "policy/patching/mover.py",
+        {"        or topology.versions[slot] != service.version\n": ""},
+    ),
+    Bug(
         "doubt every loss",
         "discovery",
         "the inventory |no progress: .*inventory",

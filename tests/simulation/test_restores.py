@@ -28,6 +28,12 @@ def test_holds_cover_what_matches_and_nothing_else():
     assert {"a hold expired", "a need was held"} <= {mark for one in outcomes for mark in one.marks}
 
 
+def test_a_gate_that_takes_patches_in_runs_agrees_with_one_that_does_not():
+    outcomes = [simulate(Scope.PATCHES, seed) for seed in range(3)]
+    assert [outcome.failure for outcome in outcomes] == [None] * 3
+    assert any(outcome.marks.get("a gate restarted") for outcome in outcomes)
+
+
 def test_stops_and_vetoes_end_only_by_a_persons_word():
     outcomes = [simulate(Scope.RESTRAINTS, seed) for seed in (2, 3)]
     assert [outcome.failure for outcome in outcomes] == [None] * 2

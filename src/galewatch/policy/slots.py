@@ -12,6 +12,7 @@ from typing import get_args
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.native.map import InstanceMap
 from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Name, Naming, Numbers
@@ -175,6 +176,12 @@ class SlotAllocator:
                         raise KeyError(f"the {of} in slot {slot} is not retired")
                 self._blank[of] = _stack(np.concatenate([np.array(self._blank[of], np.int64), slots]))
             self.catalog.blank(of, slots)
+
+    def are_named(self, of: Target) -> NDArray[np.bool_]:
+        """As `Catalog.is_named`, without a look at any name."""
+        are_named = np.ones(self.catalog.subjects(of), np.bool_)
+        are_named[np.array(self._blank[of], np.int64)] = False
+        return are_named
 
     def _blank_count(self, of: Subject) -> int:
         return self.instances.blank_count if of == "instance" else len(self._blank[of])

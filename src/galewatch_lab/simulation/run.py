@@ -20,6 +20,7 @@ from galewatch_lab.simulation.holds import run_with_holds
 from galewatch_lab.simulation.joining import JoiningStage
 from galewatch_lab.simulation.log_stage import LogStage
 from galewatch_lab.simulation.nemesis import RECOVERY_S, Nemesis
+from galewatch_lab.simulation.patches import run_with_patches
 from galewatch_lab.simulation.pools import run_with_pools
 from galewatch_lab.simulation.restores import restore_at_random
 from galewatch_lab.simulation.restraints import run_with_restraints
@@ -51,6 +52,7 @@ class Scope(enum.StrEnum):
     HOLDS = "holds"
     RESTRAINTS = "restraints"
     POOLS = "pools"
+    PATCHES = "patches"
     EPISODES = "episodes"
     SITES = "sites"
 
@@ -78,6 +80,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         Scope.HOLDS,
         Scope.RESTRAINTS,
         Scope.POOLS,
+        Scope.PATCHES,
         Scope.EPISODES,
         Scope.SITES,
     ):
@@ -126,6 +129,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
             entries = run_with_holds(timeline)
         elif scope is Scope.RESTRAINTS:
             entries = run_with_restraints(timeline)
+        elif scope is Scope.PATCHES:
+            entries = run_with_patches(timeline)
         elif scope is Scope.POOLS:
             entries = run_with_pools(timeline)
         elif scope is Scope.ROUGH_RUNBOOKS:

@@ -13,9 +13,8 @@ from galewatch.gate.gate import Gate
 from galewatch.gateway.backend.names import Names
 from galewatch.log.entries import Entry, Head, Kind, Latest
 from galewatch.policy import slots
+from galewatch_lab.simulation.random_patches import RandomPatches
 from tests.gate.inventory.test_streamed_founding import LAST
-from tests.policy.random_patches import RandomPatches
-from tests.policy.test_mover import mostly_moves
 
 
 class Teller:
@@ -54,7 +53,7 @@ def test_a_copy_is_as_a_fresh_one_whichever_gates_have_told_it(seed, monkeypatch
 
     append(Kind.RECORD, replace(LAST, patch=records.pack_patch(patches.first())))
     for _ in range(400):
-        patch = mostly_moves(patches.next(), tellers[0].gate.world.topology, rng)
+        patch = patches.mostly_moves(tellers[0].gate.world.topology)
         append(Kind.RECORD, records.Change(records.pack_patch(patch)))
         tellers[0].fold_some(log)
         if len(log) % 8 == 7:

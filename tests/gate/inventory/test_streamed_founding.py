@@ -19,9 +19,9 @@ from galewatch.policy import world as worlds
 from galewatch.policy.inventory import PATCH_SUBJECTS_MAX
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
+from galewatch_lab.simulation.random_patches import RandomPatches
 from tests.cluster import QUICK, Cluster, samples, small_inventory, webhook
 from tests.gate.inventory.test_inventory_summary import assert_agrees
-from tests.policy.random_patches import RandomPatches
 
 POLICY = parse_policy(default_policy_text())
 LAST = records.Configure(

@@ -42,7 +42,7 @@ class Cutter:
         if self._reads_across:
             self._readers["service"].fill(audience.everyone)
         for of in TARGETS:
-            self._readers[of] *= catalog.is_named(of)
+            self._readers[of] *= self.world.topology.slots.are_named(of)
         # A blank instance's service is -1, which takes the last place.
         self._readers["instance"] = np.pad(self._readers["service"], (0, 1))[catalog.instances["service"]]
         self._route()

@@ -76,7 +76,9 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
         }
 
     def retired(of: Subject) -> list[tuple[Subject, int]]:
-        is_retired = ~whole.are_live(of, kept[of]) if of in kept else fleet.is_named(of) & ~whole.are_live(of)
+        is_retired = ~whole.are_live(of, kept.get(of, slice(None)))
+        if of == "host" or of == "tenant":
+            is_retired &= whole.slots.are_named(of)
         return [(of, slot) for slot in np.flatnonzero(is_retired).tolist()]
 
     held = whole.aliases.of_services.held

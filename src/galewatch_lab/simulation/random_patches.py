@@ -1,21 +1,25 @@
 """Random patches of a tiny fleet, in which names, aliases and groups are often reused. Many are wrong."""
 
 import random
+from typing import Any
+
+from msgspec.structs import replace
 
 from galewatch.policy.inventory import Host, Instance, Patch, Removed, Rollout, Service, Tenant, Update
+from galewatch.policy.topology import Topology
 
 
 class RandomPatches:
-    def __init__(self, seed):
+    def __init__(self, seed: int) -> None:
         self._rng = random.Random(seed)
 
-    def _some(self, letter, among, most):
+    def _some(self, letter: str, among: int, most: int) -> list[str]:
         return [f"{letter}{number}" for number in self._rng.sample(range(among), self._rng.randint(0, most))]
 
-    def _one(self, letter, among):
+    def _one(self, letter: str, among: int) -> str:
         return f"{letter}{self._rng.randrange(among)}"
 
-    def _instances(self, ids):
+    def _instances(self, ids: list[str]) -> tuple[Instance, ...]:
         rng = self._rng
         return tuple(
             Instance(
@@ -28,8 +32,8 @@ class RandomPatches:
             for id_ in ids
         )
 
-    def _service(self, name):
-        rng, extras = self._rng, {}
+    def _service(self, name: str) -> Service:
+        rng, extras = self._rng, dict[str, Any]()
         for field, value in (
             ("depends_on", tuple(self._some("s", 9, 2))),
             ("labels", {"tier": self._one("x", 2)}),
@@ -41,7 +45,11 @@ class RandomPatches:
             if rng.random() < 0.06:
                 extras[field] = value
         group = self._one("g", 30) if rng.random() < 0.1 else f"g{name}"
-        heading = {"id": name, "group": group, "tenant": "t0" if rng.random() < 0.9 else self._one("t", 3)}
+        heading: dict[str, Any] = {
+            "id": name,
+            "group": group,
+            "tenant": "t0" if rng.random() < 0.9 else self._one("t", 3),
+        }
         if rng.random() < 0.6:
             instances = self._instances(self._some("p", 9, 4))
             hosts = [instance.host for instance in instances]
@@ -53,18 +61,18 @@ class RandomPatches:
             extras["aliases"] = {self._one("a", 12): rng.choice(hosts)}
         return Service(**heading, version=self._one("v", 2), **extras)
 
-    def _update(self, name):
+    def _update(self, name: str) -> Update:
         rng, ids = self._rng, self._some("p", 9, 3)
         given = {"version": self._one("v", 3), "rollout": Rollout(1.0), "templates": {"v1": "digest"}}
         split = rng.randint(0, len(ids))
-        fields = {field: value for field, value in given.items() if rng.random() < 0.1}
+        fields: dict[str, Any] = {field: value for field, value in given.items() if rng.random() < 0.1}
         return Update(name, self._instances(ids[:split]), tuple(ids[split:]), **fields)
 
-    def first(self):
+    def first(self) -> Patch:
         hosts, services = [Host(f"h{number}", "r0") for number in range(9)], map(self._service, ("s0", "s1"))
         return Patch(hosts, [Tenant(f"t{number}") for number in range(3)], list(services))
 
-    def next(self):
+    def next(self) -> Patch:
         rng, patch = self._rng, Patch(remove=Removed())
         for name in self._some("s", 9, 3) if rng.random() < 0.3 else [self._one("s", 9)]:
             if (how := rng.random()) < 0.1:
@@ -81,5 +89,23 @@ class RandomPatches:
                     Host(name, self._one("r", 3), tuple(self._some("b", 9, 1)), rng.random() < 0.8)
                 )
         for name in self._some("t", 3, 1) if rng.random() < 0.1 else ():
-            patch.remove.tenants.append(name) if rng.random() < 0.3 else patch.tenants.append(Tenant(name))
+            if rng.random() < 0.3:
+                patch.remove.tenants.append(name)
+            else:
+                patch.tenants.append(Tenant(name))
         return patch
+
+    def mostly_moves(self, topology: Topology) -> Patch:
+        """Gives most services the descriptions that they have in the topology."""
+
+        def described(service: Service) -> Service:
+            if service.id not in topology or self._rng.random() < 0.1:
+                return service
+            known = topology[service.id]
+            gone = tuple(host for host in known.gone if host in service.hosts and service.instances is None)
+            return replace(known, hosts=service.hosts, instances=service.instances, gone=gone, aliases={})
+
+        patch = self.next()
+        if self._rng.random() < 0.2:
+            return patch
+        return Patch(services=list(map(described, patch.services)), updates=patch.updates)

@@ -1,0 +1,63 @@
+# Founding a large fleet, and the steps that grow with it
+
+## The problem
+
+The first inventory was one entry. At the Target it is 629 MB of JSON, and the limit was 256 MiB. Even within the limit, every process would have decoded it in one step of about 50 s, and kept much of that memory.
+
+## The options
+
+| option | why not, or why |
+|---|---|
+| Raise the limit | The benchmark's fleet would just fit an entry, and one with labels would not. The step stays |
+| Log pieces, and apply them together | It removes the limit, and keeps the step |
+| Ordinary patches first, and the policy last | It needs no new state. But evidence would meet the fleet by an edit of the policy, and not as targets that join, which are other rules |
+| The policy first, and then ordinary patches | Hosts are shared out among the groups that exist when they join, so all would go to one. The catalog would grow 20 times, and each signal would have 20 blocks for ever |
+| **The policy and the room first, then pieces, and the founding last** | Chosen |
+
+The first record brings the number of slots and the list of groups. The pieces are patches of 60,000 subjects, each numbered as a producer's, so any member may repeat them or finish what another began.
+The code that applied a first inventory by columns now takes each piece. By items, the dealer would have needed over five minutes. The configuration's version stays 0 until the last record, so no gateway takes a request and no worker joins before it.
+Gateways are told no names until then, since each piece would have made them fetch the whole catalog again.
+
+## The steps, measured
+
+These are CPU seconds and resident memory, from `benchmarks/scale/large_fleet.py`, with nobody at the other end. The gauge was 55 to 63 ms, and the load average 20 to 45. Only 1.5 times has been founded in pieces on real processes.
+
+| | 10 times | 100 times |
+|---|---|---|
+| The founder reads the file | 3.0 s, 0.6 GB | 39 s, 4.3 GB |
+| Records; their bytes | 12; 12 MB | 90; 137 MB |
+| A dealer folds them all; the longest | 9.3 s; 1.3 s | 148 s; 3.3 s |
+| That dealer's memory afterwards | 0.51 GB | 3.2 GB |
+| A dealer restarts: its world; 32 shards' slices; the arbiter's summary | 1.0; 1.8; 1.4 s | 10; 21; 19 s |
+| A feeder starts | 1.3 s, 0.45 GB | 13 s, 3.3 GB |
+| A gateway loads the names | 0.6 s, 0.24 GB | 6.1 s, 1.5 GB |
+| A seal's pause; its work on another thread | 0.08; 0.3 s | 0.7 to 1.0; 3 s |
+| An epoch, without its messages | 0.1 s | 1.5 s |
+
+Streaming costs time: ten times took about 5 s as one entry. Earlier estimates of memory at 100 times were 6 GB for the dealer and 4.3 for a gateway. They were extrapolated from whole processes, so the difference is no measured gain. A world is no smaller than it was.
+
+## Limits that did not follow the fleet
+
+Each was found by reading, with the Target's rates in mind. None showed at ten times.
+
+| limit | at the Target | now |
+|---|---|---|
+| 30 million series | The first growth is refused | That, or 8 for each slot |
+| A gate keeps 8,192 answers | An answer is gone after 0.8 s | Also all of the last 10 s |
+| A feed closes at 50,000 edits | That is 5 s, and a feeder takes 13 to load. It could never have started | Edits count after 90 s |
+| Names are kept for 100,000 changes | A gateway that is 2 s behind reloads everything, which takes 6 | One change for every 8 series |
+| An epoch's last catalog is JSON | About 320 MB, and a message may have 256 | It is compressed |
+| A policy is tried on a gate for the whole fleet | About 25 GB | On 100,000 services, and those that a patch names |
+| A seal encodes labels at once | With four labels a service, the pause at ten times was 0.20 s | 0.04 to 0.06 s |
+
+The rations already grew with the fleet.
+
+## What stands in the way now
+
+- **The dealer and the feeder still hold every description,** and every name as a Python string. At ten times, of 340 MB, names and their dictionary are 100, the tables of series 60, and the rest is 64-bit columns. No one change halves it.
+  Each gateway has its own names, and the dealer and the feeder are two programs.
+- **A seal stops the dealer for most of a second at the Target,** and then competes for the interpreter for three. A forked child would avoid the pause, but by my estimate the parent's page faults would cost more.
+  The way on is for shards to seal the descriptions, which they already hold, and for the dealer to keep only numbers.
+- **An epoch frees two million slots at once,** about every five minutes at the Target, in the dealer and then in the feeder. It also stores a catalog that is never deleted. Freeing a few slots each round needs another way to read old frames.
+- The feeder stops to cut a slice and copy the graph for each worker that opens, and rebuilds its table of readers whenever groups move.
+- `GET` and `PUT` of the whole inventory, and counting what a selector matches, still take time and memory for the whole fleet.
