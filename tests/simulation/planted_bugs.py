@@ -642,6 +642,13 @@ BUGS = [
         {'ChangeTracker({"arbiter": state}, (),': 'ChangeTracker({"arbiter": state}, ["arbiter.targets"],'},
     ),
     Bug(
+        "spare every member from carrying a step's rows",
+        "upgrades",
+        "no progress: the upgrade",
+        "gate/server/confirmer.py",
+        {"or spared == self.member:": "or spared is not None:"},
+    ),
+    Bug(
         "take over from the seal alone, without the marks' rows",
         "upgrades",
         "gates differ|P4 (SAME_DECISIONS|DECISION_ORDER|ENDED_STAYS)|no progress: the upgrade",
