@@ -5,7 +5,7 @@ A patch changes a world in place. A new policy makes a new world, which takes ov
 
 from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import cached_property
-from typing import NamedTuple, Protocol, cast
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -70,7 +70,7 @@ def target_key(of: Target, target: str) -> str:
 
 def split_key(key: str) -> tuple[Target, str]:
     of, _, target = key.partition(":")
-    return cast(Target, of), target
+    return of, target  # type: ignore[return-value]
 
 
 class Edit(NamedTuple):

@@ -17,14 +17,14 @@ class OpenAsks:
     def __init__(self, proposer: Proposer) -> None:
         self.proposer = proposer
         self.targets: set[str] = set()
-        """The keys of those that have an ask out."""
+        """The names of those that have an ask out. Namesakes take turns, as they do for their fences."""
         self._obeyers: dict[Need, Obey] = {}
 
-    def post(self, key: str, ask: Ask, obey: Obey) -> None:
+    def post(self, ask: Ask, obey: Obey) -> None:
         """Asks in the next proposal. `obey` is called with the ruling."""
-        if key in self.targets:
-            raise AssertionError(f"{key} has two asks in one exchange")
-        self.targets.add(key)
+        if (target := ask.need.target) in self.targets:
+            raise AssertionError(f"{target} has two asks in one exchange")
+        self.targets.add(target)
         self._obeyers[ask.need] = obey
         self.proposer.ask(ask)
 

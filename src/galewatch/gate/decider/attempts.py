@@ -53,7 +53,7 @@ class Attempts(Component):
                 self._targets.put_act(replace(act, settling=True))
             return False
         is_ready = act.state == "pending" and act.approve_by is None
-        if not (is_ready and claim.actuator == self._controls.actuator_for(*act.need)):
+        if not (is_ready and claim.actuator == self._controls.actuator_for(act.kind, act.target)):
             return False
         # This is the last check before the target is called.
         reason = self._lifecycle.why_not(act)

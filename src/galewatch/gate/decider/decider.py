@@ -139,21 +139,21 @@ class Decider:
 
     def hear_executor(self, step: records.Claim | records.Result | records.Reverted) -> None:
         if isinstance(step, records.Reverted):
-            if self._is_asking(Need(step.kind, step.target)):
+            if step.target in self._asks.targets:
                 self._later_steps.append(step)
             else:
                 self._attempts.reverted(step)
                 self.reviews.run()
         elif (act := self.targets.live.get(step.action)) is None:
             return
-        elif act.key in self._asks.targets:
+        elif act.target in self._asks.targets:
             self._later_steps.append(step)
         elif isinstance(step, records.Result):
             self._attempts.result(act, step)
             self._follow_progress(act)
         elif self._attempts.claim(act, step):
             ask = Ask(act.need, by_person=act.by != AGENT, want=Want.CLAIM)
-            self._asks.post(act.key, ask, partial(self._finish_claim, act, step))
+            self._asks.post(ask, partial(self._finish_claim, act, step))
         else:
             self._follow_progress(act)
 
@@ -168,12 +168,8 @@ class Decider:
         now = self.targets.live.get(before.id)
         if now and _progress(now) != _progress(before) and not self._attempts.is_prompt_claim(before, now):
             self.reviews.due.add(before.key)
-        self.reviews.run()
-
-    def _is_asking(self, need: Need) -> bool:
-        """Tells whether the need's target has an ask out."""
-        action = self.summary.policy.actions.get(need.kind)
-        return action is not None and target_key(action.target, need.target) in self._asks.targets
+        if self.reviews.due or self.targets.changed:
+            self.reviews.run()
 
     # Deciding
 
@@ -183,13 +179,13 @@ class Decider:
 
     def consider_due(self) -> None:
         """Judges each due need as far as it can without the commons. Call it before each exchange."""
-        cases = self.cases
+        cases, asking = self.cases, self._asks.targets
         if cases.timers.next_at <= self._clock.time:
             cases.due.update(cases.timers.due(self._clock.time))
         self.reviews.run()
         while due := cases.take_due():
             for need in due:
-                if self._is_asking(need):
+                if need.target in asking:
                     self._later_needs.add(need)
                     continue
                 self.slots.consider(need)

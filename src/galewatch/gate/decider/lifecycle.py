@@ -190,7 +190,7 @@ class Lifecycle(Component):
 
     def with_approval(self, act: ActionRecord) -> ActionRecord:
         """A pending action follows its kind's present mode."""
-        if self._controls.mode(*act.need) != "approve" or act.by != AGENT or act.approved:
+        if act.by != AGENT or act.approved or not self._controls.needs_approval(act.kind, act.target):
             return (
                 act
                 if act.approve_by is None
@@ -202,13 +202,13 @@ class Lifecycle(Component):
 
     def why_not(self, act: ActionRecord) -> str | None:
         """Says why a pending action must not run, if there is a reason."""
-        if reason := act.abort or self._objection(act) or self._controls.why_unserved(*act.need):
+        if reason := act.abort or self._objection(act) or self._controls.why_unserved(act.kind, act.target):
             return reason
         if act.attempt > ATTEMPTS_MAX:
             return f"none of its {ATTEMPTS_MAX} attempts ran"
         status, declared = (self._cases.status(act.kind, act.target), self._actions[act.kind])
         within_s = declared.reverts_deploy_within_s
-        if self._controls.mode(*act.need) == "shadow":
+        if self._controls.mode(act.kind, act.target) == "shadow":
             return f"{act.kind} is now in shadow mode"
         if (act.reverts is None) != (within_s is None):
             return "the policy now declares it otherwise"
@@ -269,7 +269,7 @@ class Lifecycle(Component):
 
     def doubt(self, act: ActionRecord, reason: str) -> None:
         """Has an action only settled, and never sent again, since the log may have lost its claim."""
-        actuator = act.actuator or self._controls.actuator_for(*act.need) or ""
+        actuator = act.actuator or self._controls.actuator_for(act.kind, act.target) or ""
         # Nobody may ask about it yet, so a person should know of one that had gone to its target.
         state: State = "claimed" if act.state == "pending" else "unknown"
         doubted = replace(act, state=state, actuator=actuator, settling=True, abort=reason, approve_by=None)
@@ -284,8 +284,9 @@ class Lifecycle(Component):
         """
         if self._controls.stop:
             return act
-        if place_of(act.actuator) == place_of(setting := self._controls.actuator_for(*act.need) or ""):
-            if self._controls.mode(*act.need) == "shadow":
+        setting = self._controls.actuator_for(act.kind, act.target) or ""
+        if place_of(act.actuator) == place_of(setting):
+            if self._controls.mode(act.kind, act.target) == "shadow":
                 note = "it is from before the restore, and its kind is now in shadow mode"
                 return replace(act, state="unknown", note=note)
             # The former credentials may be lost or revoked, and their query may name the original's fleet.

@@ -64,7 +64,7 @@ class OperatorRequests(Component):
                 else Plan(params, item=item)
             )
             ask = Ask(need, is_shadow, True, None, params, item, Want.TAKE)
-            self._asks.post(self._summary.key_of(need), ask, partial(self._obey, request, ask, planned))
+            self._asks.post(ask, partial(self._obey, request, ask, planned))
 
     def _obey(self, request: Request, ask: Ask, planned: Plan, ruling: Ruling) -> None:
         if block := ruling.block:

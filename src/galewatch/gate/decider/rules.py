@@ -121,8 +121,8 @@ class Rules(Component):
     def objection(self, need: Need, by_person: bool, item: Item = WHOLE) -> Block | None:
         """A person's own action overrules a hold on its kind alone, and protection."""
         controls, of = self._controls, self._actions[need.kind].target
-        if controls.stop:
-            return Block(STOP_RULE, controls.stop.as_reason, STOP_QUEUE)
+        if controls.stops:
+            return Block(STOP_RULE, controls.stops[-1].as_reason, STOP_QUEUE)
         if controls.holds and (block := self._hold(need, of, by_person, item)):
             return block
         if not by_person and need.target in self._summary.fleet.protected[of]:

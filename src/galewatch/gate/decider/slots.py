@@ -118,8 +118,9 @@ class Slots(Component):
         return is_well and not (need.kind in self._summary.sources or self._pages.has_any(need))
 
     def _ask(self, case: Case, grounds: Grounds) -> None:
-        ayes, planned, rest = self._ballots.enough_ayes(case, grounds), grounds.plan, case.rest
-        backers = self._ballots.backers(ayes, case, grounds)
+        planned, rest = grounds.plan, case.rest
+        ayes = self._ballots.enough_ayes(case, grounds) if case.status.tally else []
+        backers = ayes and self._ballots.backers(ayes, case, grounds)
         ask = Ask(
             grounds.need,
             is_shadow=grounds.is_shadow,
@@ -130,7 +131,7 @@ class Slots(Component):
             delay=self._delay(case) if rest and not backers else Delay.NONE,
             earlier_rule=rest.rule if type(rest) is Blocked else "",
         )
-        self._asks.post(grounds.key, ask, partial(self._obey, grounds, ayes, backers))
+        self._asks.post(ask, partial(self._obey, grounds, ayes, backers))
 
     def _ticket(self, case: Case, is_backed: bool) -> float | None:
         """Returns the need's place in the budgets' queues. Older needs go first, and None skips them."""

@@ -192,7 +192,8 @@ class Controls(msgspec.Struct):
             site = self.sites.get(site_of(target, self.sites))
             if site and (site.actuator or not site.is_set):
                 return site.actuator
-        return self.setting(self.actuator_setting(kind))
+        setting = self.settings.get(self.actuator_setting(kind))
+        return setting.value if setting else None
 
     def why_unserved(self, kind: str, target: str) -> str | None:
         """Says why the target's site has no actuator that may take the action, though it is not in shadow."""
@@ -235,11 +236,14 @@ class Controls(msgspec.Struct):
 
     def mode(self, kind: str, target: str | None = None) -> Mode:
         """An action that has no actuator is a shadow, but at a site that is unset it waits instead."""
-        if not self.has_actuator(kind, target):
+        if not (self.actuator_for(kind, target) if target else self.has_actuator(kind)):
             site = self.sites.get(self.site_of(target)) if target else None
             if site is None or site.is_set or kind in self.named_actuators:
                 return "shadow"
         return self.modes[kind].mode if kind in self.modes else "live"
+
+    def needs_approval(self, kind: str, target: str) -> bool:
+        return kind in self.modes and self.mode(kind, target) == "approve"
 
     def has_actuator(self, kind: str, target: str | None = None) -> bool:
         """With no target, any site's counts."""
