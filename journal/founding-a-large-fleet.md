@@ -20,7 +20,7 @@ Gateways are told no names until then, since each piece would have made them fet
 
 ## The steps, measured
 
-These are CPU seconds and resident memory, from `benchmarks/scale/large_fleet.py`, with nobody at the other end. The gauge was 55 to 63 ms, and the load average 20 to 45. Only 1.5 times has been founded in pieces on real processes.
+These are CPU seconds and resident memory, from `benchmarks/scale/large_fleet.py`, with nobody at the other end. The gauge was 55 to 63 ms, and the load average 20 to 45. On real processes, 1.5 times was founded in pieces and then passed the checker. At three times the founder was killed after its third piece, and another member had finished 19 s later.
 
 | | 10 times | 100 times |
 |---|---|---|
@@ -31,8 +31,15 @@ These are CPU seconds and resident memory, from `benchmarks/scale/large_fleet.py
 | A dealer restarts: its world; 32 shards' slices; the arbiter's summary | 1.0; 1.8; 1.4 s | 10; 21; 19 s |
 | A feeder starts | 1.3 s, 0.45 GB | 13 s, 3.3 GB |
 | A gateway loads the names | 0.6 s, 0.24 GB | 6.1 s, 1.5 GB |
-| A seal's pause; its work on another thread | 0.08; 0.3 s | 0.7 to 1.0; 3 s |
-| An epoch, without its messages | 0.1 s | 1.5 s |
+
+Four steps were then shortened, or paid for a limit. Each figure is of one run at 100 times.
+
+| seconds | before | after | by |
+|---|---|---|---|
+| A seal's pause; its work on another thread | 0.73; 2.9 | 0.33; 2.7 | Copying each column once, and sorting later. The second run also had huge pages |
+| The feeder's pause when a worker opens | 1.8 | 0.7 | Listing the graph's names on another thread |
+| An epoch in the dealer, without its messages | 1.5 | 2.0 | Compressing its catalog |
+| An epoch in the feeder | As in the dealer | 0.6 | Not encoding a catalog that it never stored |
 
 Streaming costs time: ten times took about 5 s as one entry. Earlier estimates of memory at 100 times were 6 GB for the dealer and 4.3 for a gateway. They were extrapolated from whole processes, so the difference is no measured gain. A world is no smaller than it was.
 
@@ -56,7 +63,7 @@ The rations already grew with the fleet.
 
 - **The dealer and the feeder still hold every description,** and every name as a Python string. At ten times, of 340 MB, names and their dictionary are 100, the tables of series 60, and the rest is 64-bit columns. No one change halves it.
   Each gateway has its own names, and the dealer and the feeder are two programs.
-- **A seal stops the dealer for most of a second at the Target,** and then competes for the interpreter for three. A forked child would avoid the pause, but by my estimate the parent's page faults would cost more.
+- **A seal stops the dealer for a third of a second at the Target,** and then competes for the interpreter for three. A forked child would avoid the pause, but by my estimate the parent's page faults would cost more.
   The way on is for shards to seal the descriptions, which they already hold, and for the dealer to keep only numbers.
 - **An epoch frees two million slots at once,** about every five minutes at the Target, in the dealer and then in the feeder. It also stores a catalog that is never deleted. Freeing a few slots each round needs another way to read old frames.
 - The feeder stops to cut a slice and copy the graph for each worker that opens, and rebuilds its table of readers whenever groups move.

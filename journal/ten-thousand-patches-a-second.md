@@ -48,7 +48,7 @@ These are CPU times for one patch, from `benchmarks/scale/patch_rate.py`. The th
 | Feeder, ten times, pods | 71 | 55 | 44 |
 
 The feeder has no arbiter or gateways to tell, so its middle column shows the kernel by itself: 19 µs. The other 52 µs of the dealer's first step came from the two messages.
-At a hundred times the dealer took 67 µs, since more of its reads miss the caches. The earlier code could not hold that fleet.
+At a hundred times the dealer took 67 µs and the feeder 34, since more of their reads miss the caches. On huge pages, which the product uses and these runs did not, the dealer took 58. At ten times those made no difference.
 
 A gate in one process, at today's size, shares its world with its shard and so takes no runs. A replay of a hard storm took 0.96 of the CPU after the first step, with the same decisions and marks.
 The parts behind the dealer took 3.7 µs a patch in the commons, 3.6 in two deciders, 0.9 in the history and 2.1 in a gateway. Shards took 113 in all, which divides among them.
@@ -67,7 +67,8 @@ The parts behind the dealer took 3.7 µs a patch in the commons, 3.6 in two deci
 
 ## What stands in the way now
 
-- **48 µs is half a core at the Target, and not the few that were wanted.** A sixth of it is receipts and their four rows in each mark. A later release could rebuild those from the log, and they would then need no rows.
+- **58 µs is 0.6 of a core at the Target, and not the few that were wanted.** With the events and votes, that thread will have little slack.
+  A sixth of it is receipts and their four rows in each mark. A later release could rebuild those from the log, and they would then need no rows.
   A third is decoding the patch and looking its names up, which C could do on the packed bytes if it had the names.
 - A patch that changes a service's version, labels or own aliases, or any host or tenant, takes the long way, at about 100 µs.
 - **An answer still waits for two gates' marks.** The manual promises that an answered patch is never set aside, and only a confirmed fold shows that. So a sender that awaits each answer gets five to ten a second in a large cluster.

@@ -31,6 +31,7 @@ from galewatch.gate.state.memory import DealerState
 from galewatch.gate.transport import Layout
 from galewatch.gateway.backend import founding, names
 from galewatch.log.entries import Entry, Kind
+from galewatch.native.arenas import use_huge_pages
 from galewatch.policy.inventory import Patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
@@ -99,8 +100,13 @@ def dealer(folder: Path, _: float) -> None:
     world = step("load the world", World.unpack, (folder / "world").read_bytes())
     open_dealer(world)
     step("a seal's work on another thread", step("a seal's pause", world.pack_later))
-    world.topology.is_brief, moved = True, 0
     step("a new policy", world.with_policy, world.policy)
+    churn_until_an_epoch(world)
+    step("a seal's work on another thread", step("a seal's pause", world.pack_later))
+
+
+def churn_until_an_epoch(world: World) -> None:
+    moved = 0
     for service in world.topology.values():
         hosts = tuple(
             world.catalog.hosts[(moved := moved + 1) % len(world.targets["host"])] for _ in range(40)
@@ -111,7 +117,6 @@ def dealer(folder: Path, _: float) -> None:
             break
         world.apply(patch)
         world.apply(Patch(services=[service]))
-    step("a seal's work on another thread", step("a seal's pause", world.pack_later))
 
 
 def feeder(folder: Path, _: float) -> None:
@@ -121,6 +126,7 @@ def feeder(folder: Path, _: float) -> None:
     for worker in "w0", "w1":
         pieces = step("open a worker's share", lambda name: shares.opening(shares.add(name)), worker)
         step("encode it, on another thread", list, pieces)
+    churn_until_an_epoch(world)
 
 
 def gateway(folder: Path, _: float) -> None:
@@ -136,6 +142,7 @@ if __name__ == "__main__":
     parser.add_argument("--scale", type=float, default=10)
     options = parser.parse_args()
     options.folder.mkdir(exist_ok=True)
+    use_huge_pages()  # As the product does.
     gc.disable()
     jobs[options.job](options.folder, options.scale)
     peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from galewatch.native.map import HAS_ONLY_HOSTS
+from galewatch.policy.catalog import Naming
 from galewatch.policy.inventory import Host, Instance, Inventory, Patch, Service, Tenant, Update
 from galewatch.policy.slots import Numbering
 from galewatch.policy.world import World
@@ -58,6 +59,18 @@ def test_an_update_finds_the_live_pod_among_retired_namesakes():
     for host in range(1, 9):
         touched = world.apply(Patch(updates=[Update("a", (Instance("pod", f"h{host}"),))]))
         assert (touched.left["instance"], touched.joined["instance"]) == ([host - 1], [host])
+
+
+def test_instances_get_the_slots_that_another_release_chose():
+    world = world_of(3, listing("a", []), Service("b", "g", "t", (), "v"))
+    names = {7: (0, 1, "pod"), 3: (1, 2, ""), 5: (1, 0, "")}
+    chosen = Numbering(
+        added={"instance": 9}, named=tuple(Naming("instance", *pair) for pair in names.items())
+    )
+    services = [listing("a", [Instance("pod", "h1", ready=False)]), Service("b", "g", "t", ("h2", "h0"), "v")]
+    assert world.apply(Patch(services=services), numbering=chosen).numbering == chosen
+    assert world.topology.inventory().services == services
+    assert world.apply(Patch(updates=[Update("a", (Instance("next", "h0"),))])).joined["instance"] == [0]
 
 
 def test_a_wrong_request_changes_nothing():

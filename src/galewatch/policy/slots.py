@@ -255,13 +255,11 @@ class SlotAllocator:
     def _step(self, of: Subject) -> int:
         return max(SPARE_MIN[of], int(GROWTH * self.catalog.subjects(of)))
 
-    def close_epoch(self, freed: Mapping[Subject, Numbers]) -> bytes:
-        """Frees some retired slots. Returns the epoch's last catalog, as JSON."""
-        closed = self.catalog.as_closed()
+    def close_epoch(self, freed: Mapping[Subject, Numbers]) -> None:
+        """Frees some retired slots."""
         self.catalog.version += 1
         self.release(freed)
         self.catalog.begin_epoch(freed)
-        return closed
 
     def follow_growth(self, added: Mapping[Subject, int]) -> None:
         catalog = self.catalog

@@ -11,7 +11,7 @@ from galewatch.policy.topology import TARGETS, Topology
 _BULK = (
     *("racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases", "leavers"),
     *("gone", "rollouts", "templates", "namespaces", "pools", "version_by_label", "unconfirmed", "redundant"),
-    *(f"labels.{of}" for of in TARGETS),
+    *("former", *(f"labels.{of}" for of in TARGETS)),
 )
 """The large fields of a stored topology. A patch replaces their items, and never changes one."""
 
@@ -27,7 +27,7 @@ def capture_topology(topology: Topology) -> Captured:
 
 
 def capture_catalog(catalog: Catalog) -> Captured:
-    fields = dict(capture(catalog, [*CATALOG_BULK, "instance_services", "instance_hosts"]).sections)
+    fields = dict(capture(catalog, [*CATALOG_BULK, "freed", "instance_services", "instance_hosts"]).sections)
     fields |= {f"instance_{of}s": _column_later(column) for of, column in catalog.instances.items()}
     return Captured(fields.items())
 

@@ -232,6 +232,8 @@ class Topology(Mapping[str, Service]):
         """The services that list `instances`."""
         self.is_brief = False
         """Set where nobody folds evidence. A patch's `Touched` then leaves out what only a fold needs."""
+        self.has_history = True
+        """If not, nobody stores the catalog of an epoch that closes, so it is not encoded."""
         self._mark_extras()
 
     def _mark_extras(self) -> None:

@@ -10,7 +10,11 @@ from galewatch.policy.topology import ClosedEpoch, Topology, Touched
 def begin_epoch(topology: Topology, freed: dict[Subject, list[int]], time: float) -> ClosedEpoch:
     catalog, slots = topology.catalog, {of: np.fromiter(its, np.int64) for of, its in freed.items()}
     topology.former.keep(slots, time)
-    return ClosedEpoch(catalog.epoch_start, catalog.version, topology.slots.close_epoch(slots))
+    closed = ClosedEpoch(
+        catalog.epoch_start, catalog.version, catalog.as_closed() if topology.has_history else b""
+    )
+    topology.slots.close_epoch(slots)
+    return closed
 
 
 def free_slots(topology: Topology, freed: dict[Subject, list[int]], time: float, touched: Touched) -> None:

@@ -138,7 +138,7 @@ class WorkerShares:
     def __init__(self, world: World, first: FeedUpdate) -> None:
         """The world and the update with which a gate's feed opened."""
         self._world, self._graph = world, Graph.of(world.topology)
-        world.topology.is_brief = True
+        world.topology.is_brief, world.topology.has_history = True, False
         self._rewirer = Rewirer(world.topology, self._graph)
         self._tables: list[_RoutingTable] = []
         self._board, self._seats, self._last = FeederCache(), dict(first.seats), _bare(first)
