@@ -3,20 +3,15 @@
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
-from urllib.parse import unquote
 
 from yarl import URL
 
 from galewatch.actuators.base import Actuator, Recognise, Started, any_action
-from galewatch.actuators.kubernetes import PREFIX
+from galewatch.actuators.kubernetes import kubeconfig_in
 from galewatch.actuators.webhook import Webhook
 
 if TYPE_CHECKING:
     from galewatch.actuators.kubernetes.actuator import Kubernetes
-
-
-def kubeconfig_in(setting: str) -> Path | None:
-    return Path("/", unquote(setting.removeprefix(PREFIX))) if setting.startswith(PREFIX) else None
 
 
 def open_actuator(

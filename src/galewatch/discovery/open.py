@@ -7,7 +7,8 @@ from urllib.parse import unquote
 
 from yarl import URL
 
-from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
+from galewatch.actuators.kubernetes import kubeconfig_in
+from galewatch.actuators.open import check_kubeconfig
 from galewatch.actuators.urls import parse_http_url
 from galewatch.discovery.handover import HandoverNotes
 from galewatch.discovery.kubernetes.labels import LabelKeys

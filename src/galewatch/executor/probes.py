@@ -13,7 +13,8 @@ from yarl import URL
 from galewatch.actuators import credentials
 from galewatch.actuators.api import PROBE_PATIENCE_S
 from galewatch.actuators.http import Caller, NoAnswer
-from galewatch.actuators.open import kubeconfig_in, open_kubernetes
+from galewatch.actuators.kubernetes import kubeconfig_in
+from galewatch.actuators.open import open_kubernetes
 from galewatch.actuators.prometheus import send_query
 from galewatch.errors import InvalidInput
 from galewatch.ingest.queries import elements_of

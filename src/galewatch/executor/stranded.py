@@ -9,7 +9,8 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NoReturn
 
-from galewatch.actuators.open import kubeconfig_in, open_kubernetes
+from galewatch.actuators.kubernetes import kubeconfig_in
+from galewatch.actuators.open import open_kubernetes
 from galewatch.policy.sites.names import at_site, key_at
 from galewatch.trouble import Trouble
 

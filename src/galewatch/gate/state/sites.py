@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from galewatch.actuators.credentials import address_of
-from galewatch.actuators.open import kubeconfig_in
+from galewatch.actuators.kubernetes import kubeconfig_in
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import Follow, Setting, is_outlet, role_of
