@@ -13,6 +13,8 @@ from galewatch.actuators.webhook import Webhook
 if TYPE_CHECKING:
     from galewatch.actuators.kubernetes.actuator import Kubernetes
 
+__all__ = ["check_kubeconfig", "kubeconfig_in", "open_actuator", "open_kubernetes"]
+
 
 def open_actuator(
     setting: str, webhook_url: Callable[[], URL], recognise: Recognise, started: Started

@@ -49,6 +49,9 @@ class Rules(Component):
         # A closed window goes first, since it pages nobody.
         if self._windows and not by_person and (block := self.closed_window(need)):
             return block
+        if not is_shadow and (reason := self._controls.why_unserved(*need)):
+            page_key = PageKey(SITE_RULE, detail=self._controls.site_of(need.target))
+            return Block(SITE_RULE, reason, page_key=page_key, page_after_s=0)
         state = self._targets[self._summary.key_of(need)]
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
