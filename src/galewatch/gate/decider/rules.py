@@ -69,7 +69,7 @@ class Rules(Component):
         """For how long the rules that can tell a target's items apart block the agent's action on one."""
         is_shadow = self._targets.is_shadow(need, item)
         taken = [
-            taken for taken in self._targets[self._summary.key_of(need)].past if is_shadow or not taken.shadow
+            past for past in self._targets[self._summary.key_of(need)].past if is_shadow or not past.shadow
         ]
         block = self.objection(need, False, item) or self._on_target(need, params, taken, True)
         return block.wait_s if block else 0.0
