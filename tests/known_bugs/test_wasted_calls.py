@@ -1,59 +1,16 @@
 """The agent's own requests use up the capacity of an outside system."""
 
-from collections import Counter
 from pathlib import Path
 
 import yaml
 
-from galewatch.actuators.base import ActuatorReply, Outcome
 from galewatch.actuators.kubernetes.api import ApiError
-from galewatch.gate.records import pack_record
-from galewatch.gate.work import ExecutorWork
 from galewatch.ingest.scrape_dates import Query
-from galewatch.log.entries import Kind
 from tests.actuators.kubernetes.fake import FakeServer
 from tests.actuators.kubernetes.scene import action
-from tests.cluster import small_inventory
-from tests.executor.test_core import Scene
-from tests.gate.rig import ACTUATOR, Rig
 from tests.known_bugs.staging import given, with_control
 
-CALLS_PER_S, STORM, STORM_S = 2, 100, 40
 CRASH_LOOP = Path(__file__).parents[2] / "examples/runbooks/crash-loop.yaml"
-
-
-@with_control("is_limited", False, True, "3033: each action retries and asks `settle` by itself")
-def test_3033_a_rate_limited_actuator_is_not_flooded(is_limited):
-    rig, executor = Rig(inventory=small_inventory(1000)), Scene.executor(0)
-    for number in range(STORM):
-        given(rig.request("drain_host", f"h{10 * number + 5}").outcome == "act")
-    ran, calls_by_second = set(), Counter()
-
-    def answer(call, second):
-        """Answers as a correct webhook does, behind a gateway that gives 429 to calls over its limit."""
-        calls_by_second[second] += 1
-        if is_limited and calls_by_second[second] > CALLS_PER_S:
-            return Outcome.DEFERRED if call.verb == "execute" else Outcome.LOST
-        if call.verb == "execute":
-            ran.add(call.attempt.id)
-        return Outcome.DONE if call.attempt.id in ran else Outcome.VOID
-
-    for tenth in range(10 * STORM_S):
-        now, index, acts = tenth / 10, len(rig.entries), list(rig.acts.values())
-        work = ExecutorWork(
-            index, index, False, acts, {"actuator": ACTUATOR}, 0, [0], 1, time=rig.gate.clock.time
-        )
-        executor.see(work, now)
-        steps, calls = executor.step(now, {ACTUATOR})
-        for step in steps:
-            rig.take(rig.gate.apply([rig.entry(Kind.RECORD, pack_record(step))]))
-        rig.take(rig.gate.apply([rig.entry(Kind.TICK)]))
-        for call in calls:
-            outcome = answer(call, int(now)) if executor.still_wants(call) else Outcome.UNSENT
-            executor.learn(call, ActuatorReply(outcome), now)
-    given(ran)
-    assert calls_by_second.total() < 10 * CALLS_PER_S * STORM_S
-    assert len(ran) >= CALLS_PER_S * STORM_S / 3
 
 
 @with_control("is_recorded", True, False, "3039: each question about dates reads the query's series again")

@@ -133,6 +133,8 @@ class ActuatorReply:
     is_denied: bool = False
     """The target did not accept the login."""
     conflict: Conflict = "presumed"
+    is_throttled: bool = False
+    """The target answered 429, so all calls to it should slow down, and not only this attempt's."""
 
 
 class Actuator(Protocol):

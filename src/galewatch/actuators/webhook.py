@@ -28,9 +28,9 @@ EXECUTE_TIMEOUT_S = 300.0
 EXPIRES_HEADER, EXPIRES_AFTER_S = "Galewatch-Expires", 10
 """Lets a target that keeps no records turn away a call from an executor that was paused."""
 
-_FORBIDDEN, _FENCED = 403, 409
+_FORBIDDEN, _FENCED, _THROTTLED = 403, 409, 429
 _CALLER_REJECTED = 401, 407
-_BUSY = 408, 425, 429
+_BUSY = 408, 425, _THROTTLED
 
 
 class _Refusal(msgspec.Struct):
@@ -176,5 +176,9 @@ def _conflict_in(body: bytes) -> Conflict:
 def _quoting(outcome: Outcome, answer: HttpResponse) -> ActuatorReply:
     is_denied = answer.status in (*_CALLER_REJECTED, _FORBIDDEN)
     return ActuatorReply(
-        outcome, f"the target answered {answer.quoted}", answer.retry_after_s, is_denied=is_denied
+        outcome,
+        f"the target answered {answer.quoted}",
+        answer.retry_after_s,
+        is_denied=is_denied,
+        is_throttled=answer.status == _THROTTLED,
     )

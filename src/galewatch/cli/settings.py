@@ -21,7 +21,7 @@ from galewatch.gate.state import sites
 from galewatch.gateway.backend import settings
 from galewatch.policy.schema import Policy
 
-_NAMES = f"{', '.join(SETTINGS)}, actuator.NAME, receiver.NAME or site.NAME"
+_NAMES = f"{', '.join(SETTINGS)}, calls_per_s.SETTING, actuator.NAME, receiver.NAME or site.NAME"
 
 
 def _known(name: str) -> str:

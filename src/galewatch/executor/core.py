@@ -12,6 +12,8 @@ Invariants:
   Nor on the gates, if it is for a stop, which the log takes without them.
 - It believes that an attempt never ran only if the target's record is older than the attempt.
 - Lost entries may hold later attempts than the log knows. It settles each in turn, until one is not void.
+- An action waits for a rate-limited actuator unclaimed, so that the gate checks it when its turn has come.
+  An abort that the target has yet to answer waits in no queue.
 """
 
 import math
@@ -28,6 +30,8 @@ from galewatch.actuators.fence import given_at
 from galewatch.actuators.receivers.messages import shorten
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.evidence.premises import AGENT
+from galewatch.executor.actuator_queue import QueuedCall, QueueGrants
+from galewatch.executor.call_limits import CallLimits
 from galewatch.gate.records import Claim, Learnt, Result
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.work import ExecutorWork
@@ -45,6 +49,8 @@ ABORT_PATIENCE_S = 3.0
 """An abort waits no longer than this for the records that should come before it."""
 SETTLE_EVERY_S = 1.0
 UNKNOWN_SETTLE_EVERY_S = 30.0
+POLL_YIELDS_S = 60.0
+"""In a queue, a question about a running attempt gives way to other calls for no longer than this."""
 RETRY_BACKOFF_MAX_S = 8.0
 TARGET_WAIT_MAX_S = 60.0
 CALLS_IN_FLIGHT_MAX = 2048
@@ -68,6 +74,8 @@ class ActuatorCall:
     """An abort that went ahead of its claim to settle. Its answer decides nothing."""
     forestalls: bool = False
     """An unlogged abort that only voids another executor's late call. The usual abort still follows."""
+    epoch: int = 0
+    """This is the queue's epoch in which the call was granted, or 0 if it waited in no queue."""
 
 
 @dataclass
@@ -99,6 +107,9 @@ class ExecutorJob:
     forestalled: bool = False
     void_through: int = 0
     """For an action that may hide attempts: the last that the target has called void."""
+    called: float = -math.inf
+    """When this executor last had an answer about it."""
+    is_queued: bool = False
     rests_until: float = -math.inf
     """Only news can give it anything to do before then. In a storm that is so of nearly every job."""
 
@@ -124,6 +135,7 @@ class Executor:
         """By actuator, so that calls which hang at one site keep none from another."""
         self._log_offset_s = 0.0
         """The log's time, less `now`."""
+        self.limits = CallLimits(machine.name)
 
     @property
     def actions(self) -> list[str]:
@@ -158,6 +170,10 @@ class Executor:
         if job and job.executing_since is not None and job.act.attempt == attempt.attempt:
             job.started, job.rests_until = True, -math.inf
 
+    def hear_grants(self, actuator: str, grants: QueueGrants, now: float) -> None:
+        for action in self.limits.hear_grants(actuator, grants, now):
+            self._jobs[action].rests_until = -math.inf
+
     def hear_stop(self, reason: str, now: float) -> None:
         """Of a stop in the log that is newer than all that it has seen, and that no gate tells of."""
         for job in filter(_is_running, self._jobs.values()):
@@ -177,32 +193,42 @@ class Executor:
         self._sites = work.sites or ()
         if work.whole:
             listed = {act.id for act in work.acts}
-            self._jobs = {action: job for action, job in self._jobs.items() if action in listed}
+            for action in self._jobs.keys() - listed:
+                self._drop(action)
         for act in work.acts:
             job = self._jobs.get(act.id)
             if act.finished is not None:
-                self._jobs.pop(act.id, None)
+                self._drop(act.id)
             elif job is None or (job.act.attempt, job.act.releases) != (act.attempt, act.releases):
                 # A claim that comes back unsent goes round all the zones before anyone waits longer.
                 rounds = act.attempt - 1 + act.releases // ZONES
                 backoff_s = min(2.0 ** min(rounds - 2, 16), RETRY_BACKOFF_MAX_S)
                 backoff_s = backoff_s if job and act.state == "pending" else 0
                 self._tickets += 1
+                self.limits.withdraw(act.id)
                 self._jobs[act.id] = ExecutorJob(act, now, now + self._turn_s(act) + backoff_s, self._tickets)
             else:
                 # The gate also tells of an action that has not changed, and of orders about it.
                 if (act.claimant, act.reported_position) != (job.act.claimant, job.act.reported_position):
                     job.heard = now
+                if job.act.state == "pending" and act.claimant not in (None, self._claimant(job)):
+                    self.limits.withdraw(act.id)  # Any grant was for the claim that another has won.
                 if act.abort and (not job.act.abort or act.settling > job.act.settling):
                     job.due = now
                 job.act, job.rests_until = act, -math.inf
                 job.result = None if job.result and _has_taken_effect(job.result, act) else job.result
 
+    def _drop(self, action: str) -> None:
+        self._jobs.pop(action, None)
+        self.limits.withdraw(action)
+
     def step(self, now: float, usable: Container[str]) -> tuple[list[Claim | Result], list[ActuatorCall]]:
         """`usable` holds the actuators that this machine can reach."""
         records: list[Claim | Result] = []
         calls: list[ActuatorCall] = []
+        self.limits.advance(now)
         for job in [job for job in self._jobs.values() if job.rests_until <= now]:
+            self._leave_queue(job)
             step = self._next(job, now, self._actuator_of(job.act) in usable)
             if isinstance(step, ActuatorCall):
                 if step.verb == "execute":
@@ -229,14 +255,18 @@ class Executor:
         # Whoever is settling it has been told that it may void this attempt, or give it up as unknown.
         if call.verb == "execute" and job.act.settling:
             return False
+        if call.verb == "execute" and not self.limits.may_send(call.actuator, call.epoch):
+            return False
         return call.verb == "abort" or not job.act.abort
 
     def learn(self, call: ActuatorCall, reply: ActuatorReply, now: float) -> None:
         self._calling[call.actuator] -= 1
+        if reply.is_throttled:
+            self.limits.note_throttled(call.actuator, call.epoch, min(reply.wait_s, TARGET_WAIT_MAX_S), now)
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket:
             return
-        job.rests_until = -math.inf
+        job.rests_until, job.called = -math.inf, now
         if (
             reply.outcome is Outcome.VOID
             and job.deferred is None
@@ -260,6 +290,7 @@ class Executor:
             job.answer_lost = outcome in (Outcome.LOST, Outcome.UNSENT)
             outcome = Outcome.LOST if job.answer_lost else outcome  # `UNSENT` was only about the question.
             job.abort_answered |= call.verb == "abort" and not job.answer_lost
+            job.answer_lost &= not reply.is_throttled  # Another machine would fare no better.
             if outcome is Outcome.CANNOT_SETTLE and job.awaits_answer(now):
                 return  # The call itself may yet answer in time.
             if not job.started and job.act.may_run_despite(outcome, call.attempt.attempt):
@@ -292,6 +323,8 @@ class Executor:
         if act.abort:
             job.abort_heard = min(job.abort_heard, now)
         if ours and not job.executed:
+            if not (act.abort or self.limits.ramp_allows(self._actuator_of(act), now)):
+                return None
             job.executed, job.renewed = True, now
             return self._call(job, "execute")
         if usable and not ours and self._may_be_unsent(job, now):
@@ -316,7 +349,9 @@ class Executor:
             return None
         if act.state == "pending":
             may_claim = act.approve_by is None and self._calling[self._actuator_of(act)] < CALLS_IN_FLIGHT_MAX
-            return self._claim(job, now) if may_claim else None
+            if not may_claim:
+                self.limits.withdraw(act.id)
+            return self._claim(job, now) if may_claim and self._has_grant(job, now) else None
         verb: Verb = "abort" if act.abort else "settle"
         if job.asking == verb or (awaits_answer and not act.abort):
             return None
@@ -325,12 +360,33 @@ class Executor:
             return None
         if act.state == "claimed" and (executing or not ours) and not act.settling:
             return self._claim(job, now, to_settle=True)
+        if (verb == "settle" or job.abort_answered) and not self._has_grant(job, now):
+            return None
         job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
         return self._call(job, verb)
 
-    def _end_of_rest(self, job: ExecutorJob, now: float) -> float:
-        """Of a job that has nothing to do now. Only the two usual waits of a claimed action count as rest."""
+    def _has_grant(self, job: ExecutorJob, now: float) -> bool:
+        """Says whether the job's next call may go. If not, the job now waits in its actuator's queue."""
         act = job.act
+        if not self.limits.is_queued(actuator := self._actuator_of(act)):
+            return True
+        is_poll = (job.started or act.started or act.state == "unknown") and now - job.called < POLL_YIELDS_S
+        age = job.called + self._log_offset_s if is_poll else act.number
+        claim = f"{act.attempt}/{act.releases}" if act.state == "pending" else self._machine.name
+        job.is_queued = not self.limits.has_grant(actuator, QueuedCall(is_poll, age, act.id, claim))
+        return not job.is_queued
+
+    def _leave_queue(self, job: ExecutorJob) -> None:
+        """The job takes its place again in the same step, if it still has a call to make."""
+        if job.is_queued:
+            job.is_queued = False
+            self.limits.withdraw(job.act.id, keeps_grant=True)
+
+    def _end_of_rest(self, job: ExecutorJob, now: float) -> float:
+        """Of a job that has nothing to do now. Only a queue and a claimed action's usual waits are rest."""
+        act = job.act
+        if job.is_queued:
+            return now + RESEND_S
         if act.state != "claimed" or act.abort or job.result or job.note:
             return -math.inf
         if act.claimant != self._claimant(job):
@@ -395,7 +451,9 @@ class Executor:
             act.cluster,
             site_of(act.target, self._sites),
         )
-        return ActuatorCall(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
+        actuator = self._actuator_of(act)
+        epoch = self.limits.use_grant(actuator, act.id)
+        return ActuatorCall(verb, attempt, actuator, job.ticket, act.abort, epoch=epoch)
 
     def _actuator_of(self, act: ActionRecord) -> str:
         return act.actuator if act.actuator and act.state != "pending" else self._setting_for(*act.need)

@@ -22,6 +22,7 @@ from galewatch.executor.former_members import FormerMembers
 from galewatch.executor.health import MachineHealth
 from galewatch.executor.paging import Paging
 from galewatch.executor.probes import probe_all, probe_sites
+from galewatch.executor.queue_service import QueueService
 from galewatch.executor.settings import ExecutorSettings
 from galewatch.executor.stranded import Stranded
 from galewatch.executor.targets import OpenActuators
@@ -65,6 +66,9 @@ class ExecutorServer:
         self._view = ExecutorView(local_machine.machine.name, self._log, self._gates)
         self._stranded = Stranded()
         self._tending = ActionReconciler(self._log, self._gates, self._view, self._settings, self._targets)
+        self._queues = QueueService(
+            local_machine, self._gates, self._core, lambda: self._targets.usable, self._tell
+        )
         self._notifier, self._news = Notifier(), False
         self._posted = Notifier()
         self._outbox: dict[str, Claim | Result] = {}
@@ -79,6 +83,7 @@ class ExecutorServer:
         server.on(executor_api.KEEP_CREDENTIALS, self._settings.keep_credentials)
         server.on(executor_api.PROBE, partial(probe_all, self._local_machine.folder))
         server.on(executor_api.PROBE_SITES, partial(probe_sites, self._local_machine.folder))
+        self._queues.serve_on(server)
         async with self._tasks:
             self._tasks.create_task(server.serve(Port.EXECUTOR))
             for vital_job in (
@@ -97,6 +102,7 @@ class ExecutorServer:
                 self._tending.run(self._core.turn),
                 self._settings.keep_applied(),
                 self._keep_time(),
+                self._queues.keep_announcing(),
                 self._paging.watch_peers(),
                 self._paging.keep_saving(),
                 self._paging.keep_resolving(),
@@ -111,6 +117,7 @@ class ExecutorServer:
         told = replace(told, sites=self._settings.sites) if told.sites is None else told
         self._core.see(told, time.monotonic())
         self._settings.see(told)
+        self._core.limits.set_rates(self._settings.rates)
         wanted = {actuator: set[str]() for actuator in self._watched_sites()} | self._core.actuators
         self._targets.keep(wanted, self._settings.actuators)
         self._paging.paged_index = told.paged_index
@@ -147,6 +154,7 @@ class ExecutorServer:
             self._posted.notify()
             for call in calls:
                 self._tasks.create_task(self._call(call))
+            self._queues.start_asking(self._tasks)
             await asyncio.sleep(self._view.gap_s)
 
     async def _keep_posting(self) -> NoReturn:

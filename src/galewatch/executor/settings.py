@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Mapping
 from operator import attrgetter
 from typing import Any, NoReturn
 
 import msgspec
 
-from galewatch.actuators import api, credentials
+from galewatch.actuators import api, credentials, rate_setting
 from galewatch.actuators.receivers import setting as receiver
 from galewatch.cluster.config import LocalMachine, Port
 from galewatch.cluster.folder import gateway_url, write_file
@@ -70,6 +71,16 @@ class ExecutorSettings:
     @property
     def receivers(self) -> dict[SettingName, str]:
         return {name: value for name, value in self._for_receivers.items() if role_of(name) == "receiver"}
+
+    @property
+    def rates(self) -> dict[str, float]:
+        """These are the calls a second that are set for actuators. Of two rates for one, the lower counts."""
+        rates: dict[str, float] = {}
+        for name, value in self._values.items():
+            role, _, setting = name.partition(".")
+            if role == rate_setting.ROLE and (actuator := self.actuators.get(setting)):
+                rates[actuator] = min(float(value), rates.get(actuator, math.inf))
+        return rates
 
     @property
     def console(self) -> str:

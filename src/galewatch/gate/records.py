@@ -46,12 +46,13 @@ SETTINGS = (
     "match",
     "retention_s",
 )
-SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver|site)\.{ACTUATOR_NAME})(?!\n)$"
+_RATE_NAME = rf"calls_per_s\.(actuator|(actuator|site)\.{ACTUATOR_NAME})"
+SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver|site)\.{ACTUATOR_NAME}|{_RATE_NAME})(?!\n)$"
 SettingName = Annotated[str, msgspec.Meta(pattern=SETTING_NAME)]
 
 
 def role_of(setting: SettingName) -> str:
-    """One of `SETTINGS`, `receiver` or `site`. A named actuator's is `actuator`."""
+    """One of `SETTINGS`, `receiver`, `site` or `calls_per_s`. A named actuator's is `actuator`."""
     return setting.partition(".")[0]
 
 

@@ -178,9 +178,12 @@ async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Actuator
         if error.permanent and not (api.may_have_written and await _may_have_run(change)):
             return ActuatorReply(Outcome.REFUSED, str(error))
         # A proxy's 502, or any answer to a proxy's second try, may follow a write that was made.
-        return ActuatorReply(
-            Outcome.LOST if api.may_have_written else Outcome.DEFERRED, str(error), error.wait_s
-        )
+        return _reply_to(error, Outcome.LOST if api.may_have_written else Outcome.DEFERRED)
+
+
+def _reply_to(error: ApiError, outcome: Outcome) -> ActuatorReply:
+    is_throttled = error.status == 429 and not error.by_budget
+    return ActuatorReply(outcome, str(error), error.wait_s, is_throttled=is_throttled)
 
 
 async def _may_have_run(change: ObjectChange) -> bool:
@@ -211,7 +214,7 @@ async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Actua
     except ApiError as error:
         if error.gone:
             return _NOTHING_TO_UNDO if change.is_undo or attempt.undoes else change.once_deleted
-        return ActuatorReply(Outcome.LOST, str(error), error.wait_s)
+        return _reply_to(error, Outcome.LOST)
 
 
 async def _tend(standing: ActionInForce, api: Api) -> str | None:

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
-from galewatch.actuators import credentials
+from galewatch.actuators import credentials, rate_setting
 from galewatch.actuators.api import CredentialsRequest
 from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
 from galewatch.actuators.receivers import setting as receiver
@@ -115,6 +115,8 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
         return receiver.check(value, f"{name}-{tag}")
     if name == site_match.SETTING:
         return site_match.checked(value), None
+    if role_of(name) == rate_setting.ROLE:
+        return f"{rate_setting.rate_in(value):g}", None
     if name == "console":
         return receiver.check_console(value), None
     if name == retention.SETTING:
