@@ -30,7 +30,7 @@ Each action retried by itself. An attempt that gets 429 must be settled as void 
 | | Drains in 60 s | `execute` | `settle` | Load average |
 |---|---|---|---|---|
 | With the queue | All 500 | 514 | 14 | 47 |
-RESULT
+| With the queue, and `Retry-After: 1` | All 500 | 510 | 10 | 24 |
 
 The queue and the slow start of a burst were not measured apart.
 

@@ -1,5 +1,6 @@
 """Real executors and a real gate, in front of actuators that limit their rates."""
 
+import itertools
 import random
 from collections import Counter
 
@@ -8,13 +9,15 @@ import pytest
 from galewatch.actuators.base import ActuatorReply, Outcome
 from galewatch.errors import InvalidInput
 from galewatch.executor.actuator_queue import ActuatorQueue, QueuedCall, QueueRequest
+from galewatch.executor.queue_service import keepers_of
 from galewatch.gate import records
 from galewatch.gate.records import pack_record
 from galewatch.gate.work import ExecutorWork
 from galewatch.gateway.backend import settings
 from galewatch.log.entries import Kind
 from galewatch.policy.schema import Policy
-from tests.cluster import small_inventory
+from tests.cluster import running_cluster, samples, small_inventory
+from tests.executor.receiver import running_receiver
 from tests.executor.test_core import Scene
 from tests.gate.rig import ACTUATOR, Rig
 
@@ -167,3 +170,36 @@ def test_one_actuators_queue_holds_up_no_other():
 def test_a_bad_rate_is_refused(text):
     with pytest.raises(InvalidInput, match="calls_per_s must be a number"):
         settings.check("calls_per_s.site.east", text, Policy(1, {}, {}, {}), "tag")
+
+
+def test_real_machines_share_a_queue_whose_keeper_dies_and_a_stop_empties_it(tmp_path):
+    def answer(body):
+        if "fence" not in body:
+            return 200, {"state": "done" if (body["id"], body["attempt"]) in ran else "void"}
+        if next(executes) < 2:
+            return 429, {}
+        ran.append((body["id"], body["attempt"]))
+        return 200, {}
+
+    def drain(*hosts):
+        cluster.send([sample for host in hosts for sample in samples("hw_errors", 100, host=host)])
+        return [cluster.decided("drain_host", host) for host in hosts]
+
+    ran, executes = [], itertools.count()
+    with (
+        running_receiver() as target,
+        running_cluster(tmp_path, inventory=small_inventory(400), actuator=target.url) as cluster,
+    ):
+        target.answer = answer
+        assert {cluster.ended(decision) for decision in drain("h5", "h15", "h25")} == {"done"}
+
+        cluster.json("POST", "/v1/settings", {"name": "calls_per_s.actuator", "value": "1"})
+        waiting = drain("h35", "h45", "h55")
+        cluster.kill(keepers_of(target.url, cluster.running)[0])
+        assert {cluster.ended(decision) for decision in waiting} == {"done"}
+        assert len(ran) == len(dict(ran)) == 6
+
+        cluster.json("POST", "/v1/settings", {"name": "calls_per_s.actuator", "value": "0.001"})
+        waiting = drain(*(f"h{rack}5" for rack in range(6, 14)))
+        cluster.json("POST", "/v1/stop", {})
+        assert [cluster.ended(decision) for decision in waiting].count("cancelled") >= 3

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from typing import NoReturn
 
 import xxhash
@@ -31,6 +31,10 @@ ANSWER_S = 1.0
 SHUNNED_S = 10.0
 """A member that gave no answer is passed over for this long."""
 ANNOUNCE_EVERY_S = 2.0
+
+
+def keepers_of(actuator: str, members: Iterable[str]) -> list[str]:
+    return sorted(members, key=lambda name: xxhash.xxh32_intdigest((name + actuator).encode()))
 
 
 class QueueService:
@@ -84,9 +88,7 @@ class QueueService:
 
     async def _ask(self, request: QueueRequest) -> QueueGrants:
         keepers = {link.machine.name: link for link in self._gates.beside_gates(Port.EXECUTOR)}
-        for name in sorted(
-            keepers, key=lambda name: xxhash.xxh32_intdigest((name + request.actuator).encode())
-        ):
+        for name in keepers_of(request.actuator, keepers):
             if time.monotonic() >= self._shunned_until.get(name, -math.inf):
                 try:
                     return await keepers[name].call(ASK, request, ANSWER_S)
