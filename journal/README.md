@@ -5,6 +5,28 @@ are those that decided the matter at the time, and each file says how they were 
 [Performance](../docs/performance.md). *Northgale* is [the benchmark's fleet](../docs/benchmark.md#the-fleet) of 40,000
 services, and the *reference world* is that fleet under the default policy.
 
+## The designs of 0.10.0
+
+Where an entry further down disagrees with one of these, this one describes today's code.
+
+| entry | decision | gained | cost |
+|---|---|---|---|
+| [A thin commons](thin-commons.md) | Python compiles the rules that span targets, and C counts and compares. Waiters are woken by level and never stored | About 6 µs a decision with 100,000 waiters; the inventory summary in 45% of the memory | About 1,000 lines of C that own their memory |
+| [Pools](pools.md) | Budgets and brakes for each site or label | One site's failure fills no other's budget; relabelling refunds nothing | Former pools are stored with the target |
+| [Joining the deciders' results](joining-results.md) | A coordinator numbers decisions, sums rows' hashes and keeps pages and outages; deciders are sealed by partition and shared out by name | Any number of deciders gives one sequence, digest and seal; typed page keys | Some outage pages come a round later |
+| [The history at 20,000 decisions a second](the-history-in-a-large-storm.md) | Deciders work out what replicas hear; one member is spared from each step's rows; no separate views | 48 to 33 µs a decision; marks a third smaller | A step's rows may have only one copy in the log |
+| [Unit tests of runbooks](unit-tests-of-runbooks.md) | A story in a file is played through the production gate, and a real Prometheus answers its queries | `galewatch test`, and folders of runbooks | A simulated day takes 7 to 19 s |
+| [Where the time goes, with deciders](where-the-time-goes-with-deciders.md) | A hard storm at ten times, on separate machines, after each large change | What gives out next | |
+| [Joined entries](joined-entries.md) | One entry spans an index for each record, and the client splits it. Followers join their zones' records | The leader 0.90 to 0.61 of a core in a storm at forty times; another 0.17 at a hundred | 5 ms for a busy zone's reports; 0.26 of a core on each follower at a hundred times |
+| [The leader's bytes](the-leaders-bytes.md) | Slow followers take committed entries from quick ones | Two copies leave the leader, not four | One more hop for two zones; up to 256 MiB of tail |
+| [Full disks take the settings that cure them](full-disks-take-their-cure.md) | The reserve pays for `archive` and `retention_s` | No need for larger disks | Two gates must run |
+| [What an idle log costs](the-idle-log.md) | A quiet leader sleeps until its next heartbeat | 0.007 of a core; the goal is not met | None |
+| [Ten thousand patches a second](ten-thousand-patches-a-second.md) | One Patcher with its inner loop in C, and moves applied in runs; no skeleton in the log | 149 to 48 µs a patch in the dealer, 60 to 29 in the feeder | 270 lines of C; 28 bytes more an instance |
+| [Founding a large fleet](founding-a-large-fleet.md) | The policy and room first, then numbered pieces, and the founding last | 100 times loads, with no step over 3.3 s | Ten times takes 9 s in place of 5 |
+| [A gate's parts on any machine of its zone](parts-on-any-machine.md) | Parts are state machines over one transport; supervisors run them, on one shared port | One follower and one router; a zone's idle cores run its shards | 25 bytes an event on the member's link; a small gate's shard still shares the dealer's `World`, since a slice costs 10 to 13% |
+| [Replacing one shard, and leaving a gate that is behind](replacing-one-shard.md) | The dealer keeps what it sent since the seal, and a successor replays it; workers leave a gate that stays behind | 0.5 s of loading in place of 7.6 at four times, and the zone's other parts keep their state | Up to 1 kB a series of the dealer's memory; deciders are not replaced alone |
+| [Sites](sites.md) | A site is a prefix of ids, and today's settings are the site with none | One agent for 1,000 clusters, each judged by itself | A prefix is never freed. Each site's files must be on every machine |
+
 ## The log
 
 | entry | decision | gained | cost |
@@ -246,7 +268,6 @@ The families of bugs that 0.10.0 ended, each by one rule:
 | [Living within a model's tokens and width](a-models-limits.md) | The default budget follows the fleet, and a machine orders its calls and narrows its window when the server jams | A model acts all hour, and a narrow one recovers from a storm | A higher default bill, and a storm's last needs wait longer |
 | [Plain names, and three packages](plain-names.md) | One script renames about 300 classes to the field's words, and moves the harness and the code for old releases into sibling packages | No two public classes of the product share a name. Digests, stored data and the API are unchanged | Earlier patches no longer apply, and `git blame` must skip one commit |
 | [Stored logs](stored-logs.md) | Keep logs' entries, with transcripts of their decisions, actions and pages in the API's terms | A baseline for the gate's redesign: 373 logs take 94% of the arbiter's branches, and expose 36 of 37 planted bugs | 3.5 MB, and 125 CPU-seconds of tests |
-| [Unit tests of runbooks](unit-tests-of-runbooks.md) | A story in a file is played through the production gate, and a real Prometheus answers its queries | `galewatch test`, and folders of runbooks | A simulated day takes 7 to 19 s |
 
 Redesigns and checks that came of them:
 
