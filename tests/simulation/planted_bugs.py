@@ -691,6 +691,13 @@ BUGS = [
         {"_in_order(one.statuses for one in news),": "_in_order(one.statuses for one in news[:1]),"},
     ),
     Bug(
+        "leave a message out of a shard's replay",
+        "system",
+        "partitions differ",
+        "gate/pipeline/replay.py",
+        {"in stretch.messages[shard]]": "in stretch.messages[shard][1:]]"},
+    ),
+    Bug(
         "drop the rest of a share's pass",
         "feeders_stall",
         "beliefs differ|a prefix was restamped",
