@@ -693,7 +693,7 @@ BUGS = [
     Bug(
         "leave a message out of a shard's replay",
         "system",
-        "partitions differ",
+        "partitions differ|a crash in receive: .*no part has work left",
         "gate/pipeline/replay.py",
         {"in stretch.messages[shard]]": "in stretch.messages[shard][1:]]"},
     ),
