@@ -15,6 +15,7 @@ from galewatch.gate.records import Hold
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
+from galewatch.replica.voting.turns import BUSY_PATIENCE_S
 from tests.cluster import small_inventory
 
 DRAIN, UNDRAIN = Need("drain_host", "h5"), Need("undrain_host", "h5")
@@ -84,17 +85,19 @@ def test_a_sudden_symptom_calls_on_the_second_group_only_just_before_it_fires():
 
 
 @pytest.mark.parametrize("catches_up", [False, True])
-def test_a_busy_workers_second_group_waits_until_it_catches_up_or_the_slot_stays_open(catches_up):
+@pytest.mark.parametrize(("lag_s", "owners"), [(0.7, 5), (1.5, 3)])
+def test_a_busy_workers_extra_calls_wait_until_it_catches_up_or_time_is_short(catches_up, lag_s, owners):
     host = Host(period_s=0.2)
     think = host._reasoner.think
     host._reasoner.think = lambda question: (20, think(question)[1])
     for _, stances in host._replicas.values():
-        stances.take_lag(1)
+        stances.take_lag(lag_s)
     host.reports(BAD, BAD, BAD)
     host.wait(1)
-    assert host.calls() == (5, 0)
+    assert host.calls() == (owners, 0)
+    assert sum(DRAIN in stances._prospects for _, stances in host._replicas.values()) == owners
     for _, stances in host._replicas.values():
-        stances.take_lag(0 if catches_up else 1)
+        stances.take_lag(0 if catches_up else lag_s)
     host.wait(0.1 if catches_up else 1.3)
     assert host.calls() == (5, 5)
 
@@ -203,3 +206,36 @@ def test_any_three_zones_finish_a_review(down, relents):
         "no_action",
         "act" if relents else "no_action",
     ]
+
+
+@pytest.mark.parametrize("down", list(itertools.combinations(range(5), 2)))
+def test_overloaded_workers_decide_with_any_two_zones_down(down):
+    host = Host(period_s=0.2, down=down)
+    for _, stances in host._replicas.values():
+        stances.take_lag(1.5)
+    host.reports(BAD, BAD, BAD)
+    host.wait(5)
+    assert host.took_s() <= BUSY_PATIENCE_S + 2.3
+
+
+def test_a_worker_that_is_catching_up_calls_for_nothing_that_has_passed():
+    host = Host(period_s=1)
+    feed, stances = host._replicas.pop("n1")
+    stances.is_catching_up = True
+    for value in BAD, BAD, GOOD, GOOD:
+        host.reports(value)
+        stances.absorb(feed.take())
+        assert not stances.calls
+    stances.report("n1", "s", 1)
+    assert not stances.calls
+
+
+def test_its_next_report_withdraws_what_the_evidence_has_undone_meanwhile():
+    host = Host(period_s=3)
+    host.reports(BAD, BAD)
+    name = next(name for name, (_, stances) in host._replicas.items() if stances._stances)
+    feed, stances = host._replicas.pop(name)
+    stances.is_catching_up = True
+    host.reports(GOOD)
+    stances.absorb(feed.take())
+    assert [withdrawal.need for withdrawal in stances.report(name, "s", 1).withdrawals] == [DRAIN]

@@ -88,6 +88,10 @@ class Stances:
         self.index = 0
         """Of the entry that ends the prefix."""
         self._lag_s = 0.0
+        self.is_catching_up = False
+        """The driver sets it while the worker is too far behind to vote. It then only folds, and leaves the
+        needs that stir to one recheck, by which time the gate has decided most of them."""
+        self._owes_a_recheck = False
         self.urgent = False
         """Whether the gate is waiting for something that the next report will say."""
         self.calls: dict[Seat, Question | None] = {}
@@ -157,7 +161,7 @@ class Stances:
 
     def take_lag(self, lag_s: float) -> None:
         """How long a report now takes to come back in the updates."""
-        if any(lag_s <= limit_s < self._lag_s for limit_s in (turns.BUSY_S, turns.LAGGING_S)):
+        if any(lag_s <= limit_s < self._lag_s for limit_s in turns.LAG_LIMITS_S):
             self._due.update(self._gate_updates.open)
         self._lag_s = lag_s
 
@@ -244,7 +248,7 @@ class Stances:
         events: list[Samples] | None = None,
         changes: Sequence[Change] | None = None,
     ) -> None:
-        """`events` and `changes` stand for the update's samples and edits, if they came apart from it."""
+        """Takes an update. `events` and `changes` stand for its samples and edits, if they came apart."""
         self.beliefs.surroundings.is_summarising = self.options.summaries
         runs = list(map(Samples.unpack, update.samples)) if events is None else events
         for effect in self.beliefs.absorb(runs, update.edits if changes is None else changes):
@@ -277,13 +281,16 @@ class Stances:
         if self._alarms.advance(self._time, bool(runs or update.edits), self._due):
             self._findings.sweep(self._time, self._is_asking)
             self._questions.outcomes.judge(self.beliefs.observations)
+        if self.is_catching_up:
+            self._owes_a_recheck = True
+            return
         self._look_for_recoveries()
         self._due.update(self._pace.advance(self._time))
         self.recheck()
 
     def recheck(self) -> None:
         """Takes up every need that is due, or whose evidence has changed."""
-        beliefs, prospects = self.beliefs, self._prospects
+        beliefs, prospects, self._owes_a_recheck = self.beliefs, self._prospects, False
         world, changed = beliefs.world, beliefs.stirred
         while beliefs.repeated:  # A repeat is a deploy only after a rollback.
             if world.knows(need := beliefs.repeated.pop()) and self._standing(need).rollbacks:
@@ -304,6 +311,8 @@ class Stances:
             standing, kept = self._standing(need), prospects.of(need, self._time)
             if kept and (kept.holds or need not in self._gate_updates.open):
                 self._take_stances(need, kept, standing, None)
+            elif self._lag_s > turns.OVERLOADED_S and self._is_spared(need):
+                prospects.forget(need)
             elif self._has_in_mind(need) or not self._is_far(need, standing):
                 self._recheck(need, standing)
 
@@ -333,6 +342,17 @@ class Stances:
             return True
         is_undo = self._world.policy.actions[need.kind].undoes is not None
         return not standing.in_force if is_undo else self.beliefs.foresight.is_far(need)
+
+    def _is_spared(self, need: Need) -> bool:
+        """Returns whether its lag holds back its replicas on a need, whose evidence it then need not read."""
+        patience_s = turns.patience_for_lag_s(need, self.zone, False, self._lag_s)
+        asked = self._gate_updates.question(need)
+        if not patience_s or self._held(need) or asked.mood == "split":
+            return False
+        if not asked.open:
+            return True
+        wait_s = patience_s - self._gate_updates.asked_for_s(need, self._time)
+        return asked.mood == "waiting" and not self._alarms.is_time(need, wait_s)
 
     def _can_wait(self, need: Need) -> bool:
         """Whether it is a rollback on which there is nothing to withdraw, and the gate has not asked yet."""
@@ -621,6 +641,8 @@ class Stances:
 
     def report(self, worker: str, session: str, seq: int) -> Report:
         """The driver sends each report until it commits, and only then asks for the next."""
+        if self._owes_a_recheck:
+            self.recheck()
         loads = self._load.take(self.beliefs.part, self.groups, self._time, self.prefix)
         report = self._outbox.report(worker, session, seq, self.prefix, loads)
         self.urgent = bool(self._outbox.proposals)

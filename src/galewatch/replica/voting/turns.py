@@ -27,9 +27,11 @@ worker adds its lag, since the voters' prefixes take about that long to follow."
 LAGGING_S, LAGGING_PATIENCE_S = LAG_S_MAX, 5.0
 """A worker that lags further cannot tell whether the first line has voted, and its own votes would be too
 stale to count. So its reserves wait until it has caught up, or the slot has been open for the second."""
-BUSY_S, BUSY_PATIENCE_S = 0.5, 2.0
-"""A worker that lags so far is short of CPU, and hears too late that the votes are in. A second group's calls
-would then add more to the queues than they take off the wait. So they wait for a slot that stays open."""
+BUSY_S, OVERLOADED_S, BUSY_PATIENCE_S = 0.5, 1.0, 2.0
+"""A worker that lags so far is short of CPU, and hears too late that the votes are in. Extra calls would then
+add more to the queues than they take off the wait. So they wait for a slot that stays open: a second group's
+from the first lag, and all reserves' from the second."""
+LAG_LIMITS_S = BUSY_S, OVERLOADED_S, LAGGING_S
 
 
 class ReplicaTurn(NamedTuple):
@@ -94,6 +96,13 @@ def is_reserve(need: Need, zone: int, is_second: bool) -> bool:
     return is_second or _place(need, zone) > ZONES // 2
 
 
+def patience_for_lag_s(need: Need, zone: int, is_second: bool, lag_s: float) -> float:
+    """Returns how long a slot must be open before this replica starts, because of its worker's lag."""
+    if lag_s <= (BUSY_S if is_second else OVERLOADED_S) or not is_reserve(need, zone, is_second):
+        return 0.0
+    return LAGGING_PATIENCE_S if lag_s > LAGGING_S else BUSY_PATIENCE_S
+
+
 def extra(need: Need, zone: int, is_second: bool, asked: CaseQuestion, has_voted: bool) -> int:
     """Returns 0 if the need waits for this replica's call, or else the call's rank among the extra ones.
 
@@ -120,9 +129,7 @@ def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outloo
     if asked.mood == "split" and not is_second:
         return outlook.held_s - HOLD_DOWN_LEAD_S
     turn = schedule.second_group if is_second else schedule.owners[_place(need, zone)]
-    is_held_back = outlook.lag_s > LAGGING_S and is_reserve(need, zone, is_second)
-    is_spared = is_second and outlook.lag_s > BUSY_S
-    if patience_s := max(turn.patience_s, LAGGING_PATIENCE_S * is_held_back, BUSY_PATIENCE_S * is_spared):
+    if patience_s := max(turn.patience_s, patience_for_lag_s(need, zone, is_second, outlook.lag_s)):
         return patience_s - outlook.asked_s if asked.open else None
     if asked.parked:
         is_due = turn.symptom_lead_s == math.inf or turn == _WHEN_IT_HOLDS
