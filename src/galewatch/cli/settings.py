@@ -69,7 +69,7 @@ def set_(
     value = sys.stdin.read().strip() if value == "-" else value
     if name in ("archive", "inventory") and value and "://" not in value:
         value = str(Path(value).absolute())
-    if name == "retention_s":
+    if name == "retention_s" or (name == settings.HEAL_AFTER and value != settings.NEVER):
         value = f"{seconds_in(value):.12g}"
     if model:
         if name != "reasoner":
@@ -111,6 +111,7 @@ def unset(
         return
     said = {
         "reasoner": "The stand-in reasons again, with its defaults.",
+        settings.HEAL_AFTER: f"A lost member is replaced after {settings.HEAL_AFTER_S} s, the default.",
         "inventory": "The inventory stays as it is now.",
     }
     if role_of(name) == sites.ROLE:

@@ -5,7 +5,7 @@ import hashlib
 import ipaddress
 import os
 import re
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -60,6 +60,12 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     port: int
     zone: int
     holds_log: bool
+
+    def as_member(self) -> "Machine":
+        return msgspec.structs.replace(self, holds_log=True)
+
+    def as_worker(self) -> "Machine":
+        return msgspec.structs.replace(self, holds_log=False)
 
     @property
     def on_loopback(self) -> bool:
@@ -276,11 +282,25 @@ class LocalMachine:
         cluster = load_cluster(folder)
         data = data or folder / "data" / name
         fixed = parse_processes(os.environ.get(PROCESSES, ""))
-        return cls(folder, cluster, cluster.machine(name), data, os.environ.get(INSTANCE, ""), number, fixed)
+        instance = os.environ.get(INSTANCE, "")
+        return cls(folder, cluster, cluster.machine(name), data, instance, number, fixed).in_present_role()
+
+    def in_present_role(self) -> "LocalMachine":
+        """Healing may have made a member of a machine that the folder calls a worker, and may undo that."""
+        if self.machine in self.cluster.log_machines:
+            return self
+        machine = self.machine.as_member() if self.promotion.exists() else self.machine.as_worker()
+        return replace(self, machine=machine)
 
     def locate(self, machine: Machine) -> Machine:
         """This folder's address for a machine wins over the one in the log."""
-        return next((listed for listed in self.cluster.machines if listed.name == machine.name), machine)
+        located = next((listed for listed in self.cluster.machines if listed.name == machine.name), machine)
+        return located.as_member() if machine.holds_log else located
+
+    @property
+    def promotion(self) -> Path:
+        """Exists while this worker is a member of the log. A recovery chooses the members afresh."""
+        return self.witness.with_name(f"{self.machine.name}.member-of-{self.cluster.lineage}")
 
     @property
     def witness(self) -> Path:

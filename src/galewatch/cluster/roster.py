@@ -18,6 +18,10 @@ class RosterFile(msgspec.Struct, frozen=True):
     retired: list[Machine] = []
     """Entries that the log has listed and no longer does, the oldest first. `write` adds to them."""
 
+    @property
+    def retired_names(self) -> set[str]:
+        return {machine.name for machine in self.retired} - {machine.name for machine in self.machines}
+
 
 def read(local_machine: LocalMachine) -> RosterFile:
     try:
@@ -33,6 +37,15 @@ def write(local_machine: LocalMachine, roster: RosterFile) -> None:
     gone = [one for one in dict.fromkeys(known) if one not in listed]
     retired = [one for one in gone[:-_RETIRED_MAX] if one in in_folder] + gone[-_RETIRED_MAX:]
     write_json(local_machine.roster, msgspec.structs.replace(roster, retired=retired))
+
+
+def members(local_machine: LocalMachine, listed: RosterFile | None = None) -> list[Machine]:
+    """Returns the members that this machine knows of without asking the log. Its folder may be outdated."""
+    listed, own = listed or read(local_machine), local_machine.machine
+    retired = listed.retired_names
+    known = [member for member in local_machine.cluster.log_machines if member.name not in retired]
+    known += [local_machine.locate(machine) for machine in (*listed.machines, own) if machine.holds_log]
+    return list(dict.fromkeys(known))
 
 
 def locate(local_machine: LocalMachine, machine: Machine) -> Machine:

@@ -37,14 +37,17 @@ class AbsentMembers:
         else:
             asked = [member for member, since in self._absent_since.items() if now - since >= ABSENT_S]
         answers = await self._logs.ask(asked, api.STATUS, None)
-        self._absent_since = {
-            member: self._absent_since.get(member, now) for member in asked if member.name not in answers
-        }
+        absent = [member for member in asked if member.name not in answers]
+        if has_quorum:  # A replaced member's page stands until its successor holds all history.
+            short_zones = {m.zone for m in asked if m in absent or answers[m.name].waiting_for}
+            absent += [m for m in self._absent_since if m not in asked and m.zone in short_zones]
+        self._absent_since = {member: self._absent_since.get(member, now) for member in absent}
 
 
 def _trouble(member: Machine) -> Trouble:
     summary = (
-        f"The log member {member.name} does not answer. Start it, or run `galewatch machine replace`:"
-        " with three members down, nothing is decided."
+        f"The log member {member.name} does not answer, or its successor is still copying the log. Unless"
+        " another machine of its zone takes its place, start it or run `galewatch machine replace`: with"
+        " three members down, nothing is decided."
     )
     return Trouble(f"member_down.{member.name}", summary)

@@ -183,7 +183,7 @@ class Paging:
         others = [
             machine
             for machine in self._local_machine.cluster.machines
-            if machine != self._local_machine.machine
+            if machine.name != self._local_machine.machine.name
         ]
         started = time.monotonic()
         while True:

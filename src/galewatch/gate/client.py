@@ -16,6 +16,7 @@ from functools import partial
 
 import xxhash
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import ZONES, LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
@@ -47,7 +48,7 @@ class GateClient:
     def __init__(self, local_machine: LocalMachine, log: LogClient) -> None:
         self._local_machine, self._log = local_machine, log
         self._links: dict[tuple[Machine, Port], Link] = {}
-        self._members = self._nearest_first(local_machine.cluster.log_machines)
+        self._members = self._nearest_first(roster.members(local_machine))
         self._current = self._members[0]
         self._review: asyncio.Task[None] | None = None
         self._reviewed_at = time.monotonic()
@@ -207,6 +208,7 @@ class GateClient:
 
     def beside_gates(self, port: Port) -> list[Link]:
         """Another process of each member, starting with the one whose gate this machine uses now."""
+        self._start_review()
         return [self._link(member, port) for member in dict.fromkeys([self._current, *self._members])]
 
     async def await_majority(self, index: int, port: Port, method: Method[int, None] = api.REACH) -> None:

@@ -45,6 +45,7 @@ SETTINGS = (
     "prometheus",
     "match",
     "retention_s",
+    "heal_after_s",
 )
 _RATE_NAME = rf"calls_per_s\.(actuator|(actuator|site)\.{ACTUATOR_NAME})"
 SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver|site)\.{ACTUATOR_NAME}|{_RATE_NAME})(?!\n)$"

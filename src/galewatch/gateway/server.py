@@ -8,7 +8,6 @@ import ssl
 import time
 from typing import NoReturn
 
-import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -37,6 +36,7 @@ from galewatch.gateway.api import (
 from galewatch.gateway.api.browse import identity, lists, samples, search
 from galewatch.gateway.api.doctor import examination
 from galewatch.gateway.backend.backend import Backend, next_beat
+from galewatch.gateway.backend.healing import Healer
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.http import bodies, connections
 from galewatch.gateway.http.express import ExpressConnection, ExpressRoute
@@ -135,6 +135,8 @@ async def serve(local_machine: LocalMachine) -> None:
             tasks.create_task(backend.found())
             tasks.create_task(promql.PromqlPoller(backend, intake).run())
             tasks.create_task(machines.keep_roster(backend))
+            if local_machine.machine.holds_log:
+                tasks.create_task(Healer(backend).run())
         await bounded.listen(http, local_machine.machine.host, local_machine.machine.port + Port.HTTP, tls)
 
 
@@ -166,9 +168,7 @@ async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
     @functools.lru_cache(1)
     def sizes(series: int, zones_machines: int) -> tuple[int, int]:
         """The gateways here, and a gate's shards if its zone's machines are like this one."""
-        as_member = dataclasses.replace(
-            local_machine, machine=msgspec.structs.replace(local_machine.machine, holds_log=True)
-        )
+        as_member = dataclasses.replace(local_machine, machine=local_machine.machine.as_member())
         spare_cores = (zones_machines - 1) * sizing.usable_cores(local_machine) / 2  # Workers take the rest.
         shards = sizing.processes(as_member, series, zones_machines == 1, spare_cores).shards
         share = zones_machines == 1 if local_machine.machine.holds_log else 1 / max(1, zones_machines - 1)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.cluster.config import LocalMachine, Machine
+from galewatch.cluster.config import Machine
 from galewatch.log.entries import Appended, Entry, FrameBatch, Head, Kind, LogStatus
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import Basis
@@ -52,6 +52,8 @@ class ListMembers(msgspec.Struct, frozen=True, array_like=True, tag=True):
 class Replace(msgspec.Struct, frozen=True, array_like=True, tag=True):
     old: str
     new: Machine
+    abandons: Machine | None = None
+    """If this is the present learner, its replacement is given up, even if that is of another member."""
 
 
 class BeginGeneration(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -111,6 +113,8 @@ VIEW: Method[None, LeaderView] = Method("log.view", None, LeaderView)
 STATUS: Method[None, LogStatus] = Method("log.status", None, LogStatus)
 FEWEST_COPIES: Method[None, int] = Method("log.fewest_copies", None, int)
 """Unlike the count in `STATUS`, this one rests only on what the members say after it was asked for."""
+ABSENCES: Method[None, dict[str, float]] = Method("log.absences", None, dict[str, float])
+"""See `raft/absences.py`. It names nobody until every member has run this release."""
 HOLDINGS: Method[None, HeldEntries] = Method("log.holdings", None, HeldEntries)
 ATTESTED: Method[None, Attested] = Method("log.attested", None, Attested)
 TOKENS: Method[None, tuple[int, Tokens | None]] = Method("log.tokens", None, tuple[int, Tokens | None])
@@ -121,8 +125,3 @@ HAND_OVER: Method[None, bool] = Method("log.hand_over", None, bool)
 def patience_s(request: Request) -> float:
     """How long it may wait for a leader that has a quorum, even if that does not say that it is late."""
     return PATIENCE_S + (len(request.payload) / SLOWEST_BYTES_PER_S if isinstance(request, Write) else 0)
-
-
-def address(local_machine: LocalMachine, machine: Machine) -> Machine:
-    """This machine's own configuration knows best how to reach another. The log knows of later members."""
-    return next((known for known in local_machine.cluster.machines if known.name == machine.name), machine)

@@ -196,7 +196,7 @@ class LogClient:
         return _present((await self._router.call(api.ListMembers(), True, _now() + api.PATIENCE_S)).members)
 
     async def replace_member(self, old: str, new: Machine, timeout_s: float = 3600.0) -> None:
-        """Returns once `new` holds the whole log and votes, and `old` does not. Safe to call again.
+        """Returns once `new` votes, and `old` does not. Safe to call again.
 
         `new` must be running its log process. Until it has caught up, a call that names another machine
         cancels this one.
@@ -206,6 +206,10 @@ class LogClient:
             if _now() >= deadline:
                 raise Unavailable(f"{new.name} has not caught up yet; the replacement goes on by itself")
             await asyncio.sleep(4 * _RETRY_GAP_S)
+
+    async def begin_replacement(self, old: str, new: Machine, abandons: Machine | None) -> None:
+        """Asks the leader to start one, which then goes on by itself. It may have to be asked again."""
+        await self._router.call(api.Replace(old, new, abandons), True, _now() + api.PATIENCE_S)
 
     async def begin_generation(self, ended: int, cause: str, above: int) -> None:
         """Asks the leader to end that one. Ask again while the head is still of it.

@@ -66,7 +66,8 @@ class Router:
         self.machines = {machine.name: machine for machine in local_machine.cluster.log_machines}
         """Every machine that has been known to hold the log."""
         self._local_machine = local_machine
-        self._retired = self._retired_in_roster()
+        self._retired: set[str] = set()
+        self._read_roster()
         self.former = set(self._retired)
         """Those of them that have been replaced, going by the members that last heard a leader."""
         self._links: dict[tuple[str, str], Link] = {}
@@ -90,9 +91,11 @@ class Router:
             self._links[name, lane] = Link(self._local_machine, self.machines[name], Port.LOG)
         return self._links[name, lane]
 
-    def _retired_in_roster(self) -> set[str]:
+    def _read_roster(self) -> None:
         listed = roster.read(self._local_machine)
-        return {one.name for one in listed.retired} - {one.name for one in listed.machines}
+        self._retired = listed.retired_names
+        for member in roster.members(self._local_machine, listed):
+            self.machines.setdefault(member.name, member)
 
     def _believed(self) -> dict[str, api.LeaderView]:
         """A member that has lost its disk lists nobody, and so objects to nobody."""
@@ -108,7 +111,7 @@ class Router:
         return {name: view for name, view in self._views.items() if is_member(name)}
 
     def _learn(self, view: api.LeaderView) -> None:
-        for machine in (api.address(self._local_machine, machine) for machine in view.members.machines):
+        for machine in map(self._local_machine.locate, view.members.machines):
             if self.machines.setdefault(machine.name, machine) != machine and view.leader:
                 # An operator has corrected a learner's address.
                 self.machines[machine.name] = machine
@@ -242,7 +245,7 @@ class Router:
         self._asked_at = asyncio.get_running_loop().time()
         if all(asker.done() for asker in self._askers.values()):
             self._views.clear()
-            self._retired = self._retired_in_roster()
+            self._read_roster()
         for name in self.machines:
             if name not in self._askers or self._askers[name].done():
                 self._askers[name] = asyncio.create_task(self._keep_asking(name))

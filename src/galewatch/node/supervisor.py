@@ -26,6 +26,7 @@ from galewatch.node.children import Child, ChildGroup
 from galewatch.node.gate_parts import PartHost
 from galewatch.node.lookout import WorkerRewindDetector
 from galewatch.node.peers import ASK_EVERY_S, PeerMachines
+from galewatch.node.role import can_be_promoted, until_role_changes
 from galewatch.node.stop_switch import StopSwitch
 from galewatch.recovery import install
 from galewatch.recovery.lock import locked
@@ -49,12 +50,16 @@ async def serve(local_machine: LocalMachine) -> None:
         await releases.require_no_old_cluster(local_machine)
         install.prepare(local_machine)
         old_folder.check(local_machine)
-        supervisor = Supervisor(dataclasses.replace(local_machine, instance=secrets.token_hex(8)))
-        await _until_signal(supervisor.run())
+        await _until_signal(_supervise(dataclasses.replace(local_machine, instance=secrets.token_hex(8))))
         if local_machine.cluster.is_chart_worker(local_machine.machine.name):
             from galewatch.node import pod
 
             await pod.leave(local_machine)
+
+
+async def _supervise(local_machine: LocalMachine) -> NoReturn:
+    while True:
+        await Supervisor(local_machine.in_present_role()).run()
 
 
 async def serve_all(local_machines: list[LocalMachine]) -> None:
@@ -90,6 +95,7 @@ class Supervisor:
         """Where earlier releases noted that they stood down."""
 
     async def run(self) -> None:
+        """Returns, with every child ended, once the machine has become a member or has stopped being one."""
         if self._local_machine.cluster.chart:
             from galewatch.node import pod
 
@@ -99,9 +105,11 @@ class Supervisor:
         self._server.on(machine.STATUS, self._status)
         self._server.on(machine.DISCOVER, self._discover)
         self._server.on(machine.RUN, self._resize)
+        self._server.on_question(machine.CAN_HOLD_LOG, lambda _: can_be_promoted(self._local_machine))
         self._server.on(sightings.LAST, self._lookout.tell)
         old_settings.serve(self._local_machine, self._server)
-        await _first(self._server.serve(Port.SUPERVISOR), self._peers.watch(), self._take_part())
+        new_role = until_role_changes(self._local_machine)
+        await _first(self._server.serve(Port.SUPERVISOR), self._peers.watch(), self._take_part(), new_role)
 
     @property
     def _is_superseded(self) -> bool:

@@ -36,6 +36,8 @@ class MachineStatus(msgspec.Struct, frozen=True):
 STATUS: Method[None, MachineStatus] = Method("machine.status", None, MachineStatus)
 DISCOVER: Method[bool, None] = Method("machine.discover", bool, None)
 """Whether the machine should run a discovery process. The supervisor itself does not read the log."""
+CAN_HOLD_LOG: Method[None, bool] = Method("machine.can_hold_log", None, bool)
+"""Whether this worker would start a log and a gate if it were named as a member."""
 RUN: Method[tuple[str, int], None] = Method("machine.run", tuple[str, int], None)
 """A role, and how many processes of it the machine should run. The first of them says so."""
 

@@ -22,6 +22,7 @@ from galewatch.cluster.config import load_cluster
 from galewatch.errors import Unavailable
 from galewatch.gate.state.roster import GONE_AFTER_S
 from galewatch.gateway.api.machines import Listed, groups_voted_for
+from galewatch.gateway.backend.settings import HEAL_AFTER, HEAL_AFTER_S_MIN
 from galewatch_lab.chaos import faults
 from galewatch_lab.chaos.faults import Blow, Injector
 from galewatch_lab.chaos.stage import Stage
@@ -86,6 +87,35 @@ async def replace_member(blow: Blow) -> None:
     await _haunt(blow, old)
 
 
+async def lose_member(blow: Blow) -> None:
+    """A member stays away until a worker of its zone has taken its place, and then comes back."""
+    stage, old, cluster = blow.stage, blow.machine, blow.stage.cluster
+    if not stage.zone_mates(old):
+        name, address = await stage.new_machine()
+        with stage.fault("add machine", [], name, joins=name):
+            await _order(blow, ["add", address, "--zone", str(cluster.names.index(old))], [])
+            stage.install(name)
+        await cluster.ready(REJOIN_S)
+    new, *other_spares = stage.zone_mates(old)
+    how = blow.random.choice(["dead", "frozen", "isolated"])
+    async with Client(cluster.client, patience_s=REJOIN_S) as client:
+        await client.call("POST", "/v1/settings", {"name": HEAL_AFTER, "value": str(HEAL_AFTER_S_MIN)})
+        with (
+            stage.fault("lose member", [old], how, cut_off=how == "isolated", joins=new, leaves=old),
+            _away(stage, old, how),
+        ):
+            await asyncio.sleep(HEAL_AFTER_S_MIN)
+            # Another member that was down for long would be replaced too, and another spare would be chosen.
+            struck = [blow.random.choice(stage.other_members([old])), *[new] * (not other_spares)]
+            async with _mishaps(replace(blow, hold_s=1), struck, JOINING_S, new):
+                pass
+            await _placed(stage, f"{new} did not take over", lambda listed: old not in listed)
+            cluster.names[cluster.names.index(old)] = new
+        await client.call("POST", "/v1/settings", {"name": HEAL_AFTER, "value": None})
+    await _insist(blow, ["refresh"], REQUESTS_S)
+    await _haunt(blow, old)
+
+
 async def heal(blow: Blow) -> None:
     """A worker stays away until its groups have been rebuilt elsewhere, and comes back believing in them."""
     stage, name = blow.stage, await _a_worker(blow)
@@ -120,6 +150,7 @@ CHANGES: dict[str, Injector] = {
     "add machine": add_machine,
     "remove machine": remove_machine,
     "replace member": replace_member,
+    "lose member": lose_member,
     "heal": heal,
     "rolling restart": rolling_restart,
 }

@@ -16,6 +16,7 @@ from galewatch_lab.simulation.changes import Changes
 from galewatch_lab.simulation.disasters import Disasters
 from galewatch_lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch_lab.simulation.episodes import run_episodes
+from galewatch_lab.simulation.healing import Healing, add_spares
 from galewatch_lab.simulation.holds import run_with_holds
 from galewatch_lab.simulation.joining import JoiningStage
 from galewatch_lab.simulation.log_stage import LogStage
@@ -42,6 +43,7 @@ class Scope(enum.StrEnum):
     RETENTION = "retention"
     SYSTEM = "system"
     CHANGES = "changes"
+    HEALING = "healing"
     DISASTERS = "disasters"
     UPGRADES = "upgrades"
     DISCOVERY = "discovery"
@@ -151,6 +153,8 @@ def _describe(timeline: Timeline, error: Exception) -> str:
 
 async def _tell(stage: Stage, scope: Scope) -> None:
     timeline, nemesis = stage.timeline, Nemesis(stage)
+    if scope is Scope.HEALING:
+        add_spares(stage)
     for machine in stage.configured:
         stage.add_host(machine)
     await stage.open()
@@ -160,6 +164,10 @@ async def _tell(stage: Stage, scope: Scope) -> None:
             await Changes(stage, nemesis).make_some()
         else:
             await Disasters(stage, nemesis).suffer_one()
+        stage.storm_s = _LAST_STORM_S
+    elif scope is Scope.HEALING:
+        assert isinstance(stage, SystemStage)
+        await Healing(stage, nemesis).lose_some_members()
         stage.storm_s = _LAST_STORM_S
     elif scope is Scope.UPGRADES:
         assert isinstance(stage, SystemStage)

@@ -55,6 +55,7 @@ from galewatch_lab.simulation.system_faults import (
 from galewatch_lab.simulation.timeline import EPOCH, Broken, Timeline
 
 _LAST_READS_S = 120.0
+_ROLE_CHANGE_S = 0.01
 _SERVES = {role: importlib.import_module(module).serve for role, module in MODULES.items()}
 
 
@@ -157,11 +158,16 @@ class SystemStage(Stage):
     def local_machine(self, host: Host, machine: Machine) -> LocalMachine:
         assert host.cluster is not None
         cluster = msgspec.structs.replace(host.cluster, machines=host.configured)
-        return LocalMachine(self.folder, cluster, machine, self.data(host), host.instance, fixed=self.fixed)
+        return LocalMachine(
+            self.folder, cluster, machine, self.data(host), host.instance, fixed=self.fixed
+        ).in_present_role()
 
     def equip(self, host: Host, machine: Machine) -> None:
         host.checkpoints, host.cluster, host.is_later = self.data(host), self.cluster, self.is_upgraded
 
+        self._give_programs(host, machine)
+
+    def _give_programs(self, host: Host, machine: Machine) -> None:
         def serve(process: Process) -> None:
             if process.role == "machine":
                 host.instance = secrets.token_hex(8)
@@ -190,7 +196,13 @@ class SystemStage(Stage):
 
     async def _serve(self, role: str, local_machine: LocalMachine, host: Host) -> None:
         if role == "machine":
-            await Supervisor(local_machine).run()
+            while True:
+                await Supervisor(local_machine).run()
+                local_machine = local_machine.in_present_role()
+                self.timeline.mark("healing: a machine changed its role", host)
+                self._give_programs(host, local_machine.machine)
+                host.hurt = local_machine.machine.holds_log
+                self.timeline.after(_ROLE_CHANGE_S, host.start)
         elif role == "log":
             try:
                 await server.serve(local_machine, self.settings)

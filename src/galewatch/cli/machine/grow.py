@@ -101,7 +101,7 @@ def replace(
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
-    """Replace a log member. The new one copies the whole log as a learner before it votes."""
+    """Replace a log member. If that still runs, the new one copies the whole log before it votes."""
     folder, new = _signing_folder(cluster), parse_machine(address, 0, holds_log=True)
     name = new.name
     _check_name_is_new(folder, new)
@@ -132,6 +132,19 @@ def replace(
     asyncio.run(run())
     typer.echo(f"{name} has replaced {old}, which can be stopped. Give the other machines new bundles.")
     _warn_of_copy(folder, old)
+
+
+@app.command()
+def refresh(cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
+    """Rewrite DIR from the log's list of machines, which healing may have changed."""
+    folder = folder_of(cluster)
+
+    async def run() -> None:
+        async with connect(cluster, token) as client:
+            _rewrite(folder, await _machines(client))
+
+    asyncio.run(run())
+    typer.echo(f"The members are {', '.join(member.name for member in load_cluster(folder).log_machines)}.")
 
 
 for command in bundle, secrets, renew, rotate:

@@ -164,7 +164,7 @@ class LayoutChooser:
             return True
         if now - self._wished_at < NOTICE_S:
             return False
-        others = [machine for machine in self._local_machine.cluster.log_machines if machine != self._member]
+        others = [machine for machine in roster.members(self._local_machine) if machine != self._member]
         return is_its_turn(self._member.zone, (await self._gates.ask(others, api.STANCE, None)).values())
 
 

@@ -176,7 +176,7 @@ async def keep_roster(backend: Backend) -> NoReturn:
                 continue
             settings = await settings_at_head(backend)  # A gate that is catching up lists retired machines.
             index, machines = settings.index, settings.machines
-            # A member is listed only once it has copied the log.
+            # A member is listed only once it votes.
             new = [one for one in machines if one in written.unmet or one not in written.machines]
             workers = [one for one in new if not one.holds_log]
             # Until this list is written, the folder's address may be one that the worker has left.

@@ -3,6 +3,8 @@
 They live in the log. `cluster.json` holds only those that a new cluster is founded with.
 """
 
+import contextlib
+import math
 import re
 import secrets
 from collections.abc import Callable, Iterable
@@ -31,6 +33,8 @@ from galewatch.replica.models import setting as reasoner
 from galewatch.trouble import Trouble
 
 VALUE_MAX = 4096
+HEAL_AFTER, NEVER = "heal_after_s", "off"
+HEAL_AFTER_S, HEAL_AFTER_S_MIN, HEAL_AFTER_S_MAX = 300, 10, 30 * 86400
 _ONCE_THE_DEFAULT = ReasonerSettings(error=0.05)
 """Up to 0.5.0, `cluster.json` had this where nobody had chosen a reasoner."""
 
@@ -117,6 +121,8 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
         return site_match.checked(value), None
     if role_of(name) == rate_setting.ROLE:
         return f"{rate_setting.rate_in(value):g}", None
+    if name == HEAL_AFTER:
+        return value if _seconds_until_healing(value) == math.inf else f"{float(value):.12g}", None
     if name == "console":
         return receiver.check_console(value), None
     if name == retention.SETTING:
@@ -138,6 +144,23 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
             f"the {name} must be an http:// or https:// URL, or kubernetes:///PATH/TO/KUBECONFIG"
         )
     return credentials.split(value, role_of(name), f"{name}-{tag}")
+
+
+def heal_after_s(controls: Controls) -> float:
+    """Returns for how long a member must be lost before it is replaced. That may be infinite."""
+    return _seconds_until_healing(controls.setting(HEAL_AFTER) or str(HEAL_AFTER_S))
+
+
+def _seconds_until_healing(text: str) -> float:
+    if text == NEVER:
+        return math.inf
+    with contextlib.suppress(ValueError):
+        if HEAL_AFTER_S_MIN <= float(text) <= HEAL_AFTER_S_MAX:
+            return float(text)
+    raise InvalidInput(
+        f"{HEAL_AFTER} must be {NEVER}, or from {HEAL_AFTER_S_MIN} to {HEAL_AFTER_S_MAX} seconds,"
+        f" and {text[:40]!r} is neither"
+    )
 
 
 def check_kinds(setting: Callable[[SettingName], str | None], policy: Policy) -> None:

@@ -22,6 +22,7 @@ from galewatch.log.ledger import joined, orders
 from galewatch.log.ledger.basis import Basis, can_join
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.messages import LogEnd, Message
+from galewatch.log.raft.absences import PeerAbsences
 from galewatch.log.raft.admission import PendingWrite
 from galewatch.log.raft.census import EntryCensus
 from galewatch.log.raft.election import Election
@@ -74,6 +75,7 @@ class Member:
         self.census = EntryCensus(self.state, self._rejoin.incarnation)
         self._upkeep = Upkeep(self.state, disk, self.census)
         self._health = MemberHealth(self.state, self.census, self._upkeep)
+        self._absences = PeerAbsences(self.state)
         self._role: Leader | Follower = Follower(self.state)
         self._role_term = self.state.term
         self._tick_due_at = self.state.now + settings.beat_s
@@ -118,6 +120,11 @@ class Member:
     @property
     def members(self) -> Members:
         return self.state.members if self._rejoin.done else self._rejoin.members
+
+    @property
+    def absences(self) -> dict[str, float]:
+        """In an upgrade it names nobody, since members are then down on purpose, and may go back."""
+        return self._absences.seconds if self.store.ledger.may_join else {}
 
     @property
     def ready(self) -> bool:
@@ -200,13 +207,15 @@ class Member:
         leader = self._leader_for(request)
         return leader is None or leader.read(request)
 
-    def replace(self, old: str, new: Machine) -> bool | Declined:
+    def replace(self, old: str, new: Machine, abandons: Machine | None = None) -> bool | Declined:
         """Ask again until it returns True.
 
         Once started, a replacement goes on by itself, under any leader.
         """
         self._read_clock()
-        return self._role.replace(old, new) if isinstance(self._role, Leader) else self._not_leading()
+        return (
+            self._role.replace(old, new, abandons) if isinstance(self._role, Leader) else self._not_leading()
+        )
 
     def begin_generation(self, ended: int, cause: str, above: int) -> Declined | None:
         self._read_clock()
@@ -240,6 +249,7 @@ class Member:
         self.census.tick()
         self._upkeep.tick()
         self._health.tick()
+        self._absences.tick()
         self._settle_role()
         if isinstance(self._role, Leader):
             rest_s = settings.beat_s * max(1, math.ceil(self._role.idle_s / settings.beat_s - 0.01))
@@ -256,6 +266,7 @@ class Member:
 
     def receive(self, message: Message) -> None:
         self._read_clock()
+        self._absences.hear(message.sender)
         match message:
             case messages.Inquiry():
                 self.state.send(message.sender, self._on_inquiry(message))
@@ -406,7 +417,7 @@ class Member:
         if self._election.won:
             self._election.withdraw()
             state.leader = state.name
-            self._role = Leader(state, self._election.restored)
+            self._role = Leader(state, self.census, self._election.restored)
 
     def _follow(self) -> None:
         state = self.state

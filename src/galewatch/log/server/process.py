@@ -135,6 +135,7 @@ class _Process:
         server.on_question(api.VIEW, self._on_view)
         server.on_question(api.STATUS, self._on_status)
         server.on(api.FEWEST_COPIES, self._on_fewest_copies)
+        server.on_question(api.ABSENCES, lambda _: self._member.absences)
         server.on_question(api.HOLDINGS, self._on_holdings)
         server.on_question(api.ATTESTED, self._on_attested)
         server.on_question(api.TOKENS, self._on_tokens)
@@ -415,7 +416,7 @@ class _Process:
 
     async def _replace(self, request: api.Replace) -> api.FromLeader:
         self._stir()
-        done = self._member.replace(request.old, request.new)
+        done = self._member.replace(request.old, request.new, request.abandons)
         return api.FromLeader(done) if isinstance(done, Declined) else api.FromLeader(replaced=done)
 
     async def _begin_generation(self, request: api.BeginGeneration) -> api.FromLeader:
