@@ -39,11 +39,14 @@ class Load:
                 status, text = self.cluster.http("POST", path, events, on=name, timeout=5)
                 if status == 200:
                     return json.loads(text)
+                assert status in (0, 429, 503), text
             time.sleep(0.05)
 
     def send_text(self, lines):
         texts = [base64.b64encode(os.urandom(750)).decode() for _ in range(lines)]
-        answer = self.send([{"host": "h0", "signal": "log", "text": text} for text in texts])
+        answer = self.send(
+            [{"ts": time.time(), "host": "h0", "signal": "log", "text": text} for text in texts]
+        )
         self.acknowledged.append((answer["first"], [text[:16] for text in texts]))
 
     def keep_sending(self):

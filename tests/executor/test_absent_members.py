@@ -13,10 +13,11 @@ MEMBERS = [Machine(f"n{zone + 1}", "a", 20 * zone + 20, zone, True) for zone in 
 
 
 def test_only_a_lasting_absence_that_a_majority_saw_is_a_trouble(monkeypatch):
-    clock, members, down = SimpleNamespace(now=0.0), list(MEMBERS), set()
+    clock, members, down, waits = SimpleNamespace(now=0.0), list(MEMBERS), set(), {}
 
     async def ask(machines, *_):
-        return {machine.name: None for machine in machines if machine.name not in down}
+        statuses = {m.name: SimpleNamespace(waiting_for=waits.get(m.name)) for m in machines}
+        return {name: status for name, status in statuses.items() if name not in down}
 
     monkeypatch.setattr(absent_members, "Fanout", lambda *_: SimpleNamespace(ask=ask))
     monkeypatch.setattr(absent_members, "time", SimpleNamespace(monotonic=lambda: clock.now))
@@ -35,7 +36,9 @@ def test_only_a_lasting_absence_that_a_majority_saw_is_a_trouble(monkeypatch):
     assert after(10, "n4") == ["n4"]
     assert after(60, "n2", "n3", "n4", "n5", has_quorum=False) == ["n4"]
     assert after(35, "n4", "n5") == ["n4", "n5"]
-    members.pop()
+    members[4], waits["n6"] = Machine("n6", "b", 20, 4, True), "its peers' copies"
+    assert after(5, "n5") == ["n5"]
+    waits.clear()
     assert after(5, "n5") == []
 
 
