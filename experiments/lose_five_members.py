@@ -71,7 +71,7 @@ def read_back(cluster, name, load):
     while position <= head:
         for record in cluster.lines(f"/v1/log?from={position}&limit=10000", on=name):
             assert record["position"] == position, (record, position)
-            texts[position], position = (record.get("text") or "")[:16], position + 1
+            texts[position], position = record.get("event", {}).get("text", "")[:16], position + 1
     wrong = sum(texts[first + n] != text for first, sent in load.acknowledged for n, text in enumerate(sent))
     repeated = sum(count > 1 for text, count in Counter(texts.values()).items() if text)
     print(f"{name}: {position - 1:,} positions read back, {wrong} wrong, {repeated} repeated", flush=True)
