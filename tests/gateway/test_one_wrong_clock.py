@@ -29,7 +29,7 @@ async def set_clock(web, app, slow_s):
     router = mock.AsyncMock()
     router.call.return_value = FromLeader(head=Head(0, 0), agreed_time=web.time)
     with mock.patch.multiple(log_client, time=own, Router=lambda _: router):
-        app[BACKEND].log = log_client.LogClient(None)
+        app[BACKEND].log = log_client.LogClient(SimpleNamespace(machine=SimpleNamespace(name="n1")))
         await app[BACKEND].log.barrier()
 
 

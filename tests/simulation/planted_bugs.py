@@ -26,6 +26,13 @@ RESTORES_WRONGLY = "a restore at entry|a gate that was restored|.* lost somethin
 
 BUGS = [
     Bug(
+        "replace a member on one voter's word",
+        "healing",
+        "a member was replaced that was not lost",
+        "gateway/backend/healing.py",
+        {"for view in views) >= members.majority": "for view in views) >= 1"},
+    ),
+    Bug(
         "let a stop replace a colleague's",
         "restraints",
         "the wrong stops stand",

@@ -65,6 +65,12 @@ def test_machines_change_while_they_crash():
     assert sum(count for mark, count in outcome.marks.items() if mark.startswith("change: ")) >= 3
 
 
+def test_a_lost_member_is_replaced_and_one_that_only_seems_lost_is_not():
+    outcome = simulate(Scope.HEALING, 0)
+    assert outcome.failure is None
+    assert outcome.marks["healing: a machine changed its role"]
+
+
 def test_the_inventory_follows_its_source_through_faults():
     outcome = simulate(Scope.DISCOVERY, 0)
     assert outcome.failure is None

@@ -39,12 +39,12 @@ class Healing(Changes):
         await self._set("calls_per_s.actuator", "2")
         await self._nemesis.await_recovery()
         before = self._members
-        await self._rng.choice(
-            [self._hide_from_a_minority, self._flap, self._black_out, self._lose_unspared]
-        )()
-        await self._nemesis.await_recovery()
-        if self._members != before:
-            raise Broken(f"a member was replaced that was not lost, or had no spare: {self._members}")
+        other_scare = self._rng.choice([self._flap, self._black_out, self._lose_unspared])
+        for scare in self._hide_from_a_minority, other_scare:
+            await scare()
+            if self._members != before:
+                raise Broken(f"a member was replaced that was not lost, or had no spare: {self._members}")
+            await self._nemesis.await_recovery()
         lost = [self._member_of(zone) for zone in self._rng.choice([[0], [0], [1], [0, 1]])]
         await stage.demand_end("healing", self._lose(lost), timeline.now + 4 * RECOVERY_S)
         await self._set(HEAL_AFTER, NEVER)
@@ -72,7 +72,7 @@ class Healing(Changes):
         host = self._member_of(0)
         self._timeline.mark("healing: only a minority missed a member", host)
         others = [other for other in self._stage.log_hosts if other is not host]
-        await self._cut_for(host, self._rng.sample(others, 2), 2 * AFTER_S)
+        await self._cut_for(host, self._rng.sample(others, 2), 1.5 * AFTER_S)
 
     async def _flap(self) -> None:
         self._timeline.mark("healing: a link flapped", host := self._member_of(0))
