@@ -36,7 +36,7 @@ A worker that has lost that file, or slept through every replacement, copies a n
 
 ## Evidence
 
-EVIDENCE
+The simulator's scope `healing` mixes lost members with partitions, pauses, crashes, wipes and returns.
 
 ## Limits
 
