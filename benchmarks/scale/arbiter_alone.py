@@ -112,6 +112,7 @@ class OneThread:
         self.sent = Counter[str]()
         self._queue = deque[tuple[float, Letter]]()
         self._running, self._clock_offset = COMMONS, 0.0
+        self._deciders, self._collector = layout.decider_addresses, LockstepCollector()
 
     def _post(self, to: Address, message: Any) -> None:
         letter = self._running, to, assembly.encode(message)
@@ -130,6 +131,16 @@ class OneThread:
                 ended = time.thread_time()
                 self.clocks[to] = ended + self._clock_offset
                 self.cpu_s[to] += ended - began
+            self._collect_garbage()
+
+    def _collect_garbage(self) -> None:
+        """Deciders collect theirs at the same time, so each is charged an equal share."""
+        began = time.thread_time()
+        self._collector.follow(self.parts[COMMONS].place[1])
+        share = (time.thread_time() - began) / len(self._deciders)
+        for decider in self._deciders:
+            self.clocks[decider] += share
+            self.cpu_s[decider] += share
 
 
 def play(tape: list[Round], layout: Layout, profile: cProfile.Profile | None = None) -> None:
