@@ -1,5 +1,6 @@
 """What deciders and the commons must get right between them, within one round."""
 
+from itertools import permutations
 from unittest import mock
 
 import pytest
@@ -58,6 +59,17 @@ def test_a_need_acts_in_the_very_round_in_which_another_decider_frees_its_budget
     answer = rig.record(records.Approve(rig.last_act().id, False, author="ann"))
     last = rig.decisions[-1]
     assert (last.outcome, last.subject, last.position) == ("act", second, answer.position)
+
+
+@pytest.mark.parametrize("hosts", list(permutations(HOSTS)), ids="-".join)
+def test_needs_get_their_turns_by_how_long_they_have_waited_whichever_decider_has_them(rig, hosts):
+    rig.fail(*hosts)
+    assert rig.vote("drain_host", hosts[0]) == ["act"]
+    for host in hosts[1:]:
+        assert rig.vote("drain_host", host, "yyyyy") == ["fleet_budget"]
+    for host in hosts[1:]:
+        rig.record(records.Approve(rig.last_act().id, False, author="ann"))
+        assert rig.last_act().need.target == host
 
 
 def test_a_round_has_one_exchange_if_nobody_asks_and_two_if_nobody_is_woken(rig):
