@@ -94,10 +94,10 @@ Splitting the files, and asking by name, changed none.
 
 ## What stands in the way
 
-- **The deciders wait for the commons.** With 16 deciders at ten times, a decision adds 55 µs to the wall clock, and a perfectly even share of the deciders' work would be 25. Uneven shares add about 10, ruling 11, and most of the rest is the commons joining the last round's results.
-  The deciders do read the next round's news meanwhile, but cannot decide until the commons has told them of outages. Telling them a round later would take the joining off that path.
+- **The deciders wait for the commons.** With 16 deciders at ten times, a decision adds 55 µs to the wall clock, and a perfectly even share of the deciders' work would be 25. Uneven shares add about 10, and ruling 11. I accounted for only 4 of the other 9:
+  the commons takes that much longer to join a round's results than the deciders take to read the next round's news, and they cannot decide until it has told them of outages.
 - The commons takes 21 µs a decision in one thread, so no number of deciders passes about 45,000 a second.
 - Each decider costs about 200 µs a round, whatever it decides. More deciders than the storm needs only waste cores.
-- There are 64 partitions- There are 64 partitions, so use a number of deciders that divides 64.
+- There are 64 partitions, so use a number of deciders that divides 64.
 - Each decider holds the whole fleet's inventory summary.
 - A bad deploy of the whole fleet still has its rollbacks looked at in turn: see [Known issues](../docs/known-issues.md).
