@@ -77,7 +77,7 @@ class Player:
                 self.timed("route rows", dealing.route_before, entry.first)
                 if cut := self.change(record, entry.time):
                     own_cuts.append((entry, cut))
-        pieces = self.timed("deal rows", dealing.finish)
+        pieces = self.timed("deal rows", lambda: dealing.finish().pieces())
         self.counts.update(rows=len(samples.series), frames=len(samples.spans))
         own = self.timed("a slice's rows", Samples.unpack, pieces[0]) if 0 in pieces else Samples.read([])
         resolver = self.timed("a slice's rows", resolver_for, own, self.part)

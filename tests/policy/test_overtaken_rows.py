@@ -80,7 +80,7 @@ def test_rows_keep_their_names_when_answers_are_forgotten_or_too_long_to_keep(an
     entry = entry_of(index_of(world).rows(list(map(of_pod, names))))
     cutter = Cutter(with_pods(world, "p1", "p2"), ByPartition({0: range(PARTITIONS)}))
     for _ in range(2):
-        run = Samples.unpack(Dealing(Samples.read([entry]), cutter).finish()[0])
+        run = Samples.unpack(Dealing(Samples.read([entry]), cutter).finish().take(0))
         found = [
             world.names_at(series, 0, False)[3] if series else f"stray {run.stray_instances[position]}"
             for position, series in zip(run.positions.tolist(), run.series.tolist(), strict=True)

@@ -343,7 +343,7 @@ class Stage:
             rows = list(rows_of(reference.samples, self.world, end - 100, end))
             wanted = {one: [row for row in rows if self.wants(one, *row)] for one in CONSUMERS}
             stages.append((end, wanted, self.edit()))
-        pieces = dealing.finish()
+        pieces = dealing.finish().pieces()
         for one, part in self.slices.items():
             resolver = resolver_for(
                 Samples.unpack(sent(pieces[one])) if one in pieces else Samples.read([]), part
@@ -444,8 +444,9 @@ def test_a_long_run_is_dealt_whole(far):
     world = founded(400)
     series = np.random.default_rng(0).choice(world.series["error_rate"], 20_000)
     run = Samples(np.arange(1, 20_001), series, np.ones(20_000), series / 4, [(1, 1.0)], {})
+    routed = Dealing(run, Cutter(world, eighths())).finish()
     dealt = {
-        one: Samples.unpack(its) for one, its in Dealing(run, Cutter(world, eighths())).finish(far).items()
+        number: Samples.unpack(routed.take(number, far >> number & 1)) for number in list(routed.pieces())
     }
     assert sorted(np.concatenate([its.positions for its in dealt.values()])) == list(run.positions)
     for one, its in dealt.items():
@@ -460,6 +461,6 @@ def test_a_series_beyond_the_catalog_is_refused(series):
     cutter = Cutter(founded(), eighths())
     run = Samples(np.array([1]), np.array([series]), np.ones(1), np.ones(1), [(1, 1.0)], {})
     with pytest.raises(Malformed, match="beyond the catalog"):
-        Dealing(run, cutter).finish()
+        Dealing(run, cutter).finish().pieces()
     with pytest.raises(Malformed, match="beyond the catalog"):
         Slice.open(cutter.opening(0)).own_numbers(run.series)

@@ -23,12 +23,10 @@ Optionals = Sequence[Integers | None]
 _Counts, _Outlets = c_int64 * (2 * CONSUMERS_MAX + 2), c_char_p * (2 * CONSUMERS_MAX + 2)
 _route = kernel("route_rows", c_void_p, c_void_p, c_char_p, c_int64, c_int64, brief=True)
 _renumber = kernel("renumber_rows", c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_void_p, brief=True)
-_count = kernel("count_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_void_p, brief=True)
-_scatter = kernel(
-    "scatter_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_int64, c_void_p, brief=True
-)
+_count = kernel("count_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_void_p)
+_scatter = kernel("scatter_rows", c_char_p, c_void_p, c_uint64, c_int64, c_int64, c_int64, c_void_p)
 _in_use = kernel("columns_in_use", c_char_p, c_int64, brief=True)
-_spread = kernel("spread_rows", c_char_p, c_int64, c_char_p, c_int64, c_int64, c_char_p, brief=True)
+_spread = kernel("spread_rows", c_char_p, c_int64, c_char_p, c_int64, c_int64, c_char_p)
 unfilled_bytes: Callable[[None, int], bytes] = PYFUNCTYPE(py_object, c_char_p, c_ssize_t)(
     ("PyBytes_FromStringAndSize", pythonapi)
 )

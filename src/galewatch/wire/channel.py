@@ -10,15 +10,19 @@ TLS, or within one machine over a Unix socket that admits only the same user.
 
 import asyncio
 import contextlib
+import logging
 import socket
 import ssl
 import threading
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import NamedTuple, cast
 
 from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.wire import frames, local, tls
+
+log = logging.getLogger(__name__)
 
 TOKEN_BYTES = 32
 _HEADER_BYTES = 8
@@ -35,10 +39,9 @@ class Message(NamedTuple):
     """It is for the process, and not for the part that runs in it."""
 
 
-class _Unsent(NamedTuple):
-    pieces: list[bytes | memoryview]
-    encryption: "_Encryption | None"
-    """It is given if the pieces have yet to be encrypted."""
+Content = bytes | Callable[[], bytes]
+"""A message, or a function that the channel's helper thread calls to make it."""
+_Pieces = list[bytes | memoryview]
 
 
 class _Encryption:
@@ -83,14 +86,14 @@ class _Encryption:
 class Channel:
     """Neither sending nor reading ever waits. Only one thread may use a channel at a time.
 
-    What the socket has no room for, or would take long to encrypt, is left to a helper thread. That backlog
-    needs no limit of its own, because the history limits how much of the log is under way.
+    What the socket has no room for, or would take long to make or encrypt, is left to a helper thread. That
+    backlog needs no limit of its own, because the history limits how much of the log is under way.
     """
 
     def __init__(self, connection: socket.socket, encryption: _Encryption | None = None) -> None:
         self._socket, self._encryption = connection, encryption
         connection.setblocking(True)
-        self._backlog, self._sending = deque[_Unsent](), threading.Condition(threading.Lock())
+        self._backlog, self._sending = deque[Callable[[], _Pieces]](), threading.Condition(threading.Lock())
         self._helper: threading.Thread | None = None
         self._is_closed = False
         self._header = bytearray(_HEADER_BYTES)
@@ -100,20 +103,27 @@ class Channel:
     def fileno(self) -> int:
         return self._socket.fileno()
 
-    def send(self, content: bytes, is_control: bool = False) -> None:
+    @property
+    def leaves_the_machine(self) -> bool:
+        return self._socket.family != socket.AF_UNIX
+
+    def send(self, content: Content, is_control: bool = False) -> None:
         """If the other end has gone, the message is dropped, and the next `read` says so."""
-        pieces: list[bytes | memoryview] = [(2 * len(content) + is_control).to_bytes(_HEADER_BYTES), content]
         with self._sending:
             if self._is_closed:
                 return
-            if self._backlog or (self._encryption and len(content) > _ENCRYPTED_AT_ONCE_BYTES_MAX):
-                self._leave_to_helper(_Unsent(pieces, self._encryption))
-            elif rest := self._send_at_once(
-                [self._encryption.encrypt(pieces)] if self._encryption else pieces
-            ):
-                self._leave_to_helper(_Unsent(rest, None))
+            is_slow = callable(content) or (self._encryption and len(content) > _ENCRYPTED_AT_ONCE_BYTES_MAX)
+            if self._backlog or is_slow:
+                self._leave_to_helper(partial(self._as_sent, content, is_control))
+            elif rest := self._send_at_once(self._as_sent(content, is_control)):
+                self._leave_to_helper(rest.copy)
 
-    def _send_at_once(self, pieces: list[bytes | memoryview]) -> list[bytes | memoryview]:
+    def _as_sent(self, content: Content, is_control: bool) -> _Pieces:
+        body = content() if callable(content) else content
+        pieces: _Pieces = [(2 * len(body) + is_control).to_bytes(_HEADER_BYTES), body]
+        return [self._encryption.encrypt(pieces)] if self._encryption else pieces
+
+    def _send_at_once(self, pieces: _Pieces) -> _Pieces:
         """Returns what the socket did not take. If it has broken, the helper meets that error again."""
         sent, rest = 0, list[bytes | memoryview]()
         with contextlib.suppress(OSError):
@@ -124,8 +134,8 @@ class Channel:
             sent = max(0, sent - len(piece))
         return rest
 
-    def _leave_to_helper(self, unsent: _Unsent) -> None:
-        self._backlog.append(unsent)
+    def _leave_to_helper(self, make_pieces: Callable[[], _Pieces]) -> None:
+        self._backlog.append(make_pieces)
         self._sending.notify()
         if self._helper is None:
             self._helper = threading.Thread(target=self._send_backlog, daemon=True)
@@ -138,15 +148,18 @@ class Channel:
                     self._sending.wait_for(lambda: self._backlog or self._is_closed)
                     if self._is_closed:
                         return
-                self._send_slowly(*self._backlog[0])
+                self._send_slowly(self._backlog[0])
                 with self._sending:
                     self._backlog.popleft()
 
-    def _send_slowly(self, pieces: list[bytes | memoryview], encryption: _Encryption | None) -> None:
+    def _send_slowly(self, make_pieces: Callable[[], _Pieces]) -> None:
+        """After any failure both ends must learn of it, and nothing may follow half a message."""
         try:
-            for piece in [encryption.encrypt(pieces)] if encryption else pieces:
+            for piece in make_pieces():
                 self._socket.sendall(piece)
-        except OSError:  # Both ends must learn of it, and nothing may follow half a message.
+        except Exception as error:
+            if not isinstance(error, OSError):
+                log.exception("cannot make a message")
             self._shut_down()
 
     def read(self, bytes_max: int | None = None) -> Message | None:

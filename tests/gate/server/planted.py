@@ -117,3 +117,7 @@ if "galewatch.node" in sys.orig_argv:
     role, _, machine = sys.orig_argv[sys.orig_argv.index("galewatch.node") + 1 :][:3]
     if role in ("gate", "dealer", "shard", "decider", "commons"):
         plant_in_gate(machine)
+    if role in ("dealer", "replicas"):  # Any rows are then packed as a storm's are, on other threads.
+        from galewatch.evidence.frames import dealing, samples
+
+        dealing.THREADED_ROWS_MIN, samples.PACKED_ROWS_MIN = 1, 4

@@ -4,8 +4,11 @@ Rows are resolved once, beside the whole `World`, and travel in the fleet's numb
 into its own as it folds them, since a number's meaning may change in the middle of a run.
 """
 
+import threading
 from bisect import bisect_left
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -19,6 +22,8 @@ from galewatch.policy.slices.cutter import SHARED, Cutter
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import World
 
+THREADED_ROWS_MIN = 40_000
+"""With fewer, passing the interpreter between threads costs about as much as splitting and packing them."""
 _BEYOND_ALL = 2**63 - 1
 
 
@@ -67,20 +72,45 @@ class Dealing:
                 readers = cutter.reader_bits("service", service)
             self._routing.readers[row] = readers
 
-    def finish(self, far: int = 0) -> dict[int, PackedSamples]:
+    def finish(self) -> "RoutedRows":
         self.route_before(_BEYOND_ALL)
-        return self.take(far)
+        return self.take()
 
-    def take(self, far: int = 0) -> dict[int, PackedSamples]:
-        """The rows that have been routed since the last call, for each consumer that has some.
+    def take(self) -> "RoutedRows":
+        """Returns the rows that have been routed since the last call."""
+        run, start, self._taken = self.run, self._taken, self._routed
+        if (
+            start < self._routed
+        ):  # Routing later rows adds to these tables, while another thread may read them.
+            run = replace(
+                run, versions={**run.versions}, strays={**run.strays}, stray_instances={**run.stray_instances}
+            )
+        split = partial(run.deal, self._routing.readers, start, self._routed, self._cutter.audience.everyone)
+        return RoutedRows(self._routed - start, split)
 
-        `far` has a bit for each consumer for whom fewer bytes are worth more time.
-        """
-        start, self._taken = self._taken, self._routed
-        if start == self._routed:
-            return {}
-        dealt = self.run.deal(self._routing.readers, start, self._routed, self._cutter.audience.everyone)
-        return {one: compacted(piece) if far >> one & 1 else piece for one, piece in dealt.items()}
+
+class RoutedRows:
+    """Rows whose readers are settled. What is left to do needs no `World`, so any thread may do it."""
+
+    def __init__(self, count: int, split: Callable[[], dict[int, PackedSamples]]) -> None:
+        self.count, self._lock = count, threading.Lock()
+        self._split, self._pieces = split if count else None, dict[int, PackedSamples]()
+
+    @property
+    def is_worth_a_thread(self) -> bool:
+        return self.count >= THREADED_ROWS_MIN
+
+    def pieces(self) -> dict[int, PackedSamples]:
+        """Returns the piece of each consumer that has rows, and has not taken them."""
+        with self._lock:
+            if self._split:
+                self._pieces, self._split = self._split(), None
+            return self._pieces
+
+    def take(self, consumer: int, is_far: bool = False) -> PackedSamples | None:
+        """A consumer `is_far` if fewer bytes are worth more time."""
+        piece = self.pieces().pop(consumer, None)
+        return compacted(piece) if piece and is_far else piece
 
 
 class _Renumberer(Resolver):

@@ -287,7 +287,7 @@ class Samples:
 
 
 def compacted(piece: PackedSamples) -> PackedSamples:
-    """In less than half the bytes, for several times the CPU."""
+    """Returns the piece in about half the bytes. Other threads can run for nearly all of that work."""
     if piece.count < PACKED_ROWS_MIN // 4 or not isinstance(piece.extras, bytes):
         return piece
     rows, extras = _planes(*columns_from(piece.rows, piece.extras, piece.spans[0][0]))

@@ -7,19 +7,19 @@ shard then has every partition, and the others idle.
 """
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.signal_changes import passes_debts_across
-from galewatch.evidence.frames.dealing import Dealing
+from galewatch.evidence.frames.dealing import Dealing, RoutedRows
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import messages as commands
 from galewatch.gate import records
 from galewatch.gate.messages import ShardBatch, ShardCommand, ShardReply
 from galewatch.gate.shard.state import partition_of_need
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.transport import Layout, Transport, owner_of, partitions_of
+from galewatch.gate.transport import Address, Layout, Transport, owner_of, partitions_of
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
 from galewatch.policy.patching.mover import Moved
@@ -28,6 +28,8 @@ from galewatch.policy.slices.audience import ByPartition, reads_across
 from galewatch.policy.slices.cutter import Cutter
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
+
+SendBatch = Callable[[Address, ShardBatch, RoutedRows], None]
 
 
 def shares_of(shards: int) -> list[range]:
@@ -51,7 +53,11 @@ def opening_at_seal(world: World, layout: Layout, number: int) -> commands.OpenS
 class ShardTransport:
     """The dealer's `ShardSet`."""
 
-    def __init__(self, world: World, layout: Layout, transport: Transport) -> None:
+    def __init__(
+        self, world: World, layout: Layout, transport: Transport, send_batch: SendBatch | None = None
+    ) -> None:
+        """With `send_batch`, the caller adds each batch's rows and sends it, perhaps on another thread."""
+        self._send_batch = send_batch or self._send_at_once
         self._transport, self._shards = transport, (shards := layout.shard_addresses)
         self._shares, world.topology.is_brief = _shares_under(world.policy, layout.shards), True
         self._cutter = Cutter(world, ByPartition(dict(enumerate(self._shares))))
@@ -106,7 +112,7 @@ class ShardTransport:
 
     def salvage(self, entry: Entry) -> bool:
         try:
-            rows = Dealing(Samples.read([entry]), self._cutter).finish()
+            rows = Dealing(Samples.read([entry]), self._cutter).finish().pieces()
         except Exception:  # It may be what the gates failed on.
             return self.ask(commands.SalvageStatements(entry.first, None)).has_salvaged
         for number, its in rows.items():
@@ -162,13 +168,16 @@ class ShardTransport:
 
     def flush(self, asked: Collection[int] = ()) -> None:
         self._dealing.route_before(self._place.position + 1)
-        rows = self._dealing.take()
-        for number, shard in enumerate(self._shards):
-            if number in rows:
+        if (rows := self._dealing.take()).count:
+            for number in range(len(self._shares)):
                 self._bring_up(number)
+        for number, shard in enumerate(self._shards):
             if waiting := self._commands[number]:
                 self._commands[number] = []
-                self._transport.send(shard, ShardBatch(rows.get(number), waiting, number in asked))
+                self._send_batch(shard, ShardBatch(None, waiting, number in asked), rows)
+
+    def _send_at_once(self, shard: Address, batch: ShardBatch, rows: RoutedRows) -> None:
+        self._transport.send(shard, replace(batch, rows=rows.take(shard.number)))
 
     # Shares
 

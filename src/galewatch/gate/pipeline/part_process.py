@@ -10,23 +10,27 @@ from collections import deque
 from typing import Any, NoReturn
 
 from galewatch.cluster.config import LocalMachine
+from galewatch.evidence.frames.dealing import RoutedRows
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import checkpoint
 from galewatch.gate.dealer.arbiter_link import ArbiterLink
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.transport import ShardTransport, opening_at_seal
 from galewatch.gate.gate import blank_checkpoint
+from galewatch.gate.messages import ShardBatch
 from galewatch.gate.parts import assembly
 from galewatch.gate.parts.assembly import encode
 from galewatch.gate.pipeline import control
 from galewatch.gate.pipeline.api import WRITE_SHARE, Run
 from galewatch.gate.pipeline.control import Greeting, Request, Sealed, Start
 from galewatch.gate.pipeline.garbage import LockstepCollector
+from galewatch.gate.pipeline.later_batch import LaterBatch
 from galewatch.gate.pipeline.plumbing import Plumbing
 from galewatch.gate.pipeline.replay import SentMessages
 from galewatch.gate.query_handlers import DealerQueryHandlers
 from galewatch.gate.transport import DEALER, Address
 from galewatch.log.passes import SWITCH_INTERVAL_S
+from galewatch.native.deal import ROW_BYTES
 from galewatch.watchdog import pulse
 
 LIMITS = pulse.HEAVY._replace(blocked_s=15)
@@ -42,14 +46,26 @@ async def serve(local_machine: LocalMachine) -> NoReturn:
 class _DealersTransport:
     """It keeps what it has sent to the shards, and sends that again to any successor."""
 
-    def __init__(self, plumbing: Plumbing, fleet_series: int) -> None:
+    def __init__(self, plumbing: Plumbing, shards: int, fleet_series: int) -> None:
+        self._shards = shards
         self._peers, self._inputs, self.sent = plumbing.peers, plumbing.inputs, SentMessages(fleet_series)
         self._peers.on_greeting = self._bring_up
 
     def send(self, to: Address, message: Any) -> None:
         self._peers.send(to, content := encode(message))
         if to.role == "shard":
-            self.sent.add(to, content)
+            self.sent.add(to, content, len(content))
+
+    def send_batch(self, shard: Address, batch: ShardBatch, rows: RoutedRows) -> None:
+        is_far = rows.is_worth_a_thread and self._peers.is_far(shard)
+        later = LaterBatch(batch, rows, shard.number, is_far)
+        if rows.is_worth_a_thread:
+            row_bytes = rows.count * ROW_BYTES // self._shards // (2 if is_far else 1)  # That is about right.
+            self._peers.send(shard, later)
+            self.sent.add(shard, later, later.command_bytes + row_bytes)
+        else:
+            self._peers.send(shard, content := later())
+            self.sent.add(shard, content, len(content))
 
     def receive(self, sender: Address) -> Any:
         while not self._inputs[sender]:
@@ -64,8 +80,8 @@ class _DealersTransport:
 
 async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
     world, state = checkpoint.dealers_state(plumbing.sealed(start))
-    layout, transport = start.layout, _DealersTransport(plumbing, world.live_series)
-    shards = ShardTransport(world, layout, transport)
+    layout, transport = start.layout, _DealersTransport(plumbing, start.layout.shards, world.live_series)
+    shards = ShardTransport(world, layout, transport, transport.send_batch)
     dealer = Dealer(world, state, shards, ArbiterLink(world, layout, transport, shards.flush))
     dealer.decides_after, dealer.stepwise = start.epoch.decides_after, start.epoch.stepwise
     del world  # A new policy replaces it.

@@ -10,7 +10,8 @@ Invariants:
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from typing import cast
 
 import msgspec
@@ -44,50 +45,64 @@ which nobody is fed, and an opening does not."""
 _NO_SEAT = WorkerSeat(None, [])
 
 
+@dataclass(slots=True)
+class _Queued:
+    """One portion."""
+
+    last_index: int
+    steady: float
+    is_midway: bool
+    encoded: bytes = b""
+    """It is empty until the portion has been packed, which another thread may do."""
+
+
 class WorkerShare:
     """What one worker has yet to take."""
 
     def __init__(self, worker: str, start: int, is_far: bool) -> None:
         self.worker, self.is_far, self.groups = worker, is_far, list[str]()
-        self._portions = deque[tuple[int, float, bool, bytes]]()
-        """Each with its last index, its steady time, and whether it ends midway."""
-        self._start, self._is_midway, self._bytes, self._takes = start, False, 0, 0
+        self._portions = deque[_Queued]()
+        self._start, self._is_midway, self._takes = start, False, 0
 
     @property
     def index(self) -> int:
         """How far it has been dealt."""
-        return self._portions[-1][0] if self._portions else self._start
+        return self._portions[-1].last_index if self._portions else self._start
+
+    @property
+    def is_packing(self) -> bool:
+        """Whether its next portion has been dealt, but cannot be taken yet."""
+        return bool(self._portions) and not self._portions[0].encoded
 
     @property
     def is_overdue(self) -> bool:
-        queued_s = self._portions[-1][1] - self._portions[0][1] if self._portions else 0
-        return self._bytes > QUEUED_BYTES_MAX or queued_s > (QUEUED_S_MAX if self._takes else LOADING_S_MAX)
+        queued_s = self._portions[-1].steady - self._portions[0].steady if self._portions else 0
+        queued_bytes = sum([len(portion.encoded) for portion in self._portions])
+        return queued_bytes > QUEUED_BYTES_MAX or queued_s > (QUEUED_S_MAX if self._takes else LOADING_S_MAX)
 
-    def add(self, portion: Portion, steady: float) -> None:
-        self._portions.append(
-            (portion.update.index, steady, portion.is_midway, msgspec.msgpack.encode(portion))
-        )
-        self._bytes += len(self._portions[-1][-1])
+    def add(self, portion: _Queued) -> None:
+        self._portions.append(portion)
 
     def take(self, after: int) -> list[bytes] | None:
         """None unless the last portion that was taken ends at that very entry."""
         if after != self._start:
             return None
-        taken, rest, self._takes = [], self._bytes - TAKEN_BYTES_MAX, self._takes + 1
-        while self._portions and self._bytes > rest:
+        taken, room, self._takes = [], TAKEN_BYTES_MAX, self._takes + 1
+        while self._portions and room > 0 and not self.is_packing:
             taken.append(self._pop())
+            room -= len(taken[-1])
         return taken
 
     def skip_to(self, index: int) -> bool:
         """Whether a worker can go on here, having had whole updates that far from another feeder."""
-        while self._portions and self._portions[0][0] <= index:
+        while self._portions and self._portions[0].last_index <= index:
             self._pop()
         return self._start == index and not self._is_midway
 
     def _pop(self) -> bytes:
-        self._start, _, self._is_midway, encoded = self._portions.popleft()
-        self._bytes -= len(encoded)
-        return encoded
+        portion = self._portions.popleft()
+        self._start, self._is_midway = portion.last_index, portion.is_midway
+        return portion.encoded
 
 
 class _RoutingTable:
@@ -143,6 +158,8 @@ class WorkerShares:
         self._tables: list[_RoutingTable] = []
         self._board, self._seats, self._last = FeederCache(), dict(first.seats), _bare(first)
         self._board.take(first)
+        self.pack_later: Callable[[Callable[[], None]], None] | None = None
+        """If it is set, it is given the work on a large pass's rows that another thread can do."""
         self._has_new_groups = self.is_midway = False
         """The last pass ended short of the gate's update. No share may be added until one reaches it."""
 
@@ -272,12 +289,24 @@ class WorkerShares:
             table.tell(self._board.about(table.arrived, self._world, update), updates)
         if retold:
             table.tell(self._board.everything(update), retold)
-        rows = table.dealing.finish(sum(share.is_far << number for number, share in table.shares.items()))
-        for number, its in (updates | retold).items():
+        rows, unpacked = table.dealing.finish(), []
+        for number, own in (updates | retold).items():
             share = table.shares[number]
-            its.samples.extend([rows[number]] if number in rows else [])
-            session = self._seats.get(share.worker, _NO_SEAT).session
-            share.add(Portion(its, table.steps[number], session, self.is_midway), steady)
+            steps = cast(list[BeliefStep], msgspec.Raw(msgspec.msgpack.encode(table.steps[number])))
+            portion = Portion(own, steps, self._seats.get(share.worker, _NO_SEAT).session, self.is_midway)
+            share.add(queued := _Queued(own.index, steady, self.is_midway))
+            unpacked.append((queued, portion, number, share.is_far))
+
+        def pack() -> None:
+            """The steps were encoded at once, since they may refer to what the next pass changes."""
+            for queued, portion, number, is_far in unpacked:
+                portion.update.samples.extend(filter(None, [rows.take(number, is_far)]))
+                queued.encoded = msgspec.msgpack.encode(portion)
+
+        if rows.is_worth_a_thread and self.pack_later:
+            self.pack_later(pack)
+        else:
+            pack()
 
 
 def _bare(update: FeedUpdate) -> FeedUpdate:
