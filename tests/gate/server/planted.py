@@ -63,7 +63,7 @@ def plant_in_gate(name):
         return apply(gate, list(map(read_as_planted, entries)), *rest)
 
     def planted_consider(slots, need, consider=Slots.consider):
-        if need.target == "t1" and "undecidable" in slots._inventory_summary.policy.signals:
+        if need.target == "t1" and "undecidable" in slots._summary.policy.signals:
             raise OverflowError("planted")
         consider(slots, need)
 
