@@ -3,7 +3,7 @@
 **The problem.** In the last storm at ten times, on 15 machines of 8 cores, the members were full while the other machines were 40% idle. A gate's processes were its children, joined by socket pairs, so they could run nowhere else.
 Small and large gates also ran different code: two followers, two query routers, and an arbiter that was called directly in one and blocked on pipes in the other. Deciders would have needed a third of each.
 
-Figures are CPU time, from replays of a recorded hard storm (tiled where it says four times), on a shared host at load averages of 40 to 90. **Nothing here had run on separate machines when this was written.**
+Figures are CPU time, from replays of a recorded hard storm (tiled where it says four times), on a shared host at load averages of 40 to 90. Only the section on real machines is from a cluster.
 
 ## One path
 
@@ -47,7 +47,7 @@ Each patch is then applied twice, and the fleet is held twice. That is 10 to 13%
 The rivals in the last column were reasoned about, and not built.
 
 Placement uses no measurement. It adds up what each process needs in a hard storm, from the fleet's size, and gives each shard to the machine that would then be least busy (`pipeline/placement.py`). Measured load would move shards in the middle of storms, when a move costs the most.
-At ten times on three machines of 8 cores, that puts 4 and 3 shards on the two other machines, and leaves the member its dealer, 3 deciders and the commons.
+At ten times on three machines of 8 cores, that first put 4 and 3 shards on the two other machines, and left the member its dealer, 3 deciders and the commons. The run below showed the member's cost to be overestimated, so it now takes one of those shards.
 
 ### What the network costs the dealer
 
@@ -58,10 +58,36 @@ The dealer sends its shards 25 bytes an event, or 59 MB a second in a storm at f
 | Plain TCP | 0.23 to 0.28 ms a MB | 4% of a core |
 | TLS, encrypted as it is sent | 0.89 ms a MB | 13% |
 | TLS, with messages over 128 kB encrypted on the channel's helper thread (kept) | 0.05 ms a MB, and 0.78 on the helper | 1% |
-| Rows compacted, as for far workers (not kept) | 56 ms a second more at four times, for half the bytes | 14% |
+| Rows compacted, as for far workers (on that thread: not kept) | 56 ms a second more at four times, for half the bytes | 14% |
 
-The helper's figure is from a benchmark in which nothing else wanted the interpreter, so it leaves out the cost of handing that over. Compacting is the next step if the link, or the kernel's cost of sending, proves tighter than the thread. It should then be done on the helper.
+The helper's figure is from a benchmark in which nothing else wanted the interpreter, so it leaves out the cost of handing that over.
 A dealer that is behind also unpacks its next pass on a thread, as a small gate always did. That can take at most the 14% of its work that unpacking is, and was not measured by itself.
+
+## On real machines
+
+A hard storm at ten times then ran on 15 and on 25 virtual machines of 8 cores, with TLS. Their hosts stole 0.2 to 3.5 cores from each, and their links are tunnels that use the machines' own cores. The layout was as planned.
+
+| In the burst | A member | Another machine, of 15 |
+|---|---|---|
+| Cores, with the kernel's | About 4.4, where placement had assumed 6.5 | 3.3 to 5.7, where it had assumed 5.8 to 6.4 |
+| The dealer's thread, and the feeder's | 0.5 to 0.7 and 0.4 to 0.75, which with stolen time is full | |
+| Sent, MB a second | 390 to 610, while it wrote 50 to its log | |
+
+**The guess that the dealer's thread would last to 13 times was wrong.** On 25 machines it and the feeder's were full at about 3 million events a second, half of the burst. Those cores are slower, and a replay pays nothing to the kernel.
+
+What was done about it: only routing a row needs the `World`. In a pass of 40,000 rows or more, the rest now runs on other threads, in both the dealer and the feeder: splitting rows by reader, compacting and encoding (`RoutedRows`, in `evidence/frames/dealing.py`).
+
+| Change, by itself, on passes of 89,000 rows for 7 shards | Before | After |
+|---|---|---|
+| The dealer's thread, routing and sending, ns a row | 45 | 36 |
+| All its threads | 45 | 75 |
+| Bytes for each row that is sent | 24 | 11 |
+
+That test's frames did not fit its world, so it routed too many rows as facts, in Python. That inflates both columns alike, and so trust only the differences. The feeder's thread also stops compacting, which was 15 ns a row.
+The feeder had never shortened the interpreter's switch interval, so the thread that unpacks its frames waited up to 5 ms at each step. It does now. **None of this has been timed on real machines.**
+Compacting a pass's pieces on three threads while the feeder waited was tried first. It took 11 to 15 ns a row against 15, for 60 to 80% more CPU, at a load average of 100, and was dropped.
+
+The feeder's thread still encrypts all that it sends, since workers pull by ordinary calls. A `Channel` would take that off it.
 
 ## One dealer for a zone, or one on every machine
 
@@ -83,8 +109,16 @@ This is the dealer's thread with 7 shards, at four times, in ms a second:
 | Shards to the deciding parts | 2.3 |
 | The commons to the history | 3.5 |
 
-So a dealer on every machine would **not relieve the dealer's thread**: four fifths of its work is needed whichever shards it feeds. That thread fills at about 13 times in a storm either way, and M dealers would cost M times the CPU and M copies of the `World`.
+So a dealer on every machine would **not relieve the dealer's thread**: four fifths of its work is needed whichever shards it feeds. That thread fills at the same size either way, and M dealers would cost M times the CPU and M copies of the `World`.
 What it would relieve is **the member's link**. The member would send M − 1 copies of the log in place of the dealt rows, which is fewer bytes while M is under five, and far fewer if machines pass the log on. The feeder sends the workers about as much again, and repeats the same unpacking, routing and patches. Joining those two saves more than dividing either.
 
-The way past 13 times is to make the first four rows divide. Gateways could pack frames by partition, so that a dealer passes columns on unopened, and each shard routes its own. Patches need a cheaper `World`, or the map.
+With real frames of 8 bytes an event and compacted rows of 11, one copy of the log for each of four machines is no fewer bytes than the shards' and the workers' rows together.
+
+The way on is to make the first two rows of that table divide, so that the member never opens most frames:
+
+1. A gateway already knows each series' number, and so its partition and its group. It sorts a frame's plain rows into pieces by partition, and keeps the rest (strays, facts, deploy notices and `up`) in one piece of their own.
+2. The dealer passes plain pieces on as stored, each to its one shard. It opens only that last piece.
+3. The hard case is a frame that a patch has overtaken, whose numbers may now stand for other subjects. Under churn that is nearly every frame. A shard can resolve the rows of its own services from its slice, but a number that was freed and given to another partition's subject needs the dealer. Numbers are freed only at an epoch, so the dealer could open whole just those frames that are older than the last epoch.
+
+That changes the stored frame, so it needs a release in which the earlier one no longer reads the log. It was not built. Workers are dealt to by group, and would need the same, or groups that are unions of partitions.
 These figures are from before the dealer took a round's patches in one loop.

@@ -23,11 +23,12 @@ None of these was built.
 | A whole gate with three shards and two deciders, built in one process | 7.6 |
 
 On real processes at a thirtieth of today's size, with a load average of 60 to 90, a replaced shard had caught up 1.8 to 2.3 s after it was found to be lost (three times), and a moved one after 3.1 and 3.5 s. Most of that is starting Python. Finding a silent machine takes 4 s more.
+At twice today's size, with six machines on four cores and 70,000 events a second, a killed shard on another machine had caught up after 3.5 s. A killed decider restarted its gate, which took 24 s to be current, and 15 s more for a second start from a newer seal. No promise was broken. Each was done once.
 
 ## What it does not give
 
 - **The zone's gate stands still until the successor has caught up,** since deciders need every shard's news each round. The other zones confirm decisions meanwhile. Replay takes the shard's own CPU time since the seal, which in a storm may be half of the time that has passed.
-- **The kept messages cost the dealer memory.** At ten times that is 0.5 GB between two ordinary seals, and 2.5 GB around a hard storm. The limit was first 1 GiB, which is 7 s of that storm. It is now 1 kB a series, from 256 MiB to 4 GiB, and beyond it a shard's death restarts the whole gate. A dealer that passed frames on unopened would keep only the log's own bytes.
+- **The kept messages cost the dealer memory.** At ten times that is 0.5 GB between two ordinary seals, and 2.5 GB around a hard storm, or about half as much for shards on other machines, whose rows are compacted. The limit was first 1 GiB, which is 7 s of that storm. It is now 1 kB a series, from 256 MiB to 4 GiB, and beyond it a shard's death restarts the whole gate. A dealer that passed frames on unopened would keep only the log's own bytes.
 - A dealer's, a decider's or the commons' death restarts the whole gate. A decider could be replayed in the same way, if the shards and the commons kept what they had sent it. That was left out because they share the member, unless it lacks the cores.
 - A shard that dies again before it has passed the point of its first death restarts the whole gate too. That is how an entry that kills shards is still found and set aside.
 
@@ -45,4 +46,5 @@ With two gates paused, their zones' workers made no call for 42 s. There were tw
 
 Now a worker that is not voting gives its gate 6 s to come to where another gate already stands, and then uses that other. In an overload no gate is current, so nobody moves.
 The first version asked only whether another gate was current at the end of the wait. In a chaos run, gates that had started a few seconds apart then made members' workers change gates six times before any load came. The feeder also keeps to its own gate, since coming back would close every worker's share.
-A move still costs the worker a load of its beliefs, and a member's worker pays that again when it returns.
+In a storm on 25 machines, 16 workers changed gates. None of them loaded its beliefs again, since a worker leaves its feeder only for another that is current.
+Otherwise a move still costs the worker a load of its beliefs, and a member's worker pays that again when it returns.

@@ -17,8 +17,8 @@ SERIES_PER_SHARD, SERIES_PER_WORKER, SERIES_PER_GATEWAY = 420_000, 300_000, 1_80
 SERIES_PER_DECIDER = 1_100_000
 STORM_CORES = 2 / 3
 """With so many series, each process takes about this much in a hard storm."""
-SERIES_PER_MEMBERS_CORE = 750_000
-"""For its log, dealer, history and feeder together."""
+SERIES_PER_MEMBERS_CORE = 950_000
+"""For its log, dealer, history and feeder together, and the kernel's work of sending."""
 SLACK = 1.25
 """Workers and shards start over when their number changes, so the fleet must outgrow them by this much."""
 _CGROUPS = Path("/sys/fs/cgroup")
@@ -79,8 +79,8 @@ def sharded_cores(series: int) -> float:
 
 
 def deciding_cores(series: int) -> float:
-    """Returns the same for its deciders and its commons, which costs about half as much as they do."""
-    return 1.5 * STORM_CORES * series / SERIES_PER_DECIDER
+    """Returns the same for its deciders and its commons together."""
+    return STORM_CORES * series / SERIES_PER_DECIDER
 
 
 def usable_cores(local_machine: LocalMachine) -> float:

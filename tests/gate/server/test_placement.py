@@ -26,12 +26,12 @@ def shard_counts(places):
     return Counter(machine.name for address, machine in places.items() if address.role == "shard")
 
 
-def test_at_ten_times_the_member_decides_and_the_other_machines_run_the_shards():
+def test_at_ten_times_the_member_decides_and_the_other_machines_run_most_shards():
     zone = zone_of(10 * NORTHGALE, 8, 8, 8)
     chosen = sizing.choose(zone.series, 0, 8, True, zone.spare_cores)
     places = placement.place(Layout(chosen.shards, chosen.deciders), zone)
     assert (chosen.shards, chosen.deciders) == (7, 3)
-    assert places[COMMONS] == zone.member and shard_counts(places) == {"n1": 4, "n2": 3}
+    assert places[COMMONS] == zone.member and shard_counts(places) == {"n0": 1, "n1": 3, "n2": 3}
 
 
 def test_the_deciders_leave_a_member_that_has_no_room_for_them():
