@@ -122,3 +122,17 @@ def test_a_new_worker_abstains_until_it_has_what_others_have_learnt(shop, old, n
     asyncio.run(peers.catch_up(ours))
     assert bool(ours.calls) == votes
     assert (ours.beliefs.surroundings.summaries.of(series_of(ours, "db"))["learnt"] > 15).all() == bool(old)
+
+
+def test_a_need_that_began_to_wait_during_a_fetch_is_left_for_the_next(shop, monkeypatch):
+    ours = worker(shop, "shop")
+    shop.deploy("user0")
+    shop.run(4, failing=["user0"])
+    (need,), surveyed, survey = ours.awaiting, [], ours.beliefs.surroundings.survey
+    monkeypatch.setattr(
+        ours.beliefs.surroundings, "survey", lambda *given: surveyed.append(given[0]) or survey(*given)
+    )
+    ours.fetched(asked_for=set())
+    assert (surveyed, ours.awaiting) == ([], {need})
+    ours.fetched(asked_for={need})
+    assert (set(surveyed), ours.awaiting, ours.calls) == ({need}, {need}, {}), "it still lacks its witnesses"

@@ -130,10 +130,10 @@ class PeerWorkers:
         return gatherer.gather(wanted)
 
     async def fetch_wanted(self, stances: Stances) -> None:
-        is_answered = True
+        is_answered, asked_for = True, set(stances.awaiting)
         for signal, slots in stances.beliefs.surroundings.take_wanted().items():
             is_answered &= await self._fetch(stances, signal, slots)
-        stances.fetched(is_unanswered=not is_answered)
+        stances.fetched(not is_answered, asked_for)
         if not is_answered:
             await asyncio.sleep(FETCHED_EVERY_S)
 

@@ -74,7 +74,7 @@ class Stances:
             Outbox(),
             Questions(zone),
         )
-        self._awaiting: set[Need] = set()
+        self.awaiting: set[Need] = set()
         """Needs whose surveys wait for other workers' summaries."""
         self._is_unanswered = False
         self._due: set[Need] = set()
@@ -113,7 +113,7 @@ class Stances:
     @property
     def presses_for_summaries(self) -> bool:
         """Whether a need waits for them, and has no long head start."""
-        prospects = (self._prospects.of(need, self._time) for need in self._awaiting)
+        prospects = (self._prospects.of(need, self._time) for need in self.awaiting)
         return not all(one and one.due_s > LEAD_S for one in prospects)
 
     @property
@@ -511,7 +511,7 @@ class Stances:
         if not is_told and (survey is None or survey is last):
             self._pace.refund()
         if survey is None:
-            self._awaiting.add(need)
+            self.awaiting.add(need)
             return False
         is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._gate_updates.open)
         stance.survey, stance.survey_at = survey, self._pace.next_at(survey, is_pressing, self._time)
@@ -528,7 +528,7 @@ class Stances:
     def _review(self, stance: Stance, is_urgent: bool) -> None:
         """Withdraws what new evidence bears on, and lets a vote go once guilt is knowable."""
         if (survey := self._survey(stance, is_urgent)) is None:
-            if stance.seat.need in self._awaiting and (is_urgent or self._is_unanswered):
+            if stance.seat.need in self.awaiting and (is_urgent or self._is_unanswered):
                 self._hold_back(stance)
             return
         if survey.bearing != stance.bearing and (stance.asking or stance.proposal):
@@ -558,11 +558,15 @@ class Stances:
             need, BLAME_WITHIN_S - self._gate_updates.asked_for_s(need, self._time)
         )
 
-    def fetched(self, is_unanswered: bool = False) -> None:
-        """Other workers have been asked for summaries. For some, perhaps, none answered."""
+    def fetched(self, is_unanswered: bool = False, asked_for: set[Need] | None = None) -> None:
+        """Takes up the surveys that waited for other workers' summaries. For some, perhaps, none answered.
+
+        `asked_for` are the needs that were `awaiting` when the fetch began. Later ones wait for the next.
+        """
         self._is_unanswered = is_unanswered
-        self._due.update(self._awaiting)
-        self._awaiting.clear()
+        woken = set(self.awaiting) if asked_for is None or is_unanswered else self.awaiting & asked_for
+        self._due |= woken
+        self.awaiting -= woken
         self.recheck()
 
     def _is_asking(self, seat: Seat) -> bool:
