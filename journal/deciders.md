@@ -37,7 +37,15 @@ At thirty times the benchmark's fleet, the storm has 82,290 decisions, 292 to a 
 
 So by the model, 20,000 a second takes 16 deciders. The gain is in line with their number only up to about four.
 
-`run` gives each part a process, and times the wall clock. I had only four busy cores for it, at ten times (load 61, gauge 81 ms): 2,391, 3,922 and 4,396 a second, for 1, 2 and 3 deciders. **Real processes have not been shown to reach 20,000.**
+`run` gives each part a process, and times the wall clock. **Real processes have not been shown to reach 20,000.** I had only four cores for it, which others were using too. At ten times:
+
+| Load average | Deciders | Decisions a second |
+|---|---|---|
+| 61 | 1, 2, 3 | 2,391; 3,922; 4,396 |
+| 110 | 1, 2, 3 | 3,117; 3,509; 3,260 |
+| 115 | 1, 2, 4 | 3,529; 3,094; 2,840 |
+
+In the last run, each decider's CPU time fell as it should, from 7.1 s to 4.2 and 2.5, but with four it spent 5 s waiting for a core. Everyone waits for the slowest, so **on busy cores more deciders can be slower than one.**
 
 Each gain by itself, at ten times, with a model that still charged all garbage to one part:
 
@@ -81,7 +89,7 @@ Splitting the files, and asking by name, changed none.
 
 - The stored logs replay with 2, 3 and 8 deciders, and the simulator draws the number for each member.
 - `tests/gate/layouts/test_deciders.py` exhausts every kind of budget, with every order both obeyed and refused, and compares marks, answers and seals for 1, 3 and 8, with messages shuffled and restores into other layouts. It catches three planted dependences on the layout.
-- Two bugs are planted in the exchange: a decider acts on the ruling that cleared a slot when it opened, and a decider gives a grant's places back. The checker catches both in the simulator's `system` scenario, at seeds 5 and 0.
+- Two bugs are planted in the exchange: a decider acts on the ruling that cleared a slot when it opened, and a decider gives a grant's places back. The checker catches both in the simulator's `system` scenario, at seeds 5 and 0. It also still catches 22 older planted bugs whose code moved.
 
 ## Failures and wrong guesses
 
