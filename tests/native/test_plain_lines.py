@@ -14,6 +14,8 @@ from galewatch.evidence.event import parse_lines
 from galewatch.evidence.frames import index
 from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.ingest import site_routes
+from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.native.events import items_in, names_in
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
@@ -86,6 +88,34 @@ def lines(draw):
 @example([b'{"signal":"hw_errors","host":"h1"}'], b"")
 def test_any_lines_are_read_as_the_full_decoder_reads_them(some, end):
     check(some, end)
+
+
+ROUTES = SiteRoutes(dict.fromkeys(("east", "w", *(f"site{number}" for number in range(9))), ()))
+site_names = st.sampled_from(["h1", "", "east/h1", "w/a/b", "site0/", "site8/h", "shop/api", "/", "h" * 319])
+site_lines = st.dictionaries(
+    st.sampled_from(["service", "host", "tenant", "instance", "text"]), site_names
+).map(lambda named: msgspec.json.encode({**named, "ts": 1800000000, "signal": "hw_errors"}))
+
+
+@settings(max_examples=500)
+@given(
+    st.lists(site_lines, min_size=1, max_size=3) | st.lists(site_lines | lines(), min_size=1, max_size=3),
+    st.sampled_from([b"", b"\n", b"\r\n", b"\n\n"]),
+    st.sampled_from([None, "east"]),
+)
+def test_a_sites_lines_get_the_ids_that_the_full_decoder_gives_them(some, end, site):
+    def decoded(body):
+        ROUTES.give_whole_ids(events := parse_lines(body), site)
+        return INDEX.rows(events)
+
+    body = b"\n".join(some) + end
+    assert outcome(lambda body: ROUTES.rows_of_lines(INDEX, body, site), body) == outcome(decoded, body)
+
+
+@pytest.mark.parametrize("site", [None, "east"])
+def test_plain_lines_are_not_decoded_when_sites_have_names(site, monkeypatch):
+    monkeypatch.delattr(site_routes, "parse_lines")
+    assert len(ROUTES.rows_of_lines(INDEX, PLAIN.replace(b"h1", b"shop/h1"), site).series) == 1
 
 
 def test_a_line_with_any_byte_changed_or_cut_short_is_read_as_the_full_decoder_reads_it():

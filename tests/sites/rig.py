@@ -19,12 +19,15 @@ from galewatch.ingest.scrape_dates import Measurement
 from galewatch.ingest.series import SeriesReader
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import Patch, parse_patch
+from galewatch.policy.parse import default_policy_text
 from galewatch.policy.sites.patches import with_whole_ids
 from tests.gate.rig import Rig
 from tests.ingest.decoding import attributes, metrics, write_request
 
 ROUTES = "lines", "remote_write", "otlp_metrics", "otlp_logs"
 HOSTS = [f"h{number}" for number in range(6)]
+FOR_SMALL_SITES = default_policy_text().replace(b"share: 0.15,", b"share: 0.15, at_least: 2,")
+"""The default policy allows no drain among fewer than seven hosts."""
 
 
 def own_inventory():
@@ -38,7 +41,7 @@ def own_inventory():
 class SitesRig(Rig):
     def __init__(self, policy=None, **sites):
         """Each of the `sites` has the fields given, and the same subjects as the site with no name."""
-        super().__init__(policy, own_inventory())
+        super().__init__(policy or FOR_SMALL_SITES, own_inventory())
         for name, fields in sites.items():
             assert self.set_site(name, **fields).error is None
             assert self.patch_at(name, **own_inventory()).error is None
@@ -86,8 +89,7 @@ class SitesRig(Rig):
                 names = {key: labels[key] for key in ("service", "host", "tenant") if key in labels}
                 others = {key: text for key, text in labels.items() if key not in names}
                 events.append(Event(self.time, signal, value=value, labels=others or None, **names))
-            routes.give_whole_ids(events, site)
-            return index.rows(events)
+            return routes.rows_of_lines(index, msgspec.json.Encoder().encode_lines(events), site)
         nanoseconds = round(self.time * 1e9)
         if route == "remote_write":
             body = write_request(*((signal, labels, [value]) for labels, value in series), start=self.time)

@@ -12,8 +12,10 @@ from galewatch.gate import records
 from galewatch.gate.api import SiteInventory
 from galewatch.gate.dealer.sites import inventory_in_steps
 from galewatch.gate.state import sites
+from galewatch.gateway.backend import founding
 from galewatch.gateway.backend.settings import check_any
 from galewatch.policy.inventory import Host, Patch, Removed, Service, parse_inventory, parse_patch
+from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.sites import replacing
 from galewatch.policy.sites.patches import with_site_labels
 from tests.gate.rig import ACTUATOR, WORKERS
@@ -68,6 +70,11 @@ def test_each_urls_credentials_get_a_file_of_their_own_and_stay_out_of_the_log()
             "every series",
         ),
         ({"prometheus": STORE, "match": "a=1"}, {"prometheus": STORE, "match": "a=2"}, None),
+        ({"prometheus": STORE, "match": "a=1"}, {"prometheus": STORE, "match": "a=~1|2"}, "every series"),
+        ({"prometheus": STORE, "match": "a!=2"}, {"prometheus": STORE, "match": "a=1"}, "every series"),
+        ({"prometheus": STORE, "match": "a!=2"}, {"prometheus": STORE, "match": "a=2"}, None),
+        ({"prometheus": STORE, "match": "a=~1.*"}, {"prometheus": STORE, "match": "a=~2.*"}, None),
+        ({"inventory": "/etc/a"}, {"inventory": "/etc/.//a"}, "same `inventory`"),
         ({}, {}, None),
     ],
 )
@@ -220,3 +227,10 @@ def test_sites_are_shared_among_the_machines_with_a_candidate_in_each_zone():
     orders = [sites.machines_for(f"s{number}", machines) for number in range(1000)]
     assert all(sorted(int(name[1:]) % 5 for name in order) == list(range(len(WORKERS))) for order in orders)
     assert max(sum(order[0] == machine.name for order in orders) for machine in machines) < 2 * 1000 / 25
+
+
+def test_the_first_inventory_cannot_put_a_subject_at_a_site():
+    forged = {"id": "h1", "rack": "r0", "labels": {"galewatch.io/site": "east", "site": "paris"}}
+    text = json.dumps({"hosts": [forged], "tenants": [], "services": []}).encode()
+    (record,) = founding.records_of(text, records.Configure(0, "c", parse_policy(default_policy_text())))
+    assert records.unpack_patch(record.patch).hosts[0].labels == {"site": "paris"}

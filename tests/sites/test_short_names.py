@@ -41,7 +41,7 @@ def test_no_rollback_crosses_a_notice_that_may_be_the_services_own(site):
     rig.send("deploy", None, service=prefix_of(site) + "cart", text="v2")
     rig.gate = Gate(rig.gate.checkpoint())
     assert rolls_back_to(rig, join(rig, site)) is None
-    assert "was lost" in rig.pages["deploy cannot tell"].summary
+    assert f"named only {prefix_of(site)}cart" in rig.pages["deploy cannot tell"].summary
 
 
 @pytest.mark.parametrize(

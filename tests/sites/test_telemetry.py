@@ -3,8 +3,10 @@
 import pytest
 
 from galewatch.backtest.reread import directory_of
+from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.conditions.conditions import State
+from galewatch.gateway.backend.site_tables import SeriesSites
 from galewatch.ingest.directories import Directories
 from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.policy.catalog import STRAY
@@ -175,3 +177,14 @@ def test_a_cause_is_sought_and_accepted_only_at_the_failing_services_site(shared
     assert [Culprit(*culprit).could_explain("east/shop/api", world) for culprit in culprits] == [True] * 2 + [
         False
     ] * 4
+
+
+def test_columns_that_are_sent_for_one_site_hold_no_series_of_another(shared_rig):
+    index, sites = shared_rig.gateway()[2], SeriesSites()
+    own = [("hw_errors", None, "east/h1", None), ("error_rate", "east/shop/api", "east/h1", None)]
+    western = "hw_errors", None, "west/h1", None
+    sites.check(index, index.find(own), "east")
+    sites.check(index, index.find([western]), "west")
+    for foreign in western, ("quota_used", None, None, "shop"):
+        with pytest.raises(InvalidInput, match=r"row 3: .* not of the site east"):
+            sites.check(index, index.find([*own, foreign]), "east")

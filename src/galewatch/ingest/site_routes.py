@@ -6,10 +6,16 @@ such a name, so the series is unmatched, and `galewatch status` shows why.
 
 from collections.abc import Iterable, Mapping
 
+import numpy as np
+
 from galewatch.evidence.clusters import CLUSTER_LABELS, cluster_of
-from galewatch.evidence.event import Event
+from galewatch.evidence.event import Event, parse_lines
+from galewatch.evidence.frames.frame import Rows
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.subject_tables import HASHER
 from galewatch.ingest.site_match import Match, fits, is_foreign
 from galewatch.matchers import compiled
+from galewatch.native.events import lack_prefixes, with_prefix
 from galewatch.policy.sites.names import UNNAMED, prefix_of, site_of
 
 NO_SITE = "(no site)"
@@ -20,6 +26,7 @@ class SiteRoutes:
         """`matches` has every site, set or not."""
         self.matches = {UNNAMED: (), **matches}
         self.named = self.matches.keys() - {UNNAMED}
+        self._hashed_names = np.sort(HASHER.names(list(self.named))) if self.named else np.zeros(0, np.int64)
         self._by_value: dict[str, dict[str, list[str]]] = {}
         """By a label and its value: the sites whose match requires that."""
         self._others: list[str] = []
@@ -53,6 +60,16 @@ class SiteRoutes:
         if not site and "/" in name and site_of(name, self.named):
             site = NO_SITE
         return prefix_of(site) + name
+
+    def rows_of_lines(self, index: SeriesIndex, body: bytes, addressed: str | None) -> Rows:
+        """Plain lines have no labels, so all are of one site, and they need not be decoded."""
+        if addressed:
+            if (prefixed := with_prefix(HASHER, body, prefix_of(addressed).encode())) is not None:
+                return index.rows_of_lines(prefixed)
+        elif lack_prefixes(HASHER, body, self._hashed_names):
+            return index.rows_of_lines(body)
+        self.give_whole_ids(events := parse_lines(body), addressed)
+        return index.rows(events)
 
     def give_whole_ids(self, events: Iterable[Event], addressed: str | None) -> None:
         """Changes plain events in place."""

@@ -59,6 +59,8 @@ _find = kernel("events_find", c_void_p, c_void_p, c_int64, c_int64, c_void_p, br
 _count_lines = kernel("events_count_lines", c_char_p, c_int64, c_int64, brief=True)
 _all_lines = kernel("lines_count", c_char_p, c_int64, brief=True)
 _read_lines = kernel("lines_read", c_void_p, c_char_p, c_int64, c_double, c_void_p, brief=True)
+_add_prefix = kernel("lines_add_prefix", c_void_p, c_char_p, c_int64, c_char_p, c_int64, c_void_p, brief=True)
+_lack_prefixes = kernel("lines_lack_prefixes", c_void_p, c_char_p, c_int64, c_void_p, c_int64, brief=True)
 
 
 class Hasher:
@@ -239,6 +241,20 @@ class Finder:
         if (result := function(self._described, *arguments)) < 0:
             raise LackingTableError(-result)
         return result
+
+
+def with_prefix(hasher: Hasher, body: bytes, prefix: bytes) -> bytes | None:
+    """Returns the lines with a prefix on each service, host and tenant, or None unless all are plain."""
+    lines_max = min(_all_lines(body, len(body)), len(body) // _LINE_BYTES_MIN)
+    out = np.empty(len(body) + 3 * len(prefix) * lines_max, np.uint8)
+    size = _add_prefix(hasher.python, body, len(body), prefix, len(prefix), out.ctypes.data)
+    return out[:size].tobytes() if size >= 0 else None
+
+
+def lack_prefixes(hasher: Hasher, body: bytes, sorted_hashes: Integers) -> bool:
+    """Tells whether all lines are plain, and no subject has one of the hashed names before its first /."""
+    hashes = address(sorted_hashes, np.int64, len(sorted_hashes))
+    return bool(_lack_prefixes(hasher.python, body, len(body), hashes, len(sorted_hashes)))
 
 
 def greatest_at(values: Integers, places: NDArray[np.uint32]) -> Integers:

@@ -149,11 +149,17 @@ static const char *read_object(const Python *py, const char *at, const char *end
     return *at == '}' && (seen & required) == required ? at + 1 : 0;
 }
 
-static const char *read_line(const Finder *finder, const char *at, const char *end, double ts_below, Line *line) {
+// Returns where the line ends, before its break.
+static inline const char *read_plain_line(const Python *py, const char *at, const char *end, Line *line) {
     *line = (Line){.value = NAN, .start = at};
-    const char *stop = read_object(finder->py, at, end, line);
+    const char *stop = read_object(py, at, end, line);
     if (stop && *stop == '\r') stop++;
-    if ((line->is_plain = stop && (stop == end || *stop == '\n') && line->ts < ts_below)) {
+    return stop && (stop == end || *stop == '\n') ? stop : 0;
+}
+
+static const char *read_line(const Finder *finder, const char *at, const char *end, double ts_below, Line *line) {
+    const char *stop = read_plain_line(finder->py, at, end, line);
+    if ((line->is_plain = stop && line->ts < ts_below)) {
         line->key = announce(finder, line->names);
     } else {
         stop = memchr(at, '\n', (size_t)(end - at));
@@ -176,6 +182,52 @@ static void put_byte(Buffer *buffer, int byte) { *buffer->at++ = (char)byte; }
 static void put_bytes(Buffer *buffer, Text text) {
     memcpy(buffer->at, text.start, (size_t)text.size);
     buffer->at += text.size;
+}
+
+// Copies the body, with the prefix before each service, host and tenant that is not empty. Returns the copy's size,
+// or -1 at a line that is not plain.
+int64_t lines_add_prefix(const Python *py, const char *body, int64_t size, const char *prefix, int64_t prefix_size,
+                         char *copy) {
+    const char *copied = body, *end = body + size;
+    Buffer out = {copy, 0};
+    for (const char *at = body; at < end; at += at < end) {
+        Line line;
+        if (!(at = read_plain_line(py, at, end, &line))) return -1;
+        for (;;) {
+            const char *next = at;
+            for (Text *name = &line.texts[SERVICE]; name <= &line.texts[TENANT]; name++)
+                if (name->size && copied < name->start && name->start < next) next = name->start;
+            if (next == at) break;
+            put_bytes(&out, (Text){copied, next - copied});
+            put_bytes(&out, (Text){prefix, prefix_size});
+            copied = next;
+        }
+    }
+    put_bytes(&out, (Text){copied, end - copied});
+    return out.at - copy;
+}
+
+static int is_among(int64_t hash, const int64_t *sorted, int64_t count) {
+    while (count > 1) {
+        int64_t half = count / 2;
+        sorted += sorted[half] <= hash ? half : 0;
+        count -= half;
+    }
+    return count && *sorted == hash;
+}
+
+// Returns 1 if every line is plain, and no service, host or tenant has a name with one of these hashes before its
+// first slash.
+int64_t lines_lack_prefixes(const Python *py, const char *body, int64_t size, const int64_t *sorted, int64_t count) {
+    for (const char *at = body, *end = body + size; at < end; at += at < end) {
+        Line line;
+        if (!(at = read_plain_line(py, at, end, &line))) return 0;
+        for (Text *name = &line.texts[SERVICE]; name <= &line.texts[TENANT]; name++) {
+            const char *slash = name->size ? memchr(name->start, '/', (size_t)name->size) : 0;
+            if (slash && is_among((int64_t)hash_name(py, name->start, slash - name->start), sorted, count)) return 0;
+        }
+    }
+    return 1;
 }
 
 // MessagePack has a form for the smallest numbers, and three in a row for those of 8, 16 and 32 bits.

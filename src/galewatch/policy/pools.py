@@ -21,12 +21,12 @@ def scope_of(rule: Budget | Brake, pool: str) -> str:
         return f"pool {rule.per.label}={pool}" if pool else f"the pool without {rule.per.label}"
     if is_whole_fleet(rule, pool):
         return "the fleet"
-    return f"{rule.per} {pool}" if pool else "the unnamed site"
+    return f"{rule.per} {pool}"
 
 
 def is_whole_fleet(rule: Budget | Brake, pool: str) -> bool:
-    """An implied cap speaks of the unnamed site as the fleet, since most fleets have no other site."""
-    return rule.per == "fleet" or (isinstance(rule, Cap) and not pool)
+    """The site with no name is spoken of as the fleet, since most fleets have no other site."""
+    return rule.per == "fleet" or (rule.per == "site" and not pool)
 
 
 def each_scope(rule: Budget | Brake) -> str:

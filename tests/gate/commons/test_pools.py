@@ -66,7 +66,7 @@ class Pools(Rig):
     ("per", "scopes", "pages"),
     [
         ("{label: pool}", ["pool pool=a", "the pool without pool"], {"rule pools"}),
-        ("site", ["site a", "the unnamed site"], {"rule site a", "rule the unnamed site"}),
+        ("site", ["site a", "the fleet"], {"rule site a", "rule the fleet"}),
     ],
 )
 def test_each_pool_has_its_own_budget_and_so_do_the_hosts_in_none(per, scopes, pages):

@@ -25,12 +25,13 @@ class Hole(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its notice had no time. It may be a copy, or tell of a deploy at any time before it arrived."""
     named: tuple[str, ...] = ()
     """The version that such a notice named. A hole that stands for several notices has the last few."""
+    short_name: str = ""
+    """Its notice named the service only by this, before the service joined, so it may be a namesake's."""
 
     @property
     def entry(self) -> DeployNotice:
-        return DeployNotice(
-            UNKNOWN, self.ts, self.position, is_unnamed=True, is_undated=self.is_undated, named=self.named
-        )
+        notice = DeployNotice(UNKNOWN, self.ts, self.position, is_unnamed=True, short_name=self.short_name)
+        return replace(notice, is_undated=self.is_undated, named=self.named)
 
 
 def with_hole(holes: tuple[Hole, ...], new: Hole) -> tuple[Hole, ...]:

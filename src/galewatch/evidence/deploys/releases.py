@@ -150,6 +150,9 @@ class DeployNotice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     cut_short_since: float = math.inf
     counts_from: Waits = ()
 
+    short_name: str = ""
+    """For the hole of a notice that gave no namespace before the service joined: the name that it gave."""
+
     def counts_from_for(self, action: Action) -> float:
         """A rule's old errors hold back only the kinds with a premise that they could make true."""
         ends = (

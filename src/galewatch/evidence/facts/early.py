@@ -226,7 +226,8 @@ class WaitingRoom:
         awaited, lost = self._find(copy, takes=False), self.lost_notice(copy, time)
         notices = _fresh(awaited, time) if awaited else []
         others = (notice for notice in notices if notice.version != listed_version)
-        return [*filter(None, [lost]), *(Hole(other.ts, other.position, other.sent_ts) for other in others)]
+        holes = (Hole(other.ts, other.position, other.sent_ts, short_name=copy[1] or "") for other in others)
+        return [*filter(None, [lost]), *holes]
 
     def doubts_by_short_name(self, copy: Key, world: World, holding: Container[float], time: float) -> Facts:
         """The doubts with which a subject joins, for facts that hold an action back if they are its own."""

@@ -175,7 +175,13 @@ def _bad_at(case: Case, release: Release, counts_from: float, expires: float) ->
 
 def _flaw_of_last_hole(notices: History) -> str:
     """Says what was wrong with the notice, and which input would mend that."""
-    if next((notice.is_undated for notice in reversed(notices) if notice.is_unnamed), False):
+    hole = next((notice for notice in reversed(notices) if notice.is_unnamed), None)
+    if hole and hole.short_name:
+        return (
+            f"named only {hole.short_name}, before this service was listed, so it may be another's. If it"
+            " is this one's, send it again with the same time, and with the service's namespace"
+        )
+    if hole and hole.is_undated:
         return "had no time, so it may be late or a copy. Give each deploy's log record a `timeUnixNano`"
     return "named no version, or was lost. Send it again with the same time, and with its version"
 

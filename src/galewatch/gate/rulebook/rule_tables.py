@@ -113,14 +113,14 @@ class RuleTables:
             else:
                 row = RuleRow(KEEP, rule.hosts)
             found.append(KindRule(name, rule, row))
-        # A declared rule is named before an implied cap. Among those, the fleet's budgets go first, so that
-        # an alarm which fills every rack's too is one cause.
+        # A declared rule is named before an implied cap. Among those, the budgets of the fleet or of a site
+        # go first, so that an alarm which fills every rack's too is one cause.
         declared = self._needs.policy.rules
-        return sorted(found, key=lambda rule: (rule.name not in declared, not _is_for_the_fleet(rule)))
+        return sorted(found, key=lambda rule: (rule.name not in declared, not _spans_a_site(rule)))
 
 
-def _is_for_the_fleet(rule: KindRule) -> bool:
-    return isinstance(rule.declared, Budget) and rule.declared.per == "fleet"
+def _spans_a_site(rule: KindRule) -> bool:
+    return isinstance(rule.declared, Budget) and rule.declared.per in ("fleet", "site")
 
 
 def rival_of(rule: Exclusive, kind: str) -> str:

@@ -7,6 +7,7 @@ import contextlib
 from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
 from operator import attrgetter
+from pathlib import PurePosixPath
 
 import msgspec
 import xxhash
@@ -19,6 +20,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import Follow, Setting, is_outlet, role_of
 from galewatch.gate.state.clock import Moment
+from galewatch.matchers import compiled
 from galewatch.policy.sites.names import SITES_MAX, UNNAMED, in_words
 
 ROLE = "site"
@@ -124,11 +126,20 @@ def _check_sharing(new: Site, other: Site) -> None:
                 f"{shared}, and {in_words(wider.name)} would have no `match`. Sites may share a store only"
                 " if each has one, such as cluster=prod"
             )
-        if set(wider.match) <= set(narrower.match):
+        if _takes_all_of(wider.match, narrower.match):
             raise InvalidInput(
                 f"{shared}, and the `match` of {in_words(wider.name)} would take every series of"
                 f" {in_words(narrower.name)}"
             )
+
+
+def _takes_all_of(wider: tuple[str, ...], narrower: tuple[str, ...]) -> bool:
+    """Tells whether each of the wider's matchers is one of the narrower's, or holds for a value it fixes."""
+    fixed = {matcher.label: matcher.value for matcher in compiled(narrower).each if matcher.operator == "="}
+    return all(
+        str(matcher) in narrower or (matcher.label in fixed and matcher.match(fixed))
+        for matcher in compiled(wider).each
+    )
 
 
 def machines_for(site: str, machines: Iterable[Machine]) -> list[str]:
@@ -174,7 +185,8 @@ def sites_by_kubeconfig(sites: Iterable[Site]) -> dict[str, str]:
 
 def _source(inventory: str | None) -> str | None:
     """A URL's query is among its credentials, which only a gateway can compare."""
-    return inventory and (kubeconfig_of(inventory) or inventory.removeprefix("file://"))
+    source = inventory and (kubeconfig_of(inventory) or inventory.removeprefix("file://"))
+    return str(PurePosixPath(source)) if source and source.startswith("/") else source
 
 
 @lru_cache(4 * SITES_MAX)

@@ -15,9 +15,8 @@ from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
 from galewatch.errors import MAY_BE_FORGOTTEN, Expired, InvalidInput, Refusal, Unavailable
-from galewatch.evidence.event import Event, parse_lines
-from galewatch.evidence.frames.frame import Frame, Rows
-from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.event import Event
+from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.provenance import count_copies
 from galewatch.gate.records import FORMAT, Report, unpack_patch, unpack_record
@@ -81,13 +80,15 @@ async def post_events(request: web.Request) -> web.Response:
             basis = msgspec.structs.replace(basis, names_time=math.inf)
         try:
             with index.spelling_out() if basis.is_ageless else contextlib.nullcontext():
-                rows = (
-                    columns.rows(
-                        index, _tagged(backend, basis.generation), backend.settings.controls.inherited_series
-                    )
-                    if columns
-                    else _rows_of_lines(backend, index, body, site)
-                )
+                if columns:
+                    inherited = backend.settings.controls.inherited_series
+                    rows = columns.rows(index, _tagged(backend, basis.generation), inherited)
+                    if site:
+                        backend.sites.of_series.check(index, rows.series, site)
+                elif backend.configured and backend.settings.controls.sites:
+                    rows = backend.sites.routes.rows_of_lines(index, body, site)
+                else:
+                    rows = index.rows_of_lines(body)
         except InvalidInput as error:
             if columns and not is_current:  # Another machine may have given out a number that is news here.
                 raise Outdated(str(error)) from None
@@ -133,14 +134,6 @@ async def post_events(request: web.Request) -> web.Response:
     if producer is None:
         request[RECONNECT] = intake.crowding.should_reconnect(began, arrived_at, time.monotonic())
     return json_response({"first": stored.first, "count": columns.count if columns else stored.count})
-
-
-def _rows_of_lines(backend: Backend, index: SeriesIndex, body: bytes, site: str | None) -> Rows:
-    """While no site has a name, every name is a whole id already, and the lines need not be decoded."""
-    if not (backend.configured and backend.settings.controls.sites):
-        return index.rows_of_lines(body)
-    backend.sites.routes.give_whole_ids(events := parse_lines(body), site)
-    return index.rows(events)
 
 
 class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):

@@ -22,6 +22,8 @@ from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.log.entries import BatchStored
 from galewatch.policy.inventory import PATCH_SUBJECTS_MAX, Inventory, Patch, parse_inventory
+from galewatch.policy.sites.patches import with_site_labels
+from galewatch.policy.sites.replacing import as_inventory, as_patch
 from galewatch.policy.slots import room_for
 
 PIECES_UNDER_WAY_MAX = 3
@@ -33,7 +35,9 @@ FoundingRecord = records.Configure | records.Change
 
 def records_of(text: bytes, founding: records.Configure) -> list[FoundingRecord]:
     """`founding` has all but the inventory, whose JSON is `text`."""
-    inventory, policy = parse_inventory(text), founding.policy
+    # No site has a name yet, so no subject may bring the label of one.
+    inventory = as_inventory(with_site_labels(as_patch(parse_inventory(text)), ()))
+    policy = founding.policy
     assert policy
     series = inventory.series_under(policy)
     if len(inventory.hosts) + len(inventory.tenants) + len(inventory.services) <= PATCH_SUBJECTS_MAX:
