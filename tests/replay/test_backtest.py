@@ -23,6 +23,8 @@ from galewatch.ingest import site_match
 from galewatch.ingest.remote_write import WriteRequest
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import parse_policy
+from galewatch.policy.sites.patches import with_whole_ids
+from galewatch.policy.sites.replacing import as_patch
 from galewatch.policy.world import World
 from tests.monitoring import backfill, fetch, prometheus
 from tests.programs import eventually, free_port
@@ -95,19 +97,25 @@ def points_in(found, *fields):
 
 
 @pytest.fixture
-def settings():
-    return {}
+def matches():
+    """By site."""
+    return {"": ()}
 
 
 @pytest.fixture
-def command(tmp_path, monkeypatch, capsys, settings):
+def command(tmp_path, monkeypatch, capsys, matches):
     """Runs it at the time `NOW`, with a stand-in for the cluster. Returns its status, output and errors."""
 
     async def request(method, path, **_):
-        if (method, path) == ("GET", "/v1/settings"):
-            return json.dumps(settings).encode()
+        if (method, path) == ("GET", "/v1/sites"):
+            return json.dumps([{"name": name, "match": match} for name, match in matches.items()]).encode()
         assert (method, path) == ("GET", "/v1/replay/world")
-        return World.of(parse_policy(policy({"metric": "celsius"}, above=90)), FLEET).pack()
+        parts = [with_whole_ids(as_patch(FLEET), site) for site in matches]
+        lists = (
+            [item for part in parts for item in getattr(part, field)]
+            for field in ("hosts", "tenants", "services")
+        )
+        return World.of(parse_policy(policy({"metric": "celsius"}, above=90)), Inventory(*lists)).pack()
 
     @asynccontextmanager
     async def connect(*_):
@@ -268,9 +276,9 @@ def test_it_finds_the_host_that_only_the_candidate_drains(server, command, candi
 @pytest.mark.parametrize("signal", [{"metric": "shared"}, {"query": "max by (host) (shared)"}])
 @pytest.mark.parametrize(("match", "drained"), [(None, ["h1", "h2"]), ("cluster=prod", ["h1"])])
 def test_it_reads_only_the_series_that_the_match_setting_chooses(
-    server, command, settings, signal, match, drained
+    server, command, matches, signal, match, drained
 ):
-    settings["match"] = {"value": match and site_match.checked(match)}
+    matches[""] = site_match.parsed(match and site_match.checked(match))
     found = json.loads(command(server, policy(signal), "--json")[1])
 
     assert sorted(difference["target"] for difference in found["differences"]) == drained
@@ -364,3 +372,18 @@ def test_a_bad_address_gives_no_verdict_and_no_password(command, start, expected
     status, output, errors = command(f"{start}hunter2@127.0.0.1:{free_port()}", policy({}))
 
     assert (status, output) == (expected, "") and errors and "hunter2" not in errors
+
+
+@pytest.mark.parametrize(
+    ("signal", "options", "drained"),
+    [
+        ({"query": "max by (host) (shared)"}, ["--site", "west"], ["west/h2"]),
+        ({"metric": "shared"}, ["--site", "east"], ["east/h1"]),
+        ({"metric": "shared"}, [], ["east/h1", "west/h2"]),
+    ],
+)
+def test_a_named_sites_history_is_read_by_its_match(server, command, matches, signal, options, drained):
+    matches.update(east=["cluster=prod"], west=["cluster=staging"])
+    found = json.loads(command(server, policy(signal), "--json", *options)[1])
+    assert [difference["target"] for difference in found["differences"]] == drained
+    assert any("--site" in doubt for doubt in found["doubts"]) == (not options)

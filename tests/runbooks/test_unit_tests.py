@@ -1,5 +1,6 @@
 """`galewatch test`, and folders of runbooks."""
 
+import contextlib
 import json
 import math
 import os
@@ -168,6 +169,67 @@ def test_a_querys_values_can_be_given_with_no_prometheus(folder, monkeypatch):
 def test_no_test_passes_on_nothing(folder, changes, cause):
     with pytest.raises(InvalidInput, match=cause):
         misses(folder, **changes)
+
+
+def test_a_series_that_nothing_reads_may_stand_beside_all_of_its_subjects_signals(folder):
+    unread = {"series": 'node_uptime{instance="h1:9100"}', "values": "1+1x23"}
+    series = [*TEST["series"], {"signal": "load", "host": "h1", "values": "0x28"}, unread]
+    assert misses(folder, series=series) == []
+    with pytest.raises(InvalidInput, match="reads the metric 'node_uptime', and h2 has no sample of load"):
+        misses(folder, series=[*series, {"series": 'node_uptime{host="h2"}', "values": "1"}])
+
+
+@pytest.mark.parametrize(
+    ("query", "cores", "cause"),
+    [
+        ("node_load1 / on(instance) cores", 'cores{instance="hl:9100"}', "names the host 'hl'"),
+        ("node_load1 / on(instance) cores", None, "no answer without a series of cores"),
+        ("max by (instance) (rate(cores[5m]) > 0 and node_load1)", None, "without a series of cores"),
+        ("node_load1 unless cores", None, None),
+        ("node_load1 / (cores or 1 + 0 * node_load1)", None, None),
+        ("node_load1 / on() group_left cores", 'cores{instance="exporter:8080"}', None),
+    ],
+)
+def test_no_test_passes_because_one_side_of_a_join_is_missing(folder, with_prometheus, query, cores, cause):
+    (folder / "disk.yaml").write_text(DISK.replace("node_load1 / 2", f'"{query}"'))
+    series = [*LOAD, *([{"series": cores, "values": "1x9"}] if cores else [])]
+    with pytest.raises(InvalidInput, match=cause) if cause else contextlib.nullcontext():
+        assert misses(folder, series=series, expect=[{"at": "9m", "actions": ["shed h1"]}]) == []
+
+
+def test_an_entry_may_merge_another(folder):
+    series = "series: [&full {signal: disk_used, host: h1, values: 0x10}, {<<: *full, host: h2}]"
+    (file := written(folder, series=None)).write_text(file.read_text() + series)
+    assert [(given.event.host, given.values) for given in read_story(file).signals][1] == ("h2", [0] * 11)
+
+
+@pytest.mark.parametrize("is_exported", [True, False])
+def test_each_site_has_its_own_series_queries_and_budgets(folder, with_prometheus, is_exported):
+    """An inventory that `inventory show` has printed tells of its sites by itself."""
+    (folder / "limits.yml").write_text(
+        "rules: {one: {type: budget, action: stop_writes, per: site, share: 0, at_least: 1}}"
+    )
+    hosts = [
+        {"id": f"{site}/h{number}", "rack": f"{site}/r1", "labels": {"site": site} if is_exported else {}}
+        for site in ("east", "west")
+        for number in (1, 2)
+    ]
+    series = [
+        {"signal": "disk_used", "host": "east/h1", "values": "1x9"},
+        {"signal": "disk_used", "host": "h2", "site": "east", "values": "0x1 1x7"},
+        {"series": 'disk_used{host="h2"}', "site": "west", "values": "1x9"},
+        LOAD[0] | {"site": "west"},
+        LOAD[0] | {"site": "east", "values": "1x9"},
+    ]
+    actions = ["stop_writes east/h1", "stop_writes west/h2", "shed west/h1"]
+    story = {
+        "inventory": TEST["inventory"] | {"hosts": hosts},
+        "sites": None if is_exported else ["east", "west"],
+        "expect": [{"at": "9m", "actions": actions, "pages": ["one site east"]}],
+    }
+    assert misses(folder, series=series, **story) == []
+    with pytest.raises(InvalidInput, match="no site 'north'"):
+        misses(folder, series=[series[2] | {"site": "north"}], **story)
 
 
 def test_a_folder_joins_its_files_but_for_tests_hidden_files_and_subfolders(folder):

@@ -62,12 +62,15 @@ class FetchedSamples(NamedTuple):
     points: Points
     labels: dict[int, Labels]
     """By a point's key."""
+    site: str = ""
+    """The site that the request would name."""
 
 
 class QueryAnswer(NamedTuple):
     time: float
     query: Query
     measured: list[Measurement]
+    site: str = ""
 
 
 class _Series(msgspec.Struct, gc=False):

@@ -23,6 +23,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.page import Page
+from galewatch.gate.state.sites import Site
 from galewatch.gate.view.feed import Feed, Feeds
 from galewatch.log.entries import Entry, FrameBatch, Kind
 from galewatch.log.ledger.rounds import ends_round
@@ -72,6 +73,8 @@ class Rehearsal:
         gate, machines = self._gate, [Machine(f"n{zone + 1}", NAME, 0, zone, True) for zone in range(ZONES)]
         actuators = dict.fromkeys(["actuator", *policy.named_actuators().values()], NAME)
         self.order(records.Configure(gate.world.version, NAME, policy, "", b"", machines, actuators))
+        for site in gate.world.topology.sites.names[1:]:
+            self.order(records.Setting(Site(name=site).setting, "{}")).raise_if_refused()
         for machine in machines:
             self._record(records.Join(machine.name, NAME))
         self._apply()

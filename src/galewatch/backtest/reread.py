@@ -28,7 +28,7 @@ from galewatch.ingest.queries import DIGEST, EVERY, labels_of
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import NAME, SAMPLED, SeriesReader, traits_of, without_name
-from galewatch.ingest.site_match import Match
+from galewatch.ingest.site_match import NO_MATCHES, Matches
 from galewatch.ingest.site_routes import SiteRoutes
 from galewatch.log.entries import Entry
 from galewatch.native.library import Integers
@@ -45,6 +45,10 @@ def directory_of(topology: Topology) -> Directory:
         {service: topology.instance_aliases(service) for service in topology},
     )
     return directory
+
+
+def routes_of(topology: Topology, matches: Matches) -> SiteRoutes:
+    return SiteRoutes({**dict.fromkeys(topology.sites.names, ()), **matches})
 
 
 class _Stored:
@@ -89,20 +93,14 @@ class Rereader:
         policy: Policy,
         index: SeriesIndex,
         book: LabelBook,
-        match: Match = (),
+        matches: Matches = NO_MATCHES,
     ) -> None:
         """`world` is the cluster's, and `index` numbers series under `policy`."""
         self._catalog, self._directory, self._policy, self._index = world.catalog, directory, policy, index
         self._has_named_sites = world.topology.sites.has_named
         self._queries = Query.all_of(policy)
-        self._reader, self._rules = (
-            SeriesReader(
-                policy,
-                directory,
-                routes=SiteRoutes(dict.fromkeys(world.topology.sites.names, ()) | {"": match}),
-            ),
-            RuleDetector(),
-        )
+        self._reader = SeriesReader(policy, directory, routes=routes_of(world.topology, matches))
+        self._rules = RuleDetector()
         self.notices: dict[str, str] = {}
         """What a gateway would page for, by key."""
         self.doubts: dict[str, str] = {}

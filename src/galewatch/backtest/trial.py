@@ -19,7 +19,7 @@ from galewatch.client.client import Rejected
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.gate.decisions import Decision
-from galewatch.ingest.site_match import Match
+from galewatch.ingest.site_match import NO_MATCHES, Matches
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
@@ -129,9 +129,9 @@ async def read_entries(client: Client, window: ReplayWindow) -> AsyncIterator[En
 class _Side(Rehearsal):
     """A cluster that has had one policy all along, in its gateways too."""
 
-    def __init__(self, world: World, policy: Policy, start: float, book: LabelBook, match: Match) -> None:
+    def __init__(self, world: World, policy: Policy, start: float, book: LabelBook, matches: Matches) -> None:
         super().__init__(policy, world.topology.inventory(), start, catalog=copy.deepcopy(world.catalog))
-        self.rereader = Rereader(world, directory_of(world.topology), policy, self.series, book, match)
+        self.rereader = Rereader(world, directory_of(world.topology), policy, self.series, book, matches)
         self._heard_at = start
 
     def _next_due(self, decided: bool) -> float:
@@ -154,12 +154,14 @@ class _Side(Rehearsal):
 
 
 class Trial:
-    def __init__(self, world: World, candidate: Policy, window: ReplayWindow, match: Match = ()) -> None:
+    def __init__(
+        self, world: World, candidate: Policy, window: ReplayWindow, matches: Matches = NO_MATCHES
+    ) -> None:
         """Read `world` after `window`, so that it can name every series in it."""
         self._world, self._policies, self._window = world, (world.policy, candidate), window
         self._sides: list[_Side] = []
         self._start = self._end = 0.0
-        self._events, self._book, self._match = 0, LabelBook(), match
+        self._events, self._book, self._matches = 0, LabelBook(), matches
 
     async def fetch_labels(self, client: Client, entry: Entry) -> None:
         """Call it before `replay`. An entry's labels may have been stored before the window."""
@@ -173,7 +175,7 @@ class Trial:
         if not self._sides:
             self._start = entry.time
             self._sides = [
-                _Side(self._world, policy, entry.time, self._book, self._match) for policy in self._policies
+                _Side(self._world, policy, entry.time, self._book, self._matches) for policy in self._policies
             ]
         for side in self._sides:
             side.replay(entry)

@@ -22,7 +22,6 @@ from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
 from galewatch.client.answers import as_answer_to
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.ingest import site_match
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import FieldChange, inventory_changes, policy_changes
 from galewatch.policy.folder import read_policy_text
@@ -66,13 +65,14 @@ def print_schema() -> None:
 
 
 @policy.command("check")
-def check_policy(file: PolicyPath) -> None:
+def check_policy(file: PolicyPath, json: JsonOption = False) -> None:
     """Validate a file or a folder. This needs no cluster."""
     found = parse_policy(read_policy_text(file))
-    counts = [
-        f"{name}: {len(getattr(found, name))}" for name in ("signals", "conditions", "actions", "rules")
-    ]
-    say(f"{file} is valid ({', '.join(counts)}).")
+    counts = {name: len(getattr(found, name)) for name in ("signals", "conditions", "actions", "rules")}
+    if json:
+        say_json(counts | {"implied_caps": implied_caps(found)})
+        return
+    _say_valid(file, counts)
     for name, cap in implied_caps(found).items():
         say(f"{cap.action} has no budget for the fleet, so a cap of {cap.share:.0%} applies, as {name}.")
 
@@ -101,11 +101,17 @@ def diff_policy(
 
 @policy.command("apply")
 def apply_policy(
-    file: PolicyPath, yes: Yes = False, cluster: ClusterOption = HERE, token: TokenOption = None
+    file: PolicyPath,
+    yes: Yes = False,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Show what a file or a folder changes, ask, and apply it to the running cluster as one edit."""
     new = parse_accepted_policy(text := read_policy_text(file))
-    _apply("policy", text, lambda world: _edits(world, new, text), yes, cluster, token)
+    _apply("policy", text, lambda world: _edits(world, new, text), yes, json, cluster, token)
+    if json:
+        return
     controls = msgspec.json.decode(_get(cluster, token, "/v1/controls"))
     for kind, set_to in controls["modes"].items():
         if controls["actuator"] and (lacks := set_to.get("lacks")):
@@ -124,14 +130,20 @@ def test_policy(
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
     json: JsonOption = False,
+    site: Annotated[str | None, Option(help="The site whose history --prometheus has.")] = None,
 ) -> None:
     """Replay stored evidence under a file, and show what it would have done. The cluster is only read."""
     candidate = parse_accepted_policy(text := read_policy_text(file))
     if last < 1:
         raise typer.BadParameter("--last must be at least 1 s")
 
-    settings = msgspec.json.decode(_get(cluster, token, "/v1/settings"))
-    match = site_match.parsed(settings.get(site_match.SETTING, {}).get("value"))
+    if site and prometheus is None:
+        raise typer.BadParameter("--site goes with --prometheus, since the log has every site")
+
+    listed = msgspec.json.decode(_get(cluster, token, "/v1/sites"))
+    matches = {found["name"]: tuple(found["match"]) for found in listed}
+    if site and site not in matches:
+        raise InvalidInput(f"there is no site {site!r}. `galewatch status` lists them")
     errors = Console(stderr=True)
     progress = Progress(console=errors, transient=True, disable=not errors.is_terminal)
 
@@ -140,7 +152,7 @@ def test_policy(
             window = await last_seconds(client, last)
             world = await read_world(client)
             check_as_written(candidate, text, world.policy)
-            trial = Trial(world, candidate, window, match)
+            trial = Trial(world, candidate, window, matches)
             task = progress.add_task("Replaying", total=window.last - window.first + 1)
             async for entry in read_entries(client, window):
                 await trial.fetch_labels(client, entry)
@@ -160,7 +172,8 @@ def test_policy(
             max(1, now - last),
             now,
             lambda done: progress.update(task, completed=done),
-            match,
+            matches,
+            site or "",
         )
 
     with progress:
@@ -180,18 +193,23 @@ def accept_inventory(
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
     site: SiteOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Say that a large loss, which discovery is holding back, is real. Any other loss is refused."""
     answer = ask(cluster, token, "POST", "/v1/inventory/accept", {"loss": loss}, query=_at(site))
-    say(f"Removed {answer['removed']}.")
+    say_json(answer) if json else say(f"Removed {answer['removed']}.")
 
 
 @inventory.command("check")
-def check_inventory(file: File) -> None:
+def check_inventory(file: File, json: JsonOption = False) -> None:
     """Validate a file. This needs no cluster."""
     found = parse_inventory(file.read_bytes())
-    counts = [f"{name}: {len(getattr(found, name)):,}" for name in ("hosts", "tenants", "services")]
-    say(f"{file} is valid ({', '.join(counts)}).")
+    counts = {name: len(getattr(found, name)) for name in ("hosts", "tenants", "services")}
+    say_json(counts) if json else _say_valid(file, counts)
+
+
+def _say_valid(file: Path, counts: dict[str, int]) -> None:
+    say(f"{file} is valid ({', '.join(f'{name}: {count:,}' for name, count in counts.items())}).")
 
 
 @inventory.command("diff")
@@ -213,11 +231,12 @@ def apply_inventory(
     yes: Yes = False,
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
+    json: JsonOption = False,
     site: SiteOption = None,
 ) -> None:
     """Show what a file changes, ask, and apply it. It replaces only the sites that it lists subjects of."""
     compare = _comparison(parse_inventory(text := file.read_bytes()), site, cluster, token)
-    _apply("inventory", text, compare, yes, cluster, token, site)
+    _apply("inventory", text, compare, yes, json, cluster, token, site)
 
 
 def _comparison(
@@ -273,13 +292,20 @@ def _apply(
     text: bytes,
     compare: Callable[[World], list[FieldChange]],
     yes: bool,
+    json: bool,
     cluster: Path,
     token: str | None,
     site: str | None = None,
 ) -> None:
     world, generation = _world_and_generation(cluster, token)
-    _say_changes(changes := compare(world))
+    changes = compare(world)
+    if not json:
+        _say_changes(changes)
     if changes and not yes:
+        if json:
+            raise InvalidInput(
+                f"--json asks nothing, so give --yes too. `{what} diff` shows what would change"
+            )
         typer.confirm(f"Apply this {what}?", abort=True)
 
     async def put() -> Any:
@@ -296,7 +322,11 @@ def _apply(
                 generation=generation,
             )
 
-    say(f"The {what} is in force, as version {asyncio.run(put())['version']}.")
+    answer = asyncio.run(put())
+    if json:
+        say_json(answer | {"changes": changes})
+    else:
+        say(f"The {what} is in force, as version {answer['version']}.")
 
 
 def _say_changes(changes: list[FieldChange]) -> None:

@@ -10,7 +10,9 @@ import typer
 from typer import Option
 
 from galewatch.actuators.urls import parse_http_url
+from galewatch.cli.connection import JsonOption
 from galewatch.cli.machines import Folder
+from galewatch.cli.output import say_json
 from galewatch.cluster.config import (
     PORTS_PER_MACHINE,
     Calls,
@@ -88,6 +90,7 @@ def init(
     reasoner_error: Annotated[float, Option(min=0, max=1, help="How often it errs on purpose.")] = 0,
     reasoner_correlation: Annotated[float, Option(min=0, max=1, help="Share of errors in common.")] = 0,
     seed: int = 0,
+    json: JsonOption = False,
 ) -> None:
     """Write a new cluster's configuration and secrets, and DIR/client.json."""
     if (folder / "cluster.json").exists():
@@ -152,7 +155,12 @@ def init(
     mode = "" if actuator else " It has no actuator, so it will decide and not act."
     if shadow:
         mode = f" Each action in {folder / 'policy.yaml'} is in shadow mode, so it will decide and not act."
-    typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")
+    if json:
+        say_json(
+            {"folder": str(folder), "machines": [machine.name for machine in machines], "shadow": shadow}
+        )
+    else:
+        typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")
     _warn_of_hosts(fleet, parsed)
     if not (source and targets.PATH in source):
         _ask_for_scrape_interval(parsed, folder / "policy.yaml")

@@ -132,10 +132,14 @@ def hold(
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Keep every action, or one kind, off a target, or off whatever matches a selector at each moment."""
     order = _covered(target or [], rack or [], select or [], of, as_typed) | {"kind": kind, "reason": reason}
     held = ask(cluster, token, "POST", "/v1/hold", order | {"expires_s": expires})
+    if json:
+        say_json(held)
+        return
     until = f" until {clock(held['expires'])}" if "expires" in held else ""
     note = f", but {held['note']}" if "note" in held else ""
     note += f". It covers {held['covers']:,} now" if held.get("covers") else ""
@@ -157,6 +161,7 @@ def release(
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Lift a hold, by its target or by the same matchers in any order. A veto is a hold on one kind."""
     order = _covered(target or [], rack or [], select or [], of, Matchers) | {"kind": kind, "reason": reason}
@@ -165,6 +170,9 @@ def release(
         held = ask(cluster, token, "POST", "/v1/release", order)
     except InvalidInput as error:
         raise InvalidInput(f"{error}{_other_holds(cluster, token, order)}") from None
+    if json:
+        say_json(held)
+        return
     others = _other_holds(cluster, token, order)
     say(f"{_subject_is(held)} released", f" for {kind}" * bool(kind), others, ".")
 
@@ -218,10 +226,14 @@ def mode(
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Set how one kind of action is carried out."""
     order: dict[str, object] = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
     answer = ask(cluster, token, "POST", "/v1/mode", order)
+    if json:
+        say_json(answer)
+        return
     in_force, lacks = answer["mode"], answer.get("lacks")
     say(
         f"{kind} is in {in_force} mode",

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from functools import lru_cache
+from types import MappingProxyType
 
 import msgspec
 
@@ -14,6 +15,9 @@ MATCHERS_MAX = 8
 
 Match = tuple[str, ...]
 """Matchers that must all hold. With none, every series is the site's own."""
+Matches = Mapping[str, Match]
+"""By site."""
+NO_MATCHES: Matches = MappingProxyType({})
 
 
 def checked(text: str) -> str:

@@ -52,13 +52,23 @@ def starter_policy_text() -> bytes:
     return resources.files("galewatch.policy").joinpath("starter.yaml").read_bytes()
 
 
+class _ScalarsAsText(SafeConstructor):
+    """Unlike the library's base loader, this one still merges a mapping into another by `<<`."""
+
+
+for _tag in "int", "float", "bool", "null", "timestamp", "value":
+    _ScalarsAsText.add_constructor(f"tag:yaml.org,2002:{_tag}", lambda _, node: node.value)
+
+
 def load_yaml(text: bytes, *, as_text: bool = False) -> object:
     """Raises only `YAMLError`. The reader itself lets almost any other out, as for `!!bool maybe`.
 
     With `as_text`, every scalar is a string, as it was written.
     """
     try:
-        return YAML(typ="base" if as_text else "safe", pure=True).load(text)
+        yaml = YAML(typ="safe", pure=True)
+        yaml.Constructor = _ScalarsAsText if as_text else SafeConstructor
+        return yaml.load(text)
     except YAMLError:
         raise
     except Exception as error:

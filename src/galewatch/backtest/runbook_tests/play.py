@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator
 from heapq import merge
 from itertools import groupby, islice
@@ -29,6 +29,10 @@ from galewatch.gate.decisions import Decision
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.view.prospects import explain, hosts_in_turn
 from galewatch.ingest.collector import Collected
+from galewatch.ingest.queries import decode_answer
+from galewatch.ingest.scrape_dates import Measurement
+from galewatch.ingest.series import NAME
+from galewatch.policy.catalog import STRAY
 
 PROMPT = ReasonerSettings(median_s=0.01, p99_s=0.02, error=0)
 """A reasoner that never errs. It is quick, so that no result depends on how long a call happened to take."""
@@ -65,11 +69,12 @@ _Arrival = _SignalEvents | FetchedSamples | QueryAnswer
 
 def play(story: Story) -> list[Miss]:
     """Raises `InvalidInput` if a series names no subject of the inventory, or a query cannot be asked."""
-    _check_subjects(story)
+    strangers = _check_subjects(story)
     grace_s = min(GRACE_S, 0.9 * story.interval_s)
     until = story.start + story.expectations[-1].at_s + grace_s
-    answers = asyncio.run(queries.answers(story, until)) if story.queries else []
-    streams: list[Iterable[_Arrival]] = [_signal_events(story), _scrapes(story), answers]
+    streams: list[Iterable[_Arrival]] = [_signal_events(story)]
+    for metrics in _by_site(story.metrics):
+        streams += [_scrapes(story, metrics), _answers(story, metrics, strangers, until)]
     cluster, waiting, misses = _Cluster(story), deque(story.expectations), []
 
     def check_before(time: float) -> None:
@@ -86,18 +91,56 @@ def play(story: Story) -> list[Miss]:
             break
         cluster.receive(arrival)
     check_before(np.inf)
+    for metric in story.unread:
+        cluster.check_unread(metric)
     return misses
 
 
-def _check_subjects(story: Story) -> None:
-    """Plays one value of every series on a cluster of its own, since a story may end before some begin."""
+def _check_subjects(story: Story) -> dict[str, list[MetricValues]]:
+    """Plays one value of every series on a cluster of its own, since a story may end before some begin.
+
+    Returns the series that queries read and that name a subject which is not listed, by the words for that.
+    """
     signals = [SignalValues(series.event, [0.0]) for series in story.signals]
-    metrics = [MetricValues(series.labels, [0.0]) for series in story.metrics]
-    cluster = _Cluster(brief := dataclasses.replace(story, signals=signals, metrics=metrics))
+    cluster = _Cluster(brief := dataclasses.replace(story, signals=signals))
     for arrival in _signal_events(brief):
         _refuse_strangers(cluster.series.rows(arrival.events))
-    for scrape in _scrapes(brief):
-        cluster.receive(scrape)
+    for metrics in _by_site([dataclasses.replace(series, values=[0.0]) for series in story.metrics]):
+        for scrape in _scrapes(brief, metrics):
+            cluster.receive(scrape)
+    strangers = defaultdict[str, list[MetricValues]](list)
+    for metric in story.metrics:
+        subjects = [_stranger_in(cluster.as_answer_of(signal, metric)) for signal in sorted(metric.queries)]
+        if subjects and all(subjects):
+            strangers[subjects[0]].append(metric)
+    return strangers
+
+
+def _by_site(metrics: list[MetricValues]) -> list[list[MetricValues]]:
+    site_of = attrgetter("site")
+    return [list(at_site) for _, at_site in groupby(sorted(metrics, key=site_of), site_of)]
+
+
+def _answers(
+    story: Story, metrics: list[MetricValues], strangers: dict[str, list[MetricValues]], until: float
+) -> list[QueryAnswer]:
+    """A series may name an exporter that is not listed. But if it also changes no answer, it is misspelt."""
+
+    def values_in(answers: list[QueryAnswer]) -> set[tuple[float, str, str]]:
+        return {
+            (answer.time, answer.query.text, repr((element.labels, element.value)))
+            for answer in answers
+            for element in answer.measured
+        }
+
+    answers = asyncio.run(queries.answers(story, metrics, until))
+    for subject, naming in strangers.items():
+        if len(others := [metric for metric in metrics if metric not in naming]) < len(metrics) and (
+            values_in(asyncio.run(queries.answers(story, others, until))) == values_in(answers)
+        ):
+            cause = f"names the {subject}, which the inventory does not have, and changes no query's answer"
+            raise InvalidInput(f"series: one of {naming[0].labels[NAME]} {cause}")
+    return answers
 
 
 def _signal_events(story: Story) -> Iterator[_SignalEvents]:
@@ -113,16 +156,17 @@ def _signal_events(story: Story) -> Iterator[_SignalEvents]:
         yield _SignalEvents(time, events, have_ended)
 
 
-def _scrapes(story: Story) -> Iterator[FetchedSamples]:
-    labels = {hash(tuple(series.labels.items())): series.labels for series in story.metrics}
-    for step in range(max((len(series.values) for series in story.metrics), default=0)):
+def _scrapes(story: Story, metrics: list[MetricValues]) -> Iterator[FetchedSamples]:
+    """The series are all of one site."""
+    labels = {hash(tuple(series.labels.items())): series.labels for series in metrics}
+    for step in range(max((len(series.values) for series in metrics), default=0)):
         ms = story.ms_of(step)
         points = [
             (key, ms, ms / 1000, np.nan if value is NoValue.STALE else value, value is NoValue.STALE)
-            for key, series in zip(labels, story.metrics, strict=True)
+            for key, series in zip(labels, metrics, strict=True)
             if step < len(series.values) and (value := series.values[step]) is not NoValue.MISSING
         ]
-        yield FetchedSamples(ms / 1000, np.array(points, POINT), labels)
+        yield FetchedSamples(ms / 1000, np.array(points, POINT), labels, metrics[0].site)
 
 
 class _Cluster(Backtest):
@@ -150,6 +194,7 @@ class _Cluster(Backtest):
                 variants[np.flatnonzero(arrival.have_ended)] |= ENDED
                 rows = replace(rows, variants=variants)
             self.send_rows(rows)
+            self._has_samples[rows.series] = True
 
     def store(self, time: float, collected: Collected) -> Rows:
         if collected.rejected:
@@ -160,6 +205,24 @@ class _Cluster(Backtest):
     def result_of(self, action: ActionRecord) -> records.Learnt:
         self._started.setdefault(action.id, (action, self.time - self._story.start))
         return self._story.results.get(action.kind, "done")
+
+    def as_answer_of(self, signal: str, metric: MetricValues) -> Rows:
+        """Returns the rows that a series would give, by its own labels, if a signal read it. None is sent."""
+        labels = {name: value for name, value in metric.labels.items() if name != NAME}
+        measured = [Measurement(labels, 0.0, self.time, 0.0)]
+        collected = decode_answer(signal, measured, self._reader, self.time, site=metric.site)
+        return collected.rows(self.series, self._directory)
+
+    def check_unread(self, metric: MetricValues) -> None:
+        """A metric that nothing reads may be a misspelt one, unless its subject has had every signal."""
+        sampled = (name for name, signal in self._story.policy.signals.items() if signal.role == "sample")
+        numbers = [self.as_answer_of(signal, metric).series.item(0) for signal in sampled]
+        of_subject = np.array([number for number in numbers if number != STRAY], np.int64)
+        unread = f"series: no signal or query of the policy reads the metric {metric.labels[NAME]!r}"
+        if not len(of_subject):
+            raise InvalidInput(f"{unread}, and it names no subject of the inventory")
+        for key in filter(None, self.series.catalog.keys_of(of_subject[~self._has_samples[of_subject]])):
+            raise InvalidInput(f"{unread}, and {next(filter(None, key[1:]))} has no sample of {key[0]}")
 
     # Expectations
 
@@ -220,8 +283,13 @@ class _Cluster(Backtest):
 
 
 def _refuse_strangers(rows: Rows) -> None:
-    for signal, service, host, tenant in rows.unmatched:
-        names = {"service": service, "host": host, "tenant": tenant}
-        subject = " and ".join(f"{of} {name!r}" for of, name in names.items() if name)
+    if rows.unmatched:
+        subject = _stranger_in(rows)
         cause = f"names the {subject}, which the inventory does not have" if subject else "names no subject"
-        raise InvalidInput(f"series: one of {signal} {cause}")
+        raise InvalidInput(f"series: one of {rows.unmatched[0][0]} {cause}")
+
+
+def _stranger_in(rows: Rows) -> str:
+    """Returns the words for the first subject that the rows name and the inventory lacks, if there is one."""
+    names = zip(("service", "host", "tenant"), rows.unmatched[0][1:], strict=True) if rows.unmatched else ()
+    return " and ".join(f"{of} {name!r}" for of, name in names if name)

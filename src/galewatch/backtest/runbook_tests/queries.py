@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import shutil
 import socket
 import struct
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from galewatch.backtest.prometheus import QueryAnswer, read_history
-from galewatch.backtest.runbook_tests.story import Story
+from galewatch.backtest.runbook_tests.story import MetricValues, Story
 from galewatch.backtest.runbook_tests.values import NoValue
 from galewatch.errors import InvalidInput
 from galewatch.ingest.remote_write import WriteRequest
@@ -27,13 +28,16 @@ WRITE_SPAN_S, WRITE_SAMPLES_MAX = 1800.0, 50_000
 _HEADERS = {"Content-Encoding": "snappy", "Content-Type": "application/x-protobuf"}
 
 
-async def answers(story: Story, until: float) -> list[QueryAnswer]:
-    """Returns what the story's queries would have been answered, in the order of time."""
-    asked = {name: story.policy.signals[name] for name in sorted(story.queries)}
-    async with aiohttp.ClientSession() as session, _prometheus(min(asked)) as base:
-        await _write(session, base, story, until)
-        history = read_history(base, [replace(story.policy, signals=asked)], story.start, until)
-        return [answer async for answer in history if isinstance(answer, QueryAnswer)]
+async def answers(story: Story, metrics: list[MetricValues], until: float) -> list[QueryAnswer]:
+    """Returns what the Prometheus of the one site that has these series would have answered, in order."""
+    names = sorted({name for metric in metrics for name in metric.queries})
+    if not names:
+        return []
+    asked = replace(story.policy, signals={name: story.policy.signals[name] for name in names})
+    async with aiohttp.ClientSession() as session, _prometheus(names[0]) as base:
+        await _write(session, base, dataclasses.replace(story, metrics=metrics), until)
+        history, site = read_history(base, [asked], story.start, until), metrics[0].site
+        return [answer._replace(site=site) async for answer in history if isinstance(answer, QueryAnswer)]
 
 
 @contextlib.asynccontextmanager

@@ -1,6 +1,7 @@
 """Reads a test's file into a story, and refuses one that could pass on nothing."""
 
 import contextlib
+import dataclasses
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,6 +12,7 @@ import promql_parser
 from msgspec.structs import replace
 from ruamel.yaml.error import YAMLError
 
+from galewatch.backtest.runbook_tests.readers import direct_readers, lacking_metric, querying_readers
 from galewatch.backtest.runbook_tests.values import Value, expand
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event, parse_time
@@ -18,9 +20,12 @@ from galewatch.ingest.series import NAME
 from galewatch.policy.folder import is_test, read_policy_text
 from galewatch.policy.inventory import Inventory, parse_inventory
 from galewatch.policy.parse import load_yaml, parse_policy
-from galewatch.policy.promql_text import metric_of, parsed, written
-from galewatch.policy.readers import Readers
+from galewatch.policy.promql_text import metric_of, parsed
 from galewatch.policy.schema import Policy, Signal
+from galewatch.policy.sites.names import prefix_of
+from galewatch.policy.sites.patches import check_patch, with_site_labels
+from galewatch.policy.sites.replacing import as_inventory, as_patch
+from galewatch.policy.source_labels import SHOWN_SITE
 from galewatch.times import duration_s
 
 STORY_S_MAX = 366 * 86400.0
@@ -34,6 +39,7 @@ class _Fields(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
 class _Series(_Fields):
     values: str
     series: str | None = None
+    site: str = ""
     signal: str | None = None
     host: str | None = None
     tenant: str | None = None
@@ -53,6 +59,7 @@ class _File(_Fields):
     series: list[_Series]
     expect: list[_Expectation]
     policy: str = "."
+    sites: list[str] | None = None
     interval: str = "1m"
     start: str = "2024-01-01T00:00:00Z"
     results: dict[str, Result] = {}
@@ -72,6 +79,9 @@ class MetricValues:
 
     labels: dict[str, str]
     values: list[Value]
+    site: str
+    queries: set[str]
+    """The signals whose queries read it."""
 
 
 @dataclass(frozen=True)
@@ -91,8 +101,8 @@ class Story:
     interval_s: float
     signals: list[SignalValues]
     metrics: list[MetricValues]
-    queries: set[str]
-    """The signals whose queries read one of `metrics`."""
+    unread: list[MetricValues]
+    """The series that the policy does not read."""
     results: dict[str, Result]
     expectations: list[Expectation]
     """In the order of their times."""
@@ -120,6 +130,10 @@ def read_story(file: Path) -> Story:
         raise InvalidInput(str(error)) from None
     declared = parse_policy(read_policy_text(file.parent / fields.policy))
     inventory = _inventory(file, text, fields.inventory)
+    with _naming("sites"):
+        sites = _sites(inventory, fields.sites)
+        check_patch(labelled := with_site_labels(as_patch(inventory), sites), sites)
+        inventory = as_inventory(labelled)
     with _naming("interval"):
         if not 0.001 <= (interval_s := _duration(fields.interval)) <= STORY_S_MAX:
             raise InvalidInput("it must be from a millisecond to a year")
@@ -136,19 +150,28 @@ def read_story(file: Path) -> Story:
     }
     scrape_s = declared.scrape_interval_s or interval_s
     policy = replace(declared, signals=declared.signals | plain, scrape_interval_s=scrape_s)
-    signals, metrics, queries = list[SignalValues](), list[MetricValues](), set[str]()
+    signals, scraped = list[SignalValues](), dict[int, MetricValues]()
     for number, series in enumerate(fields.series):
         with _naming(f"series[{number}]"):
+            if series.site and series.site not in sites:
+                raise InvalidInput(f"there is no site {series.site!r}: list it in `sites`")
             if series.series is None:
                 signals.append(_signal_values(series, policy))
             else:
-                metrics.append(_metric_values(series, series.series))
-                queries |= _queries_that_read(metrics[-1].labels[NAME], policy, declared)
-    _refuse_repeats([*(repr(each.event) for each in signals), *(repr(each.labels) for each in metrics)])
+                scraped[number] = _metric_values(series, series.series)
+    metrics, unread = list[MetricValues](), list[MetricValues]()
+    for number, metric in scraped.items():
+        at_its_site = {other.labels[NAME] for other in scraped.values() if other.site == metric.site}
+        with _naming(f"series[{number}]"):
+            queries = _queries_that_read(metric.labels[NAME], at_its_site, policy, declared)
+        if queries is None:
+            unread.append(metric)
+        else:
+            metrics.append(dataclasses.replace(metric, queries=queries))
+    events = (repr(given.event) for given in signals)
+    _refuse_repeats([*events, *(repr((metric.site, metric.labels)) for metric in metrics)])
     expectations = _expectations(fields.expect, policy, inventory)
-    return Story(
-        policy, inventory, start, interval_s, signals, metrics, queries, fields.results, expectations
-    )
+    return Story(policy, inventory, start, interval_s, signals, metrics, unread, fields.results, expectations)
 
 
 @contextlib.contextmanager
@@ -177,19 +200,32 @@ def _inventory(file: Path, text: bytes, given: str | dict[str, Any]) -> Inventor
     return parse_inventory(msgspec.json.encode(typed["inventory"]))
 
 
+def _sites(inventory: Inventory, listed: list[str] | None) -> set[str]:
+    """By default they are those whose prefix and label a subject has, as `inventory show` prints them."""
+    subjects = [subject for subjects in as_patch(inventory).items().values() for subject in subjects]
+    prefixes = [(subject.id.split("/")[0], subject) for subject in subjects if "/" in subject.id]
+    if listed is None:
+        return {first for first, subject in prefixes if subject.labels.get(SHOWN_SITE) == first}
+    if empty := set(listed) - {first for first, _ in prefixes}:
+        raise InvalidInput(f"no id of the inventory begins with {prefix_of(min(empty))!r}")
+    return set(listed)
+
+
 def _signal_values(series: _Series, policy: Policy) -> SignalValues:
     if series.signal is None:
         raise InvalidInput("give `signal`, with its subject, or `series`")
     if (signal := policy.signals.get(series.signal)) is None:
         raise InvalidInput(f"the policy has no signal {series.signal!r}")
-    event = Event(0.0, series.signal, series.service, series.host, series.tenant, instance=series.instance)
+    names = series.service, series.host, series.tenant
+    service, host, tenant = (name and prefix_of(series.site) + name for name in names)
+    event = Event(0.0, series.signal, service, host, tenant, instance=series.instance)
     event.labels = dict(sorted(series.labels.items())) if series.labels else None
     return SignalValues(event, expand(series.values, are_texts=signal.role == "deploy"))
 
 
 def _metric_values(series: _Series, text: str) -> MetricValues:
-    if series != _Series(values=series.values, series=text):
-        raise InvalidInput("`series` names its subject by its labels, so only `values` goes with it")
+    if series != _Series(values=series.values, series=text, site=series.site):
+        raise InvalidInput("`series` names its subject by its labels, so only `values` and `site` go with it")
     node = parsed(text)
     if isinstance(node, promql_parser.VectorSelector) and not (node.offset or node.at):
         matchers = node.matchers.matchers
@@ -197,40 +233,22 @@ def _metric_values(series: _Series, text: str) -> MetricValues:
         is_exact = all(matcher.op == promql_parser.MatchOp.Equal for matcher in matchers)
         if labels[NAME] and is_exact and len({matcher.name for matcher in matchers}) == len(matchers):
             present = sorted((name, value) for name, value in labels.items() if value)
-            return MetricValues(dict(present), expand(series.values))
+            return MetricValues(dict(present), expand(series.values), series.site, set())
     raise InvalidInput(f'{text!r} is not a series, such as node_load1{{instance="h1:9100"}}')
 
 
-def _queries_that_read(metric: str, policy: Policy, declared: Policy) -> set[str]:
-    """Raises `InvalidInput` unless a query or another signal reads the metric."""
-    queries, others = _readers(metric, policy)
-    if queries or others or metric == "up":
-        return queries
-    if replaced := set.union(*_readers(metric, declared)):
+def _queries_that_read(metric: str, given: set[str], policy: Policy, declared: Policy) -> set[str] | None:
+    """Returns None if the policy has no use for the metric, and raises if this test keeps it from its use."""
+    queries = querying_readers(metric, policy)
+    lacking = {name: lacking_metric(policy.signals[name].query or "", given) for name in sorted(queries)}
+    answered = {name for name in queries if not lacking[name]}
+    if answered or direct_readers(metric, policy) or metric == "up":
+        return answered
+    for name, other_metric in lacking.items():
+        raise InvalidInput(f"the query of {name} has no answer without a series of {other_metric}")
+    if replaced := querying_readers(metric, declared) | direct_readers(metric, declared):
         raise InvalidInput(f"{metric} would feed {min(replaced)}, whose values this test gives by `signal`")
-    raise InvalidInput(f"no signal or query of the policy reads the metric {metric!r}")
-
-
-def _readers(metric: str, policy: Policy) -> tuple[set[str], set[str]]:
-    """Returns the signals that read a metric by a query, and those that read it as it is sent."""
-    queries = {
-        name for name, signal in policy.signals.items() if signal.query and _reads(signal.query, metric)
-    }
-    return queries, set(Readers(policy.signals).by_metric.get(policy.labels.signals.get(metric, metric), ()))
-
-
-def _reads(query: str, metric: str) -> bool:
-    """A selector with no plain name may read any metric, and so may a query that cannot be parsed here."""
-    names = set[str]()
-
-    def note(text: str, _function: str, node: promql_parser.VectorSelector) -> str:
-        names.add(metric_of(node))
-        return text
-
-    if (tree := parsed(query)) is None:
-        return True
-    written(tree, note)
-    return metric in names or "" in names
+    return None
 
 
 def _refuse_repeats(names: list[str]) -> None:
