@@ -197,6 +197,12 @@ def test_no_test_passes_because_one_side_of_a_join_is_missing(folder, with_prome
         assert misses(folder, series=series, expect=[{"at": "9m", "actions": ["shed h1"]}]) == []
 
 
+def test_a_no_break_space_in_a_test_is_named(folder):
+    (file := written(folder)).write_text(file.read_text().replace("at: ", "at:\N{NO-BREAK SPACE}"))
+    with pytest.raises(InvalidInput, match="no-break space"):
+        read_story(file)
+
+
 def test_an_entry_may_merge_another(folder):
     series = "series: [&full {signal: disk_used, host: h1, values: 0x10}, {<<: *full, host: h2}]"
     (file := written(folder, series=None)).write_text(file.read_text() + series)

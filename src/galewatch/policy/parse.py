@@ -152,11 +152,15 @@ def load_document(text: bytes) -> object:
     try:
         return load_yaml(text)
     except YAMLError as error:
-        advice = "\nPut a query that has braces in single quotes." * ("but got '{'" in str(error))
-        if (offset := text.find("\N{NO-BREAK SPACE}".encode())) >= 0:
-            line = text.count(b"\n", 0, offset) + 1
-            advice += f"\nLine {line} has a no-break space, which YAML does not take for a space."
-        raise InvalidInput(f"policy: {error}{advice}") from None
+        raise InvalidInput(f"policy: {with_advice(error, text)}") from None
+
+
+def with_advice(error: YAMLError, text: bytes) -> str:
+    advice = "\nPut a query that has braces in single quotes." * ("but got '{'" in str(error))
+    if (offset := text.find("\N{NO-BREAK SPACE}".encode())) >= 0:
+        line = text.count(b"\n", 0, offset) + 1
+        advice += f"\nLine {line} has a no-break space, which YAML does not take for a space."
+    return f"{error}{advice}"
 
 
 def parse_accepted_policy(text: bytes) -> Policy:

@@ -19,7 +19,7 @@ from galewatch.evidence.event import Event, parse_time
 from galewatch.ingest.series import NAME
 from galewatch.policy.folder import is_test, read_policy_text
 from galewatch.policy.inventory import Inventory, parse_inventory
-from galewatch.policy.parse import load_yaml, parse_policy
+from galewatch.policy.parse import load_yaml, parse_policy, with_advice
 from galewatch.policy.promql_text import metric_of, parsed
 from galewatch.policy.schema import Policy, Signal
 from galewatch.policy.sites.names import prefix_of
@@ -126,7 +126,9 @@ def read_story(file: Path) -> Story:
     text = file.read_bytes()
     try:
         fields = msgspec.convert(load_yaml(text, as_text=True), _File)
-    except (YAMLError, msgspec.ValidationError) as error:
+    except YAMLError as error:
+        raise InvalidInput(with_advice(error, text)) from None
+    except msgspec.ValidationError as error:
         raise InvalidInput(str(error)) from None
     declared = parse_policy(read_policy_text(file.parent / fields.policy))
     inventory = _inventory(file, text, fields.inventory)
