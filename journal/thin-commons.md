@@ -53,11 +53,10 @@ The old commons ran beside the new one in the gate's tests and on the stored log
 An earlier run found one real bug in the new code: a need that was blocked as a shadow and then went live held its room only among shadows.
 `tests/gate/commons/test_rulings.py` took the old commons' place. It checks random walks against a count from scratch, with one decider and with three, and against a commons that is rebuilt before every exchange. It also runs under the address and undefined-behaviour sanitizers.
 
-Three things differ on purpose:
+Two things differ on purpose:
 
 - When older needs fill a budget, all that were blocked out of turn ask again, and not just the first. Its page names them sooner.
 - A waiter is not asked again while its own rule still blocks it, so it may move to another rule's page later than it did.
-- Two pending actions that block each other, and are claimed in one exchange, are both cancelled. Before, the second went ahead.
 
 ## What stands in the way now
 

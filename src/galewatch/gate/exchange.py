@@ -45,14 +45,16 @@ class Delay(IntEnum):
 class Verdict(IntEnum):
     CLEAR = 0
     GRANTED = 1
-    BLOCKED = 2
-    WOKEN = 3
+    DEFERRED = 2
+    """The claim must be asked again, because an action that has just been cancelled may make room for it."""
+    BLOCKED = 3
+    WOKEN = 4
     """The rule for which the need waits no longer blocks it. This repeats until the need asks again."""
-    CALLED = 4
+    CALLED = 5
     """The need may open its slot before its turn, because an older one is `Delay.SLOW`."""
-    AHEAD = 5
+    AHEAD = 6
     """The need may open its slot before its turn, because an older one is `Delay.WASTED`."""
-    OVERDUE = 6
+    OVERDUE = 7
     """As `AHEAD`, for a need that was called. It applies only if its slot has been open for long enough."""
 
 

@@ -20,7 +20,7 @@ typedef struct { Columns sorts[SORTS]; const int32_t *serving_hosts, *next_stand
 
 enum { CHECK, TAKE, CLAIM, NOTE };
 enum { SLOW = 1, WASTED };
-enum { CLEAR, GRANTED, BLOCKED, WOKEN, CALLED, AHEAD, OVERDUE };
+enum { CLEAR, GRANTED, DEFERRED, BLOCKED, WOKEN, CALLED, AHEAD, OVERDUE };
 enum { FULL, OUT_OF_TURN, SHORT, NOT_CONFIRMED, NOT_SURE };
 enum { IS_SHADOW = 1, BY_PERSON = 2, HAS_TURN = 4, NEEDS_ANOTHER = 8, IS_OUT_OF_TURN = 16, IS_OPEN = 32,
        IS_CALLED = 64, LEAVES = 128 };
@@ -95,7 +95,7 @@ typedef struct {
     Buffer *allowances, *barriers;
     uint32_t visit;
     int64_t *service_changed_in;
-    Buffer beds, bed_of, waiters, line, joining, asks, replies, pressed, uses;
+    Buffer beds, bed_of, waiters, line, joining, asks, replies, pressed, uses, blocked_claims;
     int32_t free_waiter;
     bool has_gone;
     int64_t exchange, next_number, traits_in_use;
@@ -134,5 +134,6 @@ static inline int32_t pool_of(const Commons *commons, int64_t grouping, int32_t 
 void commons_make_room(Commons *commons);
 Target *commons_open_target(Commons *commons, int64_t sort, int32_t slot);
 void commons_close_target(Commons *commons, int64_t sort, int32_t slot);
+Share *commons_copy_share(const Share *share);
 void commons_set_share(Commons *commons, const Share *share);
 int32_t commons_limit(Commons *commons, int64_t budget, Allowance *allowance, int32_t size);

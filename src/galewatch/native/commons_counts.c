@@ -68,7 +68,8 @@ int64_t commons_close(Commons *commons) {
     for (int64_t at = 0; at < COUNT(Reply, commons->replies); at++)
         free(ITEM(Reply, commons->replies, at)->rulings.bytes), free(ITEM(Reply, commons->replies, at)->mentions.bytes);
     Buffer buffers[] = {commons->services, commons->stirred, commons->beds, commons->bed_of,  commons->waiters, commons->line,
-                        commons->joining,  commons->asks,    commons->uses, commons->replies, commons->pressed};
+                        commons->joining,  commons->asks,    commons->uses, commons->replies, commons->pressed,
+                        commons->blocked_claims};
     for (size_t at = 0; at < sizeof buffers / sizeof *buffers; at++) free(buffers[at].bytes);
     free(commons->allowances), free(commons->barriers), free(commons->groupings);
     free(commons->service_changed_in), free(commons);
@@ -204,16 +205,17 @@ static void count_effects(Commons *commons, Target *target, int64_t sort, int32_
     }
 }
 
+Share *commons_copy_share(const Share *share) {
+    size_t size = sizeof(Share) + (size_t)share->budget_count * sizeof(Places);
+    return memcpy(checked(malloc(size)), share, size);
+}
+
 void commons_set_share(Commons *commons, const Share *share) {
     int32_t sort = share->sort, slot = share->slot;
     Target *target = commons_open_target(commons, sort, slot);
     rouse_waiters(commons, target);
     count_places(commons, target->share, -1);
-    free(target->share), target->share = NULL;
-    if (!is_empty_share(share)) {
-        size_t size = sizeof(Share) + (size_t)share->budget_count * sizeof(Places);
-        target->share = memcpy(checked(malloc(size)), share, size);
-    }
+    free(target->share), target->share = is_empty_share(share) ? NULL : commons_copy_share(share);
     count_places(commons, target->share, 1);
     count_effects(commons, target, sort, slot, commons->fleet->sorts[sort].traits[slot]);
     commons_close_target(commons, sort, slot);

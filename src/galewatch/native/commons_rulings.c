@@ -3,6 +3,7 @@
 // All waiters stand in one line, by ticket. Each exchange walks that line and tests the one rule that blocks
 // each, unless its bed is asleep. So a commons that is rebuilt rules as one that never stopped.
 
+#include <stdlib.h>
 #include <string.h>
 
 #include "commons_rules.h"
@@ -105,7 +106,7 @@ static bool answer(Commons *commons, const AskRow *ask, int32_t decider) {
         ruling.verdict = GRANTED, ruling.first = commons->next_number++;
     }
     tell(commons, decider, ruling);
-    if (ruling.verdict != CLEAR || ask->want == CLAIM) return false;
+    if (ruling.verdict != CLEAR) return false;
     // One that has waited holds its room from now on, though its decider says so only in the next proposal.
     for (int64_t number = 0; number < count; number++) {
         const Rule *rule = rule_of(commons, ask->kind, number);
@@ -231,6 +232,52 @@ static void prefetch_services(const Commons *commons, const AskRow *ask) {
     }
 }
 
+typedef struct { const Rank *rank; Ruling ruling; Share *share; } BlockedClaim;
+
+static Ruling judge_claim(Commons *commons, const AskRow *ask) {
+    Subject subject = subject_of(commons, ask->kind, ask->slot, ask->flags);
+    return judge(commons, ask, &subject);
+}
+
+// Takes a target out of the counts, and returns a copy of the share that it had, or null.
+static Share *withdraw_share(Commons *commons, const AskRow *ask) {
+    const Target *target = subject_of(commons, ask->kind, ask->slot, ask->flags).target;
+    if (!target || !target->share) return NULL;
+    Share *share = commons_copy_share(target->share);
+    commons_set_share(commons, &(Share){share->sort, share->slot, NONE, {0, 0}, 0});
+    return share;
+}
+
+// Rules on the claims, which come first among the asks, and returns how many there are.
+//
+// A blocked claim cancels its action, which may make room for a later one. Only the decider knows how much it
+// frees. So a later claim is blocked only if it would be with the earlier targets counting for nothing, and is
+// otherwise deferred to the next exchange, which has their true shares.
+static int64_t answer_claims(Commons *commons) {
+    const Rank *ranks = (Rank *)commons->asks.bytes;
+    int64_t count = 0, ask_count = COUNT(Rank, commons->asks);
+    commons->blocked_claims.size = 0;
+    for (; count < ask_count && ranks[count].ask->want == CLAIM; count++) {
+        if (count + 2 < ask_count) prefetch_services(commons, ranks[count + 2].ask);
+        Ruling ruling = judge_claim(commons, ranks[count].ask);
+        if (ruling.verdict == CLEAR) tell(commons, ranks[count].index, ruling);
+        else *APPEND(BlockedClaim, commons->blocked_claims) = (BlockedClaim){&ranks[count], ruling, NULL};
+    }
+    BlockedClaim *blocked = (BlockedClaim *)commons->blocked_claims.bytes;
+    int64_t blocked_count = COUNT(BlockedClaim, commons->blocked_claims);
+    for (int64_t at = 0; at < blocked_count; at++) {
+        const Rank *rank = blocked[at].rank;
+        if (at && judge_claim(commons, rank->ask).verdict == CLEAR) blocked[at].ruling.verdict = DEFERRED;
+        tell(commons, rank->index, blocked[at].ruling);
+        blocked[at].share = withdraw_share(commons, rank->ask);
+    }
+    for (int64_t at = 0; at < blocked_count; at++) {
+        if (blocked[at].share) commons_set_share(commons, blocked[at].share);
+        free(blocked[at].share);
+    }
+    return count;
+}
+
 static const Share *next_share(const Share *share) { return (const Share *)(share->budgets + share->budget_count); }
 
 static const AskRow *next_ask(const AskRow *ask) { return (const AskRow *)(ask->another + ask->another_count); }
@@ -299,7 +346,7 @@ const Reply *commons_rule(Commons *commons, const char *shares, int64_t shares_s
     const Rank *ranks = (Rank *)commons->asks.bytes;
     int64_t waiting = COUNT(int32_t, commons->line), walked = 0;
     bool has_calls = false;
-    for (int64_t at = 0; at < COUNT(Rank, commons->asks); at++) {
+    for (int64_t at = answer_claims(commons); at < COUNT(Rank, commons->asks); at++) {
         if (at + 2 < COUNT(Rank, commons->asks)) prefetch_services(commons, ranks[at + 2].ask);
         int64_t place = place_in_line(commons, &ranks[at], waiting);
         walk_line(commons, walked, place);

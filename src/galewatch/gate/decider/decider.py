@@ -158,10 +158,10 @@ class Decider:
             self._follow_progress(act)
 
     def _finish_claim(self, act: ActionRecord, claim: records.Claim, ruling: Ruling) -> None:
-        if self.targets.live.get(act.id) is act:
+        if self.targets.live.get(act.id) is act and ruling.verdict is not Verdict.DEFERRED:
             self._attempts.finish_claim(act, claim, ruling.block)
             self._follow_progress(act)
-        else:  # The round's briefing has changed the action since, so the claim is judged again.
+        else:  # The commons has deferred it, or the round's briefing has changed the action since.
             self._later_steps.insert(0, claim)
 
     def _follow_progress(self, before: ActionRecord) -> None:
