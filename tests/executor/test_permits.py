@@ -16,7 +16,7 @@ from galewatch.executor import view as viewing
 from galewatch.executor.tending import ActionReconciler
 from galewatch.executor.view import ExecutorView
 from galewatch.gate import api, records, work
-from galewatch.gate.view.overview import overview
+from galewatch.gate.view.overview import real_actions
 from galewatch.log.entries import Entry, Head, Kind, Latest
 from galewatch.log.ledger.basis import latest_after
 from galewatch.log.ledger.orders import pack_record
@@ -254,8 +254,8 @@ class Tended:
 
     async def ask(self, method, asked):
         gate = self.rig.gate
-        if method is api.OVERVIEW:
-            return overview(gate.view)
+        if method is api.REAL_ACTIONS:
+            return real_actions(gate.view)
         if method is api.EXPLAIN:
             return [api.Explanation(portray(gate.shards[0].observations, "host", asked.target), {})]
         settings = {"actuator": records.Setting("actuator", self.actuators["actuator"])}

@@ -60,9 +60,9 @@ def test_the_order_of_a_table_does_not_show_in_a_seal(monkeypatch, saved):
     assert len(state.cases) > 1 and first == second
 
 
-def test_the_overview_lists_the_oldest_first_after_a_restore_too(rig):
+def test_the_overview_lists_the_newest_first_after_a_restore_too(rig):
     for host in (hosts := ["h15", "h1", "h25", "h11"]):
         rig.fail(host)
         rig.do("drain_host", host)
     for gate in rig.gate, Gate(rig.gate.checkpoint()):
-        assert [listed.target for listed in overview(gate.view).in_force] == hosts
+        assert [listed.target for listed in overview(gate.view).in_force] == hosts[::-1]

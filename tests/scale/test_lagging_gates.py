@@ -28,7 +28,7 @@ class Gates(client.GateClient):
 
     async def read(self):
         await turns()
-        return await self.ask_any(api.OVERVIEW, 1)
+        return await self.ask_any(api.OVERVIEW, api.OverviewWanted(1))
 
 
 def test_only_one_read_waits_for_a_gate_that_is_behind_and_none_fails(monkeypatch):

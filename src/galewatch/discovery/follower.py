@@ -40,7 +40,7 @@ from galewatch.policy.inventory import Inventory, Patch, parse_patch
 from galewatch.policy.schema import Target
 from galewatch.policy.sites.names import prefix_of, site_of
 from galewatch.policy.sites.patches import labels_with_whole_ids, with_whole_ids
-from galewatch.policy.world import World
+from galewatch.policy.world import World, target_key
 
 log = logging.getLogger(__name__)
 
@@ -175,9 +175,10 @@ class SourceFollower:
         return logged.fleet.patch_to(admitted)
 
     async def _acted_on(self, logged: LoggedSite, missing: list[Subject]) -> set[Subject]:
-        """The subjects with an action in force, and those of the missing ones that are under a hold."""
+        """Returns those of the missing subjects that are under an action or a hold."""
         index = (await self._log.barrier()).index
-        overview = await self._gates.ask_any(api.OVERVIEW, index)
+        subjects = {target_key(of, self._prefix + name): (of, name) for of, name in missing}
+        acted_on = await self._gates.ask_any(api.ACTED_ON, api.TargetsLookup(index, list(subjects)))
         settings = await self._gates.ask_any(api.SETTINGS, api.Known(index, -1))
         kinds, prefix, held = logged.policy.actions, self._prefix, set[Subject]()
         if settings is None:
@@ -193,16 +194,7 @@ class SourceFollower:
                 for of, name in missing
                 if any(hold_on(of, prefix + name, kind) for kind in (None, *kinds))
             }
-        acted_on = {(action.of, action.target) for action in overview.unfinished} | {
-            (kinds[force.kind].target, force.target)
-            for force in overview.in_force
-            if force.kind in kinds and not force.shadow
-        }
-        return held | {
-            (of, target[len(prefix) :])
-            for of, target in acted_on
-            if site_of(target, settings.controls.sites) == self._site
-        }
+        return held | {subjects[key] for key in acted_on}
 
     async def _report(self) -> None:
         before = self._reported_at, self._reported, self._reported_handover

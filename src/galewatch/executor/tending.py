@@ -59,16 +59,16 @@ class ActionReconciler:
         """Lists this machine's actions by their Kubernetes actuators. A webhook has no way to tend any."""
         if not any(actuator.startswith(kubernetes.PREFIX) for actuator in self._settings.actuators.values()):
             return {}
-        overview = await self._gates.ask(api.OVERVIEW, (await self._log.barrier()).index)
+        actions = await self._gates.ask(api.REAL_ACTIONS, (await self._log.barrier()).index)
         # A pending action has not touched its target, and may wait long for approval.
-        busy = {act.target for act in overview.unfinished if act.state != "pending"}
+        busy = {act.target for act in actions.unfinished if act.state != "pending"}
         rolling_back: dict[str, set[str]] = {}
-        for act in overview.unfinished:
+        for act in actions.unfinished:
             if act.state == "claimed" and act.reverts is not None:
                 rolling_back.setdefault(site_of(act.target, self._settings.sites), set()).add(act.target)
         found: dict[str, list[ActionInForce]] = {}
-        for force in overview.in_force:
-            if force.shadow or force.is_bypassed or force.target in busy or not is_ours(force.action):
+        for force in actions.in_force:
+            if force.is_bypassed or force.target in busy or not is_ours(force.action):
                 continue
             site = site_of(force.target, self._settings.sites)
             actuator = self._settings.actuator_for(force.kind, force.target)

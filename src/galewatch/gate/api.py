@@ -431,6 +431,33 @@ class Departed(msgspec.Struct, frozen=True):
     holds_budget: bool
 
 
+class EffectCounts(msgspec.Struct, frozen=True):
+    in_force: dict[str, int]
+    """By kind."""
+    shadows: int
+    half_done: int
+    """These two are among those in force."""
+    departed: int
+
+
+class RealActions(msgspec.Struct, frozen=True):
+    """The actions that are unfinished, and those that are in force and are no shadows, in no order."""
+
+    unfinished: list[ActionRecord]
+    in_force: list[InForce]
+
+
+class OverviewWanted(msgspec.Struct, frozen=True):
+    index: int
+    limit: int = 0
+    """For the overview's `in_force` and `departed`."""
+
+
+class TargetsLookup(msgspec.Struct, frozen=True):
+    index: int
+    keys: list[str]
+
+
 class Overview(msgspec.Struct, frozen=True):
     workers: list[WorkerView]
     open_slots: int
@@ -438,7 +465,10 @@ class Overview(msgspec.Struct, frozen=True):
     silent_series: int
     unfinished: list[ActionRecord]
     in_force: list[InForce]
+    """Those left half done come first and shadows last. Otherwise the newest comes first."""
     departed: list[Departed]
+    effects: EffectCounts
+    """It counts all that belong in those two lists, however few were asked for."""
     budgets: list[BudgetUse]
     pages: list[Page]
 
@@ -475,7 +505,10 @@ NEWS: Method[NewsWanted, GatewayNews] = Method("news", NewsWanted, GatewayNews)
 """All that a gateway lacks after its cursor. It does not wait for something to happen."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)
 """The JSON of the last `Catalog` of the epoch that held a version. None if that epoch is still open."""
-OVERVIEW: Method[int, Overview] = Method("overview", int, Overview)
+OVERVIEW: Method[OverviewWanted, Overview] = Method("overview", OverviewWanted, Overview)
+REAL_ACTIONS: Method[int, RealActions] = Method("real_actions", int, RealActions)
+ACTED_ON: Method[TargetsLookup, list[str]] = Method("acted_on", TargetsLookup, list[str])
+"""The keys of those targets on which a real action is unfinished or in force."""
 WORLD: Method[int, bytes] = Method("world", int, bytes)
 SERIES: Method[About, list[int]] = Method("series", About, list[int])
 EXPLAIN: Method[TargetLookup, list[Explanation]] = Method("explain", TargetLookup, list[Explanation])

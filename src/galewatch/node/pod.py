@@ -42,7 +42,8 @@ async def stay_listed(local_machine: LocalMachine) -> NoReturn:
         while True:
             if local_machine.machine not in roster.read(local_machine).machines:
                 with contextlib.suppress(Unavailable, Refusal):
-                    listed = (await gates.ask_any(api.OVERVIEW, (await client.barrier()).index)).workers
+                    wanted = api.OverviewWanted((await client.barrier()).index)
+                    listed = (await gates.ask_any(api.OVERVIEW, wanted)).workers
                     # The first machines that a log lists are taken for its founders.
                     if listed and all(one.name != local_machine.machine.name for one in listed):
                         await gates.order(_order(local_machine, [local_machine.machine], []), resend=True)

@@ -43,13 +43,14 @@ class Mirror:
                 scalars[field.name] = field.type
         self._scalars[path] = struct, Decoder(TypedDict(path, scalars, total=False))  # type: ignore[operator]
 
-    def follow(self, rows: StepRows) -> dict[str, dict[Any, Any]]:
-        """Returns the rows that it has put in its tables, by path."""
-        put = {}
+    def follow(self, rows: StepRows) -> tuple[dict[str, dict[Any, None]], dict[str, dict[Any, Any]]]:
+        """Returns the keys that it has removed from its tables and the rows that it has put, both by path."""
+        removed, put = {}, {}
         for path, encoded in rows.removed.items():
             if path in self._tables:
                 table, keys, _ = self._tables[path]
-                for key in keys.decode(encoded):
+                removed[path] = keys.decode(encoded)
+                for key in removed[path]:
                     del table[key]
         for path, encoded in rows.put.items():
             if path in self._tables:
@@ -60,4 +61,4 @@ class Mirror:
                 struct, fields = self._scalars[path]
                 for name, value in fields.decode(encoded).items():
                     setattr(struct, name, value)
-        return put
+        return removed, put

@@ -20,6 +20,7 @@ from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.pages import PageState
 from galewatch.gate.state.roster import Roster
+from galewatch.gate.view.effects import EffectIndex
 from galewatch.gate.view.mirror import Mirror, decode_rows
 from galewatch.gate.view_changes import CaseQuestion, ViewChanges
 from galewatch.policy.topology import TARGETS
@@ -85,6 +86,7 @@ class GateView:
         if outcome.policy:
             self.kinds = Needs(outcome.policy, {of: {} for of in TARGETS})
             self.standings = Standings(self.targets, self.kinds, self.memory.controls)
+            self.effects = EffectIndex(self.targets, self.kinds)
             self.budgets.clear()  # The arbiter has counted them all again.
         for seats in outcome.seats:
             seats.copy_to(self.roster)
@@ -122,7 +124,9 @@ class GateView:
 
     def _follow(self, step: StateStep, output: Output) -> None:
         rows = decode_rows(step.rows)
-        for state in self._mirror.follow(rows).get("arbiter.targets", {}).values():
+        removed, put = self._mirror.follow(rows)
+        self.effects.follow(removed.get("arbiter.targets", ()), states := put.get("arbiter.targets", {}))
+        for state in states.values():
             if (act := state.unfinished) and act != self.live.get(act.id):
                 self.live[act.id] = output.acts[act.id] = act
         for act in rows.ended:

@@ -61,7 +61,8 @@ async def get_machines(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend = request.app[BACKEND]
     machines = await _enlisted(backend)
-    workers = (await backend.gates.ask_any(api.OVERVIEW, await backend.head_index())).workers
+    wanted = api.OverviewWanted(await backend.head_index())
+    workers = (await backend.gates.ask_any(api.OVERVIEW, wanted)).workers
     return json_response(
         [Listed(machines[w.name], w.groups, w.voting) for w in workers if w.name in machines]
     )

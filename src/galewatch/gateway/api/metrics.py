@@ -96,7 +96,8 @@ class Meters(Collector):
             self._readings = [_of_requests(counts), *_of_machine(status, int(counts[_STORED]))]
             if status.gate:
                 with contextlib.suppress(Unavailable):
-                    self._readings += _of_cluster(await backend.gates.ask(api.OVERVIEW, 0), backend.settings)
+                    seen = await backend.gates.ask(api.OVERVIEW, api.OverviewWanted(0))
+                    self._readings += _of_cluster(seen, backend.settings)
                     await self._count_decisions(backend, status)
                     self._readings += _of_actions(await backend.gates.ask(api.TALLIES, 0))
                     if backend.settings.controls.sites:
@@ -233,8 +234,7 @@ def _of_cluster(seen: api.Overview, settings: api.ClusterSettings) -> Iterator[M
         unfinished[act.state] += 1
     yield _labelled("unfinished_actions", "Actions that have not ended.", "state", unfinished)
     in_force = {kind: 0.0 for kind in settings.policy.actions if settings.policy.undo_of(kind)}
-    for force in seen.in_force:
-        in_force[force.kind] = in_force.get(force.kind, 0) + 1
+    in_force.update(seen.effects.in_force)
     yield _labelled("in_force", "Actions that await their undo.", "kind", in_force)
     fullest: dict[str, float] = {}
     for use in seen.budgets:

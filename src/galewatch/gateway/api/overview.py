@@ -46,10 +46,10 @@ class Counts(msgspec.Struct):
             awaiting_approval=sum(act.approve_by is not None for act in seen.unfinished),
             unknown=sum(act.state == "unknown" for act in seen.unfinished),
             unfinished=len(seen.unfinished),
-            in_force=len(seen.in_force),
-            shadows=sum(force.shadow for force in seen.in_force),
-            half_done=sum(force.half_done for force in seen.in_force),
-            departed=len(seen.departed),
+            in_force=sum(seen.effects.in_force.values()),
+            shadows=seen.effects.shadows,
+            half_done=seen.effects.half_done,
+            departed=seen.effects.departed,
             pages=len(seen.pages),
             open_slots=seen.open_slots,
             blocked=seen.blocked,
@@ -107,11 +107,9 @@ async def get_overview(request: web.Request) -> web.Response:
     )
     silent = (machine.name for machine in backend.settings.machines if machine.name not in gateways)
     outages = dict.fromkeys(silent, "No answer from its gateway.") | outages
-    seen = await backend.gates.ask_any(api.OVERVIEW, index)
+    seen = await backend.gates.ask_any(api.OVERVIEW, api.OverviewWanted(index, limit))
     unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.number))
     pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))
-    in_force = seen.in_force[::-1]
-    in_force.sort(key=lambda force: (force.shadow, not force.half_done))
     return json_response(
         OverviewView(
             version=backend.settings.version,
@@ -121,8 +119,8 @@ async def get_overview(request: web.Request) -> web.Response:
             machines=[_machine(one, outages.get(one.name), warnings.get(one.name)) for one in seen.workers],
             counts=Counts.of(seen),
             unfinished=msgspec.convert(unfinished[:limit], list[ActionState], from_attributes=True),
-            in_force=in_force[:limit],
-            departed=seen.departed[:limit],
+            in_force=seen.in_force,
+            departed=seen.departed,
             budgets=sorted(seen.budgets, key=lambda use: -use.used / max(use.limit, 1))[:limit],
             budgets_in_use=len(seen.budgets),
             pages=msgspec.convert(pages[:limit], list[PageView], from_attributes=True),

@@ -61,7 +61,7 @@ async def get_doctor(request: web.Request) -> web.Response:
     async with backend.large_answers:
         heard = await backend.gates.ask_any(api.HEARD, index)
         undated = await backend.gates.ask_any(api.UNDATED, index)
-        pages = (await backend.gates.ask_any(api.OVERVIEW, index)).pages
+        pages = (await backend.gates.ask_any(api.OVERVIEW, api.OverviewWanted(index))).pages
     policy, listed, grants = backend.settings.policy, backend.settings.machines, backend.tokens.listed()
     values = {name: one.value for name, one in backend.settings.controls.settings.items() if one.value}
     silent_since = time.time() - policy.unknown_after_s
