@@ -12,8 +12,8 @@ from galewatch.discovery.follower import SourceFollower
 from galewatch.discovery.guard import MISSING_S, REMEMBERED_S, REMEMBERED_STEP_S, LossGuard
 from galewatch.discovery.table import InventoryTable
 from galewatch.errors import InvalidInput
+from galewatch.gate import api
 from galewatch.gate.records import Hold
-from galewatch.gate.view.overview import overview
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, parse_inventory
 from tests.gate.rig import Rig
 
@@ -166,15 +166,23 @@ def test_the_notes_of_0_7_0_are_read():
     assert LossGuard(msgspec.msgpack.encode([{1: [4, 3, 2, 1]}, {}])).peak == (4, 3, 2, 1)
 
 
-def test_a_missing_subject_that_a_selector_covers_counts_as_held():
+def test_a_missing_subject_counts_as_held_under_a_selector_or_an_action():
     rig = Rig()
+    rig.fail("h2")
+    rig.do("drain_host", "h2")
     for of, matcher in ("host", "rack=r1"), ("service", "tenant=t1"), ("tenant", "id=t1"):
         rig.record(Hold(of, "", True, select=(matcher,)))
-    gates = AsyncMock(ask_any=AsyncMock(side_effect=[overview(rig.gate.view), rig.gate.memory]))
+
+    async def ask_any(method, request):
+        if method is api.ACTED_ON:
+            return list(filter(rig.gate.view.effects.is_acted_on, request.keys))
+        return rig.gate.memory
+
+    gates = AsyncMock(ask_any=ask_any)
     logged = SimpleNamespace(
         fleet=InventoryTable(rig.gate.world.topology.inventory()), policy=rig.gate.world.policy
     )
-    held = [("host", "h10"), ("service", "s1"), ("tenant", "t1")]
+    held = [("host", "h2"), ("host", "h10"), ("service", "s1"), ("tenant", "t1")]
     missing = [*held, ("host", "h1"), ("service", "s0"), ("tenant", "t0")]
     assert asyncio.run(
         SourceFollower("session", b"", AsyncMock(), gates, None)._acted_on(logged, missing)
