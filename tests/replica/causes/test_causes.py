@@ -275,7 +275,10 @@ def test_a_second_group_joins_a_sudden_rollback_unless_its_worker_suspects_anoth
     shop = Shop(samples=1)
     shop.run(3, failing=failing[1:2] + failing[3:])
     shop.deploy("user0")
-    shop.run(4, failing=failing)
-    asked = [question.seat.second for question in shop.asked if question.need.target == "user0"]
-    assert asked.count("rest") == seconds
+    need, seconders = Need("rollback_deploy", "user0"), set()
+    for _ in range(4):
+        shop.run(1, failing=failing)
+        shop.run_until(shop.time + 0.3)
+        seconders |= {name for name, (_, stances) in shop._replicas.items() if need in stances._seconds}
+    assert len(seconders) == seconds
     assert shop.rolled_back() == ["user0"] * bool(seconds)
