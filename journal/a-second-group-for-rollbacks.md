@@ -49,3 +49,5 @@ Hard storms on virtual time, with the real gate and replicas and a log that take
 - The calls, and the workers' time for them.
 - To overturn a rollback's dismissal now takes eight of ten votes, as for a drain.
 - A cluster keeps the policy that it has, so an older one must add `second_group: true` to its rollback. A worker with only one group has no second.
+
+On real processes, one `hard-storm --duration 36` on 32 quiet cores then had a p99 of 2.29 s, with 12.4 calls an action, and 2 rollbacks among the slowest 22. Other changes had landed since the runs of 2.5 to 2.7 s.

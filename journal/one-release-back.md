@@ -94,7 +94,8 @@ A first run showed neither bug. Its undrains waited out their hold-down, which p
 Declaring `scrape_interval_s` and sending `up` before the upgrade avoids both.
 
 **3280 was then fixed by the option that we had turned down.** Four bad samples in 30 s are two scrapes by a pair, which 0.9.0 left pending, or four by one server, on which it acted.
-A row whose state has changed since the seal, on scrapes with no interval and no replica label, now reads unknown until its run is whole by today's rule. It needed no second fold, since a row knows where its state last changed.
+A row whose state has changed since the seal, on scrapes with no interval and no replica label, now reads unknown until its run is whole by today's rule, unless 0.9.0's actions bear it out: it fires under an action in force, or is clear under none.
+A first version doubted those too, and failed the test in which a host that the real 0.9.0 drained must still fire. It needed no second fold, since a row knows where its state last changed.
 Unknown supports neither a drain nor an undrain, so 3223 does not come back. The cost is that an action or an undo which 0.9.0 had not yet begun waits up to two minutes, as each later one does for such a sender.
 A version's past, which a rollback reads of instances that have left, still counts each of those scrapes.
 

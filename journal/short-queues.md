@@ -25,8 +25,8 @@ These three were timed together: `hard-storm --duration 36` on 32 quiet cores, o
 ## While workers lag
 
 An earlier trial on ten shared cores gave the two best storms of eleven, and the two worst. Without a gap, a worker on a full core takes a pass for each round just when it can least afford to.
-So a worker now waits between passes for a quarter of its lag, and for the old 80 ms at most (`replica/server/pacing.py`). Its lag is how long its own reports take to come back.
-Under 0.16 s of lag that is less than a round, and changes nothing. **This was not timed by itself on full cores.**
+So a worker now waits between passes for a quarter of its lag beyond 0.25 s, and for the old 80 ms at most (`replica/server/pacing.py`). Its lag is how long its own reports take to come back.
+A first version had no such margin, and so also slowed a storm in which cores were free. **The gap was not timed by itself on full cores.** [A worker that lags](workers-that-lag.md) also makes fewer calls.
 
 ## Reports
 

@@ -197,6 +197,13 @@ class Reopening:
         if isinstance(record, records.Configure):
             self._editor.end_configuring(record)
 
+    def _acted_on(self) -> Iterator[Need]:
+        """Yields the need of each action that is in force or under way."""
+        for key, state in self.targets.items():
+            kinds = [effect.kind(name) for name, effect in state.in_force.items()]
+            for kind in (*kinds, *([state.unfinished.kind] if state.unfinished else [])):
+                yield Need(kind, split_key(key)[1])
+
     def _undos(self) -> Iterator[Need]:
         """Of the real actions that are in force or under way."""
         for key, state in self.targets.items():
@@ -227,7 +234,9 @@ class Reopening:
             await_labels(self._shard.observations, self.clock.time, self._undos())
             upgrades.note_merged_holds(memory.controls, self._world)
         if self._inferred_intervals:
-            forget_earlier_intervals(self.observations.tables, self._sealed_at, self.clock.position)
+            forget_earlier_intervals(
+                self.observations.tables, self._acted_on(), self._sealed_at, self.clock.position
+            )
         shard = ShardState(_without_lines(self._shard.observations.save()), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter, saved.commons)
         gate = Gate(checkpoint.encode(state))

@@ -1,5 +1,6 @@
 """Brings the rows of conditions' tables from 0.9.0, which inferred scrape intervals and second exporters."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
@@ -12,6 +13,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, origin_of, replica_of
 from galewatch.native.layouts import FIRING, UNKNOWN, Records
 from galewatch.native.table import ConditionTable
+from galewatch.policy.world import Need
 
 _OF_SECOND_EXPORTERS = 4096 | 8192
 """The flags with which a row noted a second exporter. Their bits have other uses now."""
@@ -70,17 +72,26 @@ def with_earlier_intervals(samples: Samples) -> Samples:
     return replace(samples, kinships=kinships | lacks_interval * in_ms * provenance.ONE_WRITER)
 
 
-def forget_earlier_intervals(tables: Tables, sealed_at: int, position: int) -> None:
-    """Takes back what `with_earlier_intervals` presumed, and doubts the states that rest on it.
+def forget_earlier_intervals(tables: Tables, acted_on: Iterable[Need], sealed_at: int, position: int) -> None:
+    """Takes back what `with_earlier_intervals` presumed, and doubts the states that would act on it.
 
-    Only 0.9.0's inference could tell an HA pair's two scrapes from one server's four. So a row whose state
-    has changed since the seal, at position `sealed_at`, is unknown until its run is whole by today's rule.
-    Until then it supports neither an action nor an undo.
+    Only 0.9.0's inference could tell an HA pair's two scrapes from one server's four. Its actions that are
+    in force or under way, `acted_on`, show what it took for firing. A row that has come to say otherwise
+    since the seal, at position `sealed_at`, is unknown until its run is whole by today's rule. Until then it
+    supports neither an action nor an undo.
     """
-    for _, _, table in tables:
+    world = tables.world
+    was_firing = np.zeros(world.catalog.size, np.bool_)
+    for kind, target in filter(world.knows, acted_on):
+        for signal in world.signals_of(kind):
+            was_firing[world.series_about(signal, world.policy.actions[kind].target, target)] = True
+    for signal, _, table in tables:
         rows = table.rows
-        is_doubtful = _is_presumed(rows) & (rows["since"] > sealed_at) & (rows["state"] != UNKNOWN)
-        doubtful = np.flatnonzero(is_doubtful)
+        changed = np.flatnonzero(
+            _is_presumed(rows) & (rows["since"] > sealed_at) & (rows["state"] != UNKNOWN)
+        )
+        series = world.series[signal][rows["slot"][changed]]
+        doubtful = changed[(rows["state"][changed] == FIRING) != was_firing[series]]
         _forget_intervals(rows)
         for number in doubtful.tolist():
             _doubt(table, rows[number])

@@ -39,8 +39,8 @@ def test_a_change_of_state_is_never_taken_back_and_the_next_one_waits(
 ):
     scrape(rig, origin, *[before] * 10, *[after] * samples)
     reopened(rig)
-    for _ in range(9 - samples):  # A scraper's samples may be copies, until they span two minutes.
-        assert state_of(rig) == ("unknown" if origin == Origin.SCRAPE else state)
+    for _ in range(9 - samples):  # A scraper's bad samples may be copies, until they span two minutes.
+        assert state_of(rig) == ("unknown" if (origin, state) == (Origin.SCRAPE, "firing") else state)
         scrape(rig, origin, after)
     assert state_of(rig) == state
     scrape(rig, origin, *[after] * 2, *[before] * 8)
@@ -51,7 +51,10 @@ def test_a_change_of_state_is_never_taken_back_and_the_next_one_waits(
 
 @pytest.mark.parametrize(("before", "after"), [(0, 50), (50, 0)])
 def test_two_scrapes_by_an_ha_pair_support_neither_an_action_nor_an_undo(rig, before, after):
-    for value in [before] * 10 + [after] * 2:
+    scrape(rig, Origin.SCRAPE, *[before] * 10)
+    if before:
+        rig.do("drain_host", "h1")
+    for value in [after] * 2:
         scrape(rig, Origin.SCRAPE, value, gap_s=12)
         scrape(rig, Origin.SCRAPE, value, gap_s=3)
     reopened(rig)
