@@ -27,7 +27,7 @@ Healing adds no new kind of change to the log. It starts the replacement that `m
 | Tell the worker to become a member | Rejected. A lost message or a wiped disk would need a repair of its own. Reading the membership covers promotion, a wipe, and a learner that is given up. |
 | Cancel when the old member returns in mid-change | Not built. Going on is safe, and needs no second path. |
 | Let the replaced member become a spare | Not built. A link that flaps slowly could then pass the role back and forth for ever. |
-| Promote the chart's workers | Rejected. They have no volumes, and leave when their pods end. |
+| Promote the chart's workers | Rejected. Their volumes are a twentieth of a member's, an autoscaler removes them, and the disruption budget does not cover them. |
 
 ## What else believed the folder
 

@@ -24,7 +24,7 @@ LOOK_EVERY_S = 3.0
 
 
 def can_be_promoted(local_machine: LocalMachine) -> bool:
-    """The chart's workers have no volumes, and come and go. Kubernetes brings its members back instead."""
+    """The chart's workers have small volumes, and come and go. Kubernetes brings its members back."""
     cluster, name = local_machine.cluster, local_machine.machine.name
     is_member = any(member.name == name for member in cluster.log_machines)
     return not is_member and not cluster.is_chart_worker(name)

@@ -17,16 +17,17 @@ from galewatch.log.ledger.ledger import Members
 from galewatch_lab.simulation.changes import Changes
 from galewatch_lab.simulation.host import Host
 from galewatch_lab.simulation.nemesis import RECOVERY_S
-from galewatch_lab.simulation.stage import Stage
+from galewatch_lab.simulation.system_stage import SystemStage
 from galewatch_lab.simulation.timeline import Broken
 
 AFTER_S = HEAL_AFTER_S_MIN
 _SPARES_ZONES = 0, 0, 1
 
 
-def add_spares(stage: Stage) -> None:
+def add_spares(stage: SystemStage) -> None:
     """The first zone gets two, the second gets one, and the others get none."""
     del stage.configured[ZONES:]
+    stage.fixed = {"workers": 1}  # Several on each of eight machines would make a run much dearer.
     stage.configured += [stage.new_machine(zone, holds_log=False) for zone in _SPARES_ZONES]
 
 

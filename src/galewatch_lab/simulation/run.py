@@ -154,6 +154,7 @@ def _describe(timeline: Timeline, error: Exception) -> str:
 async def _tell(stage: Stage, scope: Scope) -> None:
     timeline, nemesis = stage.timeline, Nemesis(stage)
     if scope is Scope.HEALING:
+        assert isinstance(stage, SystemStage)
         add_spares(stage)
     for machine in stage.configured:
         stage.add_host(machine)
