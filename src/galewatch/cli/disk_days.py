@@ -24,9 +24,9 @@ def events_per_s(fleet: Inventory, policy: Policy) -> float:
 def disk_forecast(fleet: Inventory, policy: Policy) -> str:
     """`init` cannot see the members' disks, so it gives the days for a round size."""
     rate = events_per_s(fleet, policy)
-    whose, rate = ("this fleet's", math.ceil(rate)) if rate else ("say", 10_000)
+    whose, rate = (" this fleet's", math.ceil(rate)) if rate else (", say,", 10_000)
     days = 100 * _GB / (rate * BYTES_PER_EVENT * _DAY_S)
     return (
-        f"At {whose} {rate:,} samples a second, each 100 GB of a member's disk may fill in {days:,.1f} days."
+        f"At{whose} {rate:,} samples a second, each 100 GB of a member's disk may fill in {days:,.1f} days."
         " Nothing is deleted or moved unless you set `archive` or `retention_s`."
     )

@@ -11,6 +11,7 @@ from typer import Option
 
 from galewatch.actuators.urls import parse_http_url
 from galewatch.cli.connection import JsonOption
+from galewatch.cli.disk_days import disk_forecast
 from galewatch.cli.machines import Folder
 from galewatch.cli.output import say_json
 from galewatch.cluster.config import (
@@ -161,6 +162,7 @@ def init(
         )
     else:
         typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")
+    typer.echo(disk_forecast(fleet, parsed))
     _warn_of_hosts(fleet, parsed)
     if not (source and targets.PATH in source):
         _ask_for_scrape_interval(parsed, folder / "policy.yaml")
