@@ -21,6 +21,7 @@ Each action retried by itself. An attempt that gets 429 must be settled as void 
 - Executors list their first waiting calls ten times a second, and the queue grants the oldest of all the lists. It stores nothing that the next lists do not rebuild.
 - The first 429 is announced to every machine. Claims that were won but not sent are given back, which costs the actuator nothing.
 - The rate grows by half each second until a 429, which takes back that growth and 15% more. Growth then restarts at 0.4%, and itself grows by a fifth each round. A round is longer after a long `Retry-After`.
+- A 429 with no `Retry-After` cuts the rate only once more than one call in ten gets one. At first every 429 did, which [a test](testing-the-divided-gate.md) found to starve an actuator that gives a few at any rate.
 - A queue alone is not enough. If a whole storm leaves before its first 429, each action costs a `settle` and a second `execute`, which caps the yield at half. So a burst starts at 4 calls on each machine, and doubles every 0.1 s.
 
 ## Measured

@@ -32,11 +32,14 @@ class LimitedWebhook:
         self.ran, self.void, self.calls, self.throttled_at = {}, set(), [], []
         self._taken = Counter()
 
+    def _is_refused(self, now):
+        self._taken[int(now)] += 1
+        return self._taken[int(now)] > self.rate
+
     def answer(self, call, now):
         action, attempt = call.attempt.id, (call.attempt.id, call.attempt.attempt)
         self.calls.append((now, call.verb))
-        self._taken[int(now)] += 1
-        if self._taken[int(now)] > self.rate:
+        if self._is_refused(now):
             self.throttled_at.append(now)
             outcome = Outcome.DEFERRED if call.verb == "execute" else Outcome.LOST
             return ActuatorReply(outcome, "429", self.retry_after_s, is_throttled=True)
@@ -47,6 +50,17 @@ class LimitedWebhook:
             self.void.add(attempt)
             return ActuatorReply(Outcome.VOID if call.verb != "execute" else Outcome.REFUSED)
         return ActuatorReply(Outcome.DONE if now >= self.ran[action] + self.runs_for_s else Outcome.RUNNING)
+
+
+class FickleWebhook(LimitedWebhook):
+    """It has no limit, and answers 429 to one call in twenty however slowly they come."""
+
+    def __init__(self, seed):
+        super().__init__(rate=None)
+        self._rng = random.Random(seed)
+
+    def _is_refused(self, now):
+        return self._rng.random() < 0.05
 
 
 class Storm:
@@ -101,6 +115,12 @@ def test_four_fifths_of_an_unknown_limit_start_actions(rate, retry_after_s, runs
     storm.run(seconds - 15)
     assert len(webhook.ran) - before >= 0.8 * rate * (seconds - 15)
     assert len(webhook.calls) < 1.2 * rate * seconds
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_few_429s_that_no_rate_explains_hold_up_no_storm(seed):
+    Storm(400, webhook := FickleWebhook(seed)).run(25)
+    assert webhook.throttled_at and len(webhook.ran) == 400
 
 
 def test_a_set_rate_is_never_exceeded_and_serves_the_oldest_first():

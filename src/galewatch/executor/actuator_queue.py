@@ -5,7 +5,8 @@ times a second, so a queue that is lost is soon rebuilt. A grant decides only wh
 it may be made at all is still decided by its claim in the log.
 
 The rate is found as TCP finds a link's. It grows while calls wait, and a 429 cuts it. It grows slowly just
-after a cut, and faster the longer no 429 comes.
+after a cut, and faster the longer no 429 comes. A few 429s with no `Retry-After` cut nothing. An actuator may
+give those at any rate, as when one target is busy, and cuts would then go on until almost no call was made.
 """
 
 import math
@@ -17,6 +18,8 @@ import msgspec
 FIRST_RATE, LEAST_RATE = 4.0, 0.5
 """These are calls a second. The operator's setting may be lower than either."""
 CUT = 0.85
+TOLERATED_SHARE, TOLERATED_AT_ONCE = 0.1, 4.0
+"""This share of the calls may get 429 without a cut, and so many of them in a row."""
 GROWTH_AFTER_CUT, GROWTH_MAX, GROWTH_SPEEDUP = 0.004, 0.5, 1.2
 """Growth is the share by which the rate rises in one round, and it is itself multiplied in each round."""
 BURST_S = 0.2
@@ -50,6 +53,8 @@ class QueueRequest(msgspec.Struct, frozen=True):
     """If calls have got 429 since the last request, this is the latest `epoch` in which one was granted."""
     pause_s: float = 0.0
     """This is what is left of their `Retry-After`."""
+    throttled: int = 0
+    """This is how many they are."""
 
 
 class QueueGrants(msgspec.Struct, frozen=True):
@@ -65,6 +70,8 @@ class ActuatorQueue:
         self._rate_max, self._rate = rate_max, rate_max or FIRST_RATE
         self._growth, self._round_s, self._epoch = GROWTH_MAX, 1.0, 1
         self._tokens, self._filled_at = 1.0, now
+        self._tolerated = TOLERATED_AT_ONCE
+        """This is how many more 429s would cut nothing."""
         self._paused_until = self._throttled_at = self._backlog_at = -math.inf
         self._listed: dict[str, tuple[float, list[QueuedCall]]] = {}
         self._claiming_until: dict[QueuedCall, float] = {}
@@ -83,7 +90,7 @@ class ActuatorQueue:
         if request.rate_max != self._rate_max:
             self._rate_max, self._rate = request.rate_max, request.rate_max or self._rate
         if request.throttled_in is not None:
-            self._slow_down(request.throttled_in, request.pause_s, now)
+            self._slow_down(request.throttled_in, request.throttled, request.pause_s, now)
         if (open_s := now - max(self._filled_at, self._paused_until)) > 0:
             self._tokens = min(self._tokens + open_s * self._rate, 1 + BURST_S * self._rate)
         self._filled_at = now
@@ -92,6 +99,7 @@ class ActuatorQueue:
         served = 0 if self.pause_s(now) else int(self._tokens)
         granted = sorted(set(islice(waiting, served)).intersection(request.calls))
         self._tokens -= len(granted)
+        self._tolerated = min(self._tolerated + TOLERATED_SHARE * len(granted), TOLERATED_AT_ONCE)
         self._listed[request.machine] = now + LISTED_S, sorted(set(request.calls).difference(granted))
         self._claiming_until |= {call: now + CLAIM_S for call in granted if call.claim != request.machine}
         if len(waiting) > served:
@@ -105,10 +113,14 @@ class ActuatorQueue:
         listed = {call for _, calls in self._listed.values() for call in calls}
         return sorted(listed - self._claiming_until.keys())
 
-    def _slow_down(self, epoch: int, pause_s: float, now: float) -> None:
+    def _slow_down(self, epoch: int, calls: int, pause_s: float, now: float) -> None:
         self._paused_until = max(self._paused_until, now + pause_s)
         self._throttled_at = max(now, self._paused_until)
-        if epoch == self._epoch:
+        if epoch != self._epoch:
+            return
+        self._tolerated -= calls
+        if pause_s or self._tolerated < 0:
+            self._tolerated = 0.0
             least = min(LEAST_RATE, self._rate_max or math.inf)
             self._rate = max(least, self._rate * CUT / (1 + self._growth))
             self._growth, self._tokens, self._epoch = GROWTH_AFTER_CUT, 0.0, epoch + 1

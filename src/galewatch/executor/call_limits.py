@@ -42,6 +42,8 @@ class _Limit:
     rate: float = FIRST_RATE
     throttled_in: int | None = None
     """This is the epoch of the latest 429 that the queue has yet to hear of."""
+    throttled: int = 0
+    """This is how many those are."""
     waiting: dict[str, QueuedCall] = field(default_factory=dict)
     granted: dict[str, int] = field(default_factory=dict)
     """This has the epoch of each action's unused grant."""
@@ -79,6 +81,7 @@ class CallLimits:
         self.hear_of_queue(actuator, pause_s, now)
         limit = self._limits[actuator]
         limit.throttled_in = max(epoch, limit.throttled_in or 0)
+        limit.throttled += 1
 
     def has_grant(self, actuator: str, call: QueuedCall) -> bool:
         """If the call has none, it waits in the queue from now on."""
@@ -120,8 +123,9 @@ class CallLimits:
         if len(limit.granted) >= max(2.0, limit.rate):
             calls = [call for call in calls if call.claim == self._machine]
         throttled_in, limit.throttled_in = limit.throttled_in, None
-        pause_s = max(0.0, limit.paused_until - now)
-        return QueueRequest(actuator, self._machine, calls, self._rates.get(actuator), throttled_in, pause_s)
+        throttled, limit.throttled = limit.throttled, 0
+        rate_max, pause_s = self._rates.get(actuator), max(0.0, limit.paused_until - now)
+        return QueueRequest(actuator, self._machine, calls, rate_max, throttled_in, pause_s, throttled)
 
     def hear_grants(self, actuator: str, grants: QueueGrants, now: float) -> list[str]:
         """Returns the actions that may now go on."""
