@@ -10,10 +10,11 @@ from galewatch.gate.decider.attempts import Attempts
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.cadence import SEAL_EVERY_S
 from galewatch.gate.history.rows import History
-from galewatch.gate.server.fold import Failed, GateFold
+from galewatch.gate.server.fold import Failed
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure
 from galewatch.policy.parse import parse_policy
+from tests.gate.fold import GateFold
 from tests.gate.rig import Rig, policy_with
 
 

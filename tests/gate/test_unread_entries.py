@@ -11,10 +11,10 @@ from galewatch.evidence.statements import Statements
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
-from galewatch.gate.server.fold import GateFold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure, Mark
 from galewatch.log.ledger.rounds import ends_round
+from tests.gate.fold import GateFold
 from tests.gate.rig import Rig
 from tests.gate.test_facts_set_aside import burn_in, frame_of, is_drained, resume
 

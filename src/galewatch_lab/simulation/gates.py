@@ -11,18 +11,18 @@ from collections.abc import Iterator
 from copy import copy
 from functools import partial
 from random import Random
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from unittest import mock
 
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output
+from galewatch.gate.pipeline.local import LocalPipeline
 from galewatch.gate.records import RULES, Report, unpack_record
-from galewatch.gate.server.fold import GateFold, Pass
+from galewatch.gate.server.follower import GateFollower
 from galewatch.gate.transport import Layout
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested
@@ -100,20 +100,20 @@ class GateAudit:
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
-        apply = GateFold.apply
+        publish = GateFollower._publish
 
-        def sampled(fold: GateFold, one: Pass, samples: Samples | None = None) -> Output:
-            output, host = apply(fold, one, samples), current().host
+        def sampled(follower: GateFollower, output: Output) -> None:
+            gate, host = cast(LocalPipeline, follower.pipeline)._gate, current().host
             is_sampled = output.decisions or self._timeline.chance(_SAMPLED_SHARE)
-            if is_sampled and not (host.outsider or fold.gate.has_waiting):
-                index = fold.gate.clock.index
-                sample = _Sample(host.name, _up_to(index, fold.attested), fold.gate.checkpoint())
+            if is_sampled and not (host.outsider or gate.has_waiting):
+                index = gate.clock.index
+                sample = _Sample(host.name, _up_to(index, follower.fold.attested), gate.checkpoint())
                 self._samples.setdefault((current().is_later, index), []).append(sample)
-            return output
+            publish(follower, output)
 
         draw = partial(self._layouts.choice, _LAYOUTS)
         with (
-            mock.patch.object(GateFold, "apply", sampled),
+            mock.patch.object(GateFollower, "_publish", sampled),
             mock.patch("galewatch.gate.gate.usual_shards", draw),
             mock.patch("galewatch.gate.gate.usual_deciders", partial(self._layouts.choice, _DECIDERS)),
         ):

@@ -13,11 +13,12 @@ from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output, StateStep
 from galewatch.gate.server import confirmer, process
 from galewatch.gate.server.confirmer import Confirmer, Diverged, StartOver
-from galewatch.gate.server.fold import Failed, GateFold
+from galewatch.gate.server.fold import Failed
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal, SealVote, Waiting
 from galewatch.log.ledger.orders import FORMAT
 from galewatch.watchdog import pulse
+from tests.gate.fold import GateFold
 
 
 def entry(index, kind=Kind.TICK, payload=b"", steady=0.0):

@@ -4,9 +4,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple
 
-from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
-from galewatch.gate.gate import Gate
 from galewatch.gate.history.cadence import Cadence, NewPeriod, Periods
 from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output
@@ -140,19 +138,3 @@ class ApplyProgress:
         clock = self.view.clock
         seal = Seal(period, clock.index, clock.position, self.view.digest, "", records.RULES)
         return Candidate(seal, fleet_series, self.history.copy())
-
-
-class GateFold(ApplyProgress):
-    """Folds each pass at once, for a caller with no event loop, such as the simulator."""
-
-    def __init__(
-        self, member: str, attested: Attested, gate: Gate, history: History, period: int, *suspects: range
-    ) -> None:
-        super().__init__(member, attested, gate.view, history, period, *suspects)
-        self.gate = gate
-        gate.decides_after, gate.stepwise = attested.taken_over_at, tuple(attested.stepwise)
-
-    def apply(self, one: Pass, samples: Samples | None = None) -> Output:
-        if self.is_set_aside(one.entries[0].index):
-            return self.take(one, lambda: self.gate.set_aside(*self.to_fold(one)))
-        return self.take(one, lambda: self.gate.apply(one.entries, samples))
