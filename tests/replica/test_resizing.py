@@ -26,7 +26,9 @@ def seconds_until_it_leaves_its_session(zone, series, had_fleet=True):
         mock.patch.object(serving, "asyncio", SimpleNamespace(sleep=sleep)),
     ):
         worker = mock.AsyncMock(
-            _local_machine=local_machine, _crew=worker_pool.WorkerPool(local_machine), _had_fleet=had_fleet
+            _local_machine=local_machine,
+            _worker_pool=worker_pool.WorkerPool(local_machine),
+            _had_fleet=had_fleet,
         )
         worker._gates.ask.return_value = Assignment(1200, [], crew=1, series=series, share=1.0, position=1)
         with pytest.raises(Unavailable, match="another number of workers"):
