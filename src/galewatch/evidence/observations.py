@@ -132,7 +132,7 @@ class Observations(Readings):
             self.share(survey or self.survey(), time)
         self.time = max(float(time), self.time)
         changed = self._book.review(self.time, self._is_in_touch)
-        changed.update(self.tables.expire(self.time))
+        changed.update(self.tables.expire(self.time, position))
         for name, table in self.tables.of_silence.items() if is_surveyed else ():
             since = self._surveyor.silent_since(name, self.tables, self.time)
             series = self.world.series[self.world.policy.conditions[name].signal]

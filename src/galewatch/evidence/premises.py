@@ -109,6 +109,19 @@ class Premises:
             tuple(self._overrides()) if self.observations.tables.has_overrides else (),
         )
 
+    def changed_at(self) -> int:
+        """Returns the position of the last change that may have made them hold with no new witness. A series
+        whose only instance is a witness has made none."""
+        observations = self.observations
+        read = [
+            member
+            for census in self.censuses
+            for series, instances in census.instances.items()
+            if len(instances) > 1 or instances[0].pod or instances[0].state != census.premise.state
+            for member, _ in observations.members(series, census.premise.condition)
+        ]
+        return max(map(observations.changed.item, read), default=0)
+
     def _overrides(self) -> Iterator[tuple[str, int]]:
         """A host's instances may have different ones. Then none is given."""
         tables = self.observations.tables

@@ -366,10 +366,10 @@ static void follow_lag(const struct table *t, struct row *row, const struct samp
 }
 
 // Brings BEHIND up to date, after a sample that found the row in the state `was`. True if it now reads otherwise.
-static bool mark_behind(struct table *t, struct row *row, int was, bool was_behind, double time) {
-    const bool is_marked = time <= end_of_wait(&row->base.lag) && (was_behind || was != CLEAR || row->state != CLEAR);
+static bool mark_behind(struct table *t, struct row *row, int was, bool was_behind, const struct sample *s) {
+    const bool is_marked = s->time <= end_of_wait(&row->base.lag) && (was_behind || was != CLEAR || row->state != CLEAR);
     row->flags = (row->flags & ~BEHIND) | (is_marked ? BEHIND : 0);
-    if (is_marked != was_behind) hint(t, row->slot);
+    if (is_marked != was_behind) row->since = s->position, hint(t, row->slot);
     return is_marked != was_behind;
 }
 
@@ -562,7 +562,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     }
     if (row->resumed == row->heard && !alert && t->scrapes_at) join_series_without_a_pause(t, row);
     if (settle(t, row, s->position)) news |= CHANGED;
-    if (mark_behind(t, row, was, was_behind, s->time)) news |= CHANGED;
+    if (mark_behind(t, row, was, was_behind, s)) news |= CHANGED;
     if (!is_newest && row->flags & FIRES) news |= CHANGED;  // It may have fired sooner or later than it seemed.
 
     bool is_sooner = is_new || alert;

@@ -39,7 +39,7 @@ IS_UP, WATCHED_PLACES = constants("target_constants", 2)
 _ROUTE = np.dtype([("table", np.int32), ("slot", np.int32)])
 _SPAN = np.dtype([("position", np.int64), ("time", np.float64)])
 _fold = kernel("fold", c_void_p, brief=True)
-_expire = kernel("expire_tables", c_void_p, c_int64, c_double, c_void_p, brief=True)
+_expire = kernel("expire_tables", c_void_p, c_int64, c_double, c_int64, c_void_p, brief=True)
 
 
 class Routes:
@@ -66,9 +66,9 @@ class Routes:
         self.by_series["slot"][series] = np.arange(len(series))
         return number
 
-    def expire(self, time: float) -> list[tuple[ConditionTable, Integers]]:
+    def expire(self, time: float, position: int) -> list[tuple[ConditionTable, Integers]]:
         """Moves the tables' time on. Returns views of the slots that may now read otherwise."""
-        if not _expire(self.addresses[0], len(self.pointers), time, self._counts):
+        if not _expire(self.addresses[0], len(self.pointers), time, position, self._counts):
             return []
         counts = zip(self.tables, self._counts, strict=True)
         return [(table, table.changed[:count]) for table, count in counts if count]

@@ -406,8 +406,8 @@ int64_t read_parted_rows(const struct table *t, uint8_t *out, int64_t room, int6
 
 // Changes. Each writes the slots whose readings may have changed to `out`, and returns how many.
 
-// Moves the table's time on.
-static int64_t expire(struct table *t, double time, int64_t *out) {
+// Moves the table's time on, when the log is at `position`.
+static int64_t expire(struct table *t, double time, int64_t position, int64_t *out) {
     const double was = t->time;
     int64_t changed = 0;
     t->time = time;
@@ -420,6 +420,8 @@ static int64_t expire(struct table *t, double time, int64_t *out) {
             if (t->due[slot] < time) {
                 const bool has_lapsed = next_change(t, slot, was) < time;
                 before_write(t, slot);
+                FOR_ROWS(row, t, slot)
+                    if (is_behind(row, was) && !is_behind(row, time)) row->since = position;
                 if (drop_silent_rows(t, slot, time) || has_lapsed) out[changed++] = slot, stir(t, slot);
                 set_due(t, slot);
             }
@@ -430,10 +432,10 @@ static int64_t expire(struct table *t, double time, int64_t *out) {
 }
 
 // The same for some tables, among which there may be nulls. `counts` gets how many each has `changed`.
-int64_t expire_tables(struct table *const *tables, int64_t count, double time, int64_t *counts) {
+int64_t expire_tables(struct table *const *tables, int64_t count, double time, int64_t position, int64_t *counts) {
     int64_t total = 0;
     for (int64_t at = 0; at < count; at++)
-        if (tables[at]) total += *counts++ = expire(tables[at], time, tables[at]->changed);
+        if (tables[at]) total += *counts++ = expire(tables[at], time, position, tables[at]->changed);
     return total;
 }
 

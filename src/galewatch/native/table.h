@@ -59,7 +59,7 @@ struct row {
     double ahead_from;  // The earliest `ts`, as sent, that was ahead of log time, or 0.
                         // Once `is_put_right` has begun a wait: minus the log time at which it last did.
     double resumed;  // The `ts` of its first sample, or of the first since it last paused.
-    int64_t since, began;  // Where the state was taken, and where the run for it began.
+    int64_t since, began;  // Where the state was taken, or `is_behind` last changed. Where the state's run began.
     struct machine base;
     double value[DEPTH];
     double sent_ts[DEPTH];  // 0 in an empty place.

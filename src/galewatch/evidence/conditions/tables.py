@@ -266,9 +266,9 @@ class Tables:
         for table in self.by_signal[signal].values():
             table.forget(slots)
 
-    def expire(self, time: float) -> Iterator[int]:
+    def expire(self, time: float, position: int) -> Iterator[int]:
         """Moves every table's time on. Yields the series that may now read otherwise, some more than once."""
-        changed = self.routes.expire(time)
+        changed = self.routes.expire(time, position)
         return (series for table, slots in changed for series in self._series_by_table[table][slots].tolist())
 
     # Checkpoints

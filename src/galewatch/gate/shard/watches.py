@@ -127,7 +127,8 @@ class NeedWatch(msgspec.Struct, omit_defaults=True, gc=False):
     absent_since: float = NEVER
     """The log time from which a whole run must confirm that the symptom has gone."""
     patched_at: int = 0
-    """The last patch while the premises did not hold. If it made them hold, no earlier prefix shows that."""
+    """The last patch or change of a reading before the premises were found to hold. It may have made them
+    hold with no new witness, as when a healthy pod ceases to count. No earlier prefix shows that."""
     failing_since: float = NEVER
     """For a rollback. Only instances that are seen well end it, so neither a gap in the samples nor the
     replacement of failing instances begins it afresh."""
@@ -185,6 +186,9 @@ class NeedWatch(msgspec.Struct, omit_defaults=True, gc=False):
         symptoms = item_statuses.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
+        if symptoms and not self.told.symptoms:
+            changed_at = position if self.told.may_be_old else found.changed_at()
+            self.patched_at = max(self.patched_at, changed_at)
         seems_gone = symptoms is None and symptom.has_gone(found, had_come=not self.told.has_gone)
         has_just_gone = self.went_at != self.told.went_at and self.absent_since == NEVER
         has_gone = seems_gone and (self.told.has_gone or has_just_gone or not symptom.is_unobserved(found))
