@@ -31,6 +31,7 @@ from galewatch_compat.from_0_9.page_keys import type_page_keys
 from galewatch_compat.from_0_9.restraints import upgrade_restraints
 from galewatch_compat.from_0_9.rows import forget_inferences
 from galewatch_compat.from_0_9.sources import give_source_to_unnamed_site
+from galewatch_compat.from_0_9.surveys import name_surveyed_targets
 from galewatch_compat.from_0_9.undated_notices import make_holes_of_undated_notices
 from galewatch_compat.notices import notices_from_0_5_0, notices_from_0_6_0
 
@@ -128,6 +129,7 @@ def _from_0_9_0(state: Plain) -> None:
     drop_working_state(state)
     make_holes_of_undated_notices(state)
     forget_inferences(state)
+    name_surveyed_targets(state)
     add_tables_for_heirs(state)
     upgrade_restraints(state)
     keep_open_incidents(state["memory"])

@@ -9,7 +9,8 @@ partition, a union or a maximum.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
+from functools import reduce
 
 import msgspec
 import numpy as np
@@ -20,6 +21,7 @@ from galewatch.policy.schema import Policy, Target
 SURVEY_EVERY_S_MAX, SURVEY_EVERY_S_MIN = 5.0, 0.25
 SURVEYS_PER_WAIT = 20
 """In the shortest wait of a policy that rests on them."""
+SLOT, SIGN = np.dtype("<i4"), np.dtype("<f8")
 
 
 class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -27,8 +29,10 @@ class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
     """By partition: its services, its instances, and how much of each ration it wants. None is zero."""
     further_rows: dict[str, int] = {}
     """By signal: the rows that are not the first of their series."""
-    signs_of_life: dict[Target, bytes] = {}
-    """Of hosts and tenants, which have the same slots in every slice. See `silence.signs_of_life`."""
+    awaited: dict[Target, bytes] = {}
+    """The rising slots of the hosts and tenants whose signs of life matter. All slices have the same."""
+    signs: dict[Target, bytes] = {}
+    """The sign of life of each of those. See `conditions/signs_of_life.py`."""
     arrivals: dict[str, Arrivals] = {}
     """By `entry_at` of a condition that has `silent_for_s`, and a site."""
 
@@ -41,20 +45,32 @@ def is_due(policy: Policy, before: float, time: float) -> bool:
     return before // every_s != time // every_s
 
 
+def surveyed(ask_shards: Callable[[dict[Target, bytes]], Sequence[FleetView]]) -> FleetView:
+    """Returns the view of the whole fleet. If a shard awaits signs of life, all are then asked for those."""
+    view = merged(ask_shards({}))
+    return merged(ask_shards(view.awaited)) if view.awaited else view
+
+
+def _union(slots: Iterable[bytes]) -> bytes:
+    return np.unique(np.frombuffer(b"".join(set(slots)), SLOT)).tobytes()
+
+
 def merged(views: Sequence[FleetView]) -> FleetView:
     """Of one survey from each shard, all taken at one position."""
     first = views[0]
     if len(views) == 1:
         return first
+    awaited_sorts = sorted({of for view in views for of in view.awaited})
     return FleetView(
         {
             name: dict(sorted(sum((Counter(one.counts[name]) for one in views), Counter[int]()).items()))
             for name in first.counts
         },
         {signal: sum(one.further_rows[signal] for one in views) for signal in first.further_rows},
+        {of: _union(view.awaited.get(of, b"") for view in views) for of in awaited_sorts},
         {
-            of: np.maximum.reduce([np.frombuffer(one.signs_of_life[of], "<f8") for one in views]).tobytes()
-            for of in first.signs_of_life
+            of: reduce(np.maximum, (np.frombuffer(view.signs[of], SIGN) for view in views)).tobytes()
+            for of in first.signs
         },
         {
             entry: max(view.arrivals.get(entry, Arrivals()) for view in views)

@@ -15,6 +15,7 @@ from collections.abc import Callable, Container, Iterator
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.evidence import fleet, sums
@@ -22,6 +23,7 @@ from galewatch.evidence.changes import Changes, Watcher
 from galewatch.evidence.clusters import Clusters
 from galewatch.evidence.conditions import edits, labels, signal_changes
 from galewatch.evidence.conditions.conditions import ConditionReading, State
+from galewatch.evidence.conditions.signs_of_life import awaited_targets, surveyed_signs
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.census import Censuses
@@ -49,6 +51,7 @@ from galewatch.native.fold import CHANGED, KEEP_LABELS, LATECOMER, REVISED, SCRA
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY, lengthened
 from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.schema import Target
 from galewatch.policy.sites.names import split_entry
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
@@ -147,14 +150,20 @@ class Observations(Readings):
 
     # The whole fleet
 
-    def survey(self) -> FleetView:
-        """Of its own slice. It changes nothing."""
+    def survey(self, awaited: dict[Target, bytes] | None = None) -> FleetView:
+        """Surveys its own slice, and changes nothing. The result has the signs of life of the `awaited`
+        targets, or else says which targets this slice awaits."""
         kept = {
             "newcomers": self.histories.unlisted.counts(),
             "awaited": self._waiting.counts(),
             "absent": self._absent.counts(),
         }
-        return self._surveyor.survey(self.tables, kept)
+        view = self._surveyor.survey(self.tables, kept)
+        if awaited:
+            return replace(view, awaited=awaited, signs=surveyed_signs(self.tables, awaited))
+        if self.stands_alone:
+            return view
+        return replace(view, awaited=awaited_targets(self.tables, self._book.unsure()))
 
     def share(self, view: FleetView, time: float) -> None:
         """Takes the surveys of all shards, merged."""

@@ -6,9 +6,9 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
-from galewatch.evidence.conditions import silence
 from galewatch.evidence.conditions.arrivals import Arrivals, is_small_fleet, silent_since
 from galewatch.evidence.conditions.signal_changes import silence_carried_on
+from galewatch.evidence.conditions.signs_of_life import SignsOfLife
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.rations import Rations
@@ -24,7 +24,7 @@ from galewatch.policy.topology import Touched
 class FleetSurveyor:
     def __init__(self, rations: Rations, stands_alone: bool) -> None:
         self._rations, self._stands_alone = rations, stands_alone
-        self._view, self.signs = FleetView(), silence.SignsOfLife({})
+        self._view, self.signs = FleetView(), SignsOfLife(FleetView(), stands_alone)
         self._partitions = np.zeros(0, np.int8)
         """By the slot of a service. -1 until a survey has worked it out."""
 
@@ -49,8 +49,7 @@ class FleetSurveyor:
                 for name, its in counts.items()
             },
             {signal: sum(one.native.further for one in its.values()) for signal, its in by_signal},
-            {} if self._stands_alone else silence.signs_of_life(tables),
-            self._arrivals_now(tables),
+            arrivals=self._arrivals_now(tables),
         )
 
     def _arrivals_now(self, tables: Tables) -> dict[str, Arrivals]:
@@ -78,8 +77,7 @@ class FleetSurveyor:
         return np.array(by_site).take(_sites_by_slot(condition, tables))
 
     def go_by(self, view: FleetView, tables: Tables) -> None:
-        surveyed = {} if self._stands_alone else view.signs_of_life or {"host": b"", "tenant": b""}
-        self._view, self.signs = view, silence.SignsOfLife(surveyed)
+        self._view, self.signs = view, SignsOfLife(view, self._stands_alone)
         self._rations.resize(view.counts)
         for name, table in tables.of_silence.items():
             table.announce()
@@ -115,7 +113,7 @@ class FleetSurveyor:
         self.signs.follow(touched)
 
     def save(self) -> FleetView:
-        return msgspec.structs.replace(self._view, signs_of_life=self.signs.save())
+        return msgspec.structs.replace(self._view, signs=self.signs.save())
 
 
 def _sites_by_slot(condition: str, tables: Tables) -> Integers:

@@ -134,6 +134,9 @@ class AwaitScopes(PartCommand, frozen=True):
 class SurveyFleet(PartCommand, frozen=True):
     """What does the slice add to the view of the whole fleet? See `evidence/fleet.py`."""
 
+    awaited: dict[Target, bytes] = {}
+    """The targets whose signs of life it is to tell. With none, it tells which it awaits itself."""
+
 
 class ShareFleetView(PartCommand, frozen=True):
     view: FleetView

@@ -639,6 +639,7 @@ static void note_backlog(const struct table *t, int64_t slot, const struct row *
 __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct row *row, struct sample s, int mark) {
     const double newest_ts = row ? BUFFER_TS(t, row)[DEPTH - 1] : -INFINITY;
     stir(t, slot);
+    t->has_had_alerts |= is_alert(s.variant);
     if (mark == MARK_ENDED) {
         if (!row || s.ts < newest_ts || row->flags & ENDED || is_alert(s.variant)) return END;
         row->flags |= ENDED, row->ended = s.ts;

@@ -187,7 +187,26 @@ int64_t read_variants(const struct table *t, uint8_t *out, int64_t room, int64_t
     return w.size;
 }
 
-enum { ROWS_AT_ONCE = 128 };
+enum { ROWS_AT_ONCE = 128, SLOTS_AT_ONCE = 16 };
+
+// The first slot from this one on that has a row or a record, or else `end`. A shard has a slot for each of the
+// fleet's hosts, and rows only for its own, so empty slots are passed over many at a time.
+static inline int64_t next_occupied(const struct table *t, int64_t slot, int64_t end) {
+    while (slot < end && !(t->first[slot] | t->record_of[slot])) {
+        for (slot++; slot % SLOTS_AT_ONCE == 0 && slot + SLOTS_AT_ONCE <= end; slot += SLOTS_AT_ONCE) {
+            uint32_t any = 0;
+            for (int at = 0; at < SLOTS_AT_ONCE; at++) any |= t->first[slot + at] | t->record_of[slot + at];
+            if (any) break;
+        }
+    }
+    return slot;
+}
+
+int64_t list_occupied(const struct table *t, int64_t *out) {
+    int64_t count = 0;
+    for (int64_t slot = 0; (slot = next_occupied(t, slot, t->slots)) < t->slots; slot++) out[count++] = slot;
+    return count;
+}
 
 // The newest `ts` of each series, alerts aside, or -infinity. An ended row counts as dated `ended_ts` at most.
 // A row counts only if it has reported for `lasted_s` without a pause.
@@ -206,22 +225,30 @@ int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count,
     return count;
 }
 
-// Raises each owner's `newest` to what `read_sampled` says of its series, until it is recent enough at `time`.
-// `owners` goes by slot, and is negative for none.
+enum { NEVER_HEARD, ONCE_HEARD, STILL_HEARD };
+
+// Raises each owner's mark by what `read_sampled` says of its series, until one is recent enough at `time`.
+// `owners` goes by slot, and is negative for none. If it is null, each slot is its own owner.
 int64_t hear_owners(
     const struct table *t, const int64_t *owners, int64_t count, double ended_ts, double within_s, double time,
-    double *newest, int64_t owner_count
+    uint8_t *marks, int64_t owner_count
 ) {
     int64_t slots[ROWS_AT_ONCE];
     double sampled[ROWS_AT_ONCE];
     count = count < t->slots ? count : t->slots;
     for (int64_t slot = 0; slot < count;) {
         int64_t wanted = 0;
-        // Owners that have been heard come at random, so no branch asks that.
-        for (; slot < count && wanted < ROWS_AT_ONCE; slot++)
-            if (0 <= owners[slot] && owners[slot] < owner_count) slots[wanted] = slot, wanted += newest[owners[slot]] + within_s < time;
+        for (; (slot = next_occupied(t, slot, count)) < count && wanted < ROWS_AT_ONCE; slot++) {
+            const int64_t owner = owners ? owners[slot] : slot;
+            // Owners that have been heard come at random, so no branch asks that.
+            if (0 <= owner && owner < owner_count) slots[wanted] = slot, wanted += marks[owner] != STILL_HEARD;
+        }
         read_sampled(t, slots, wanted, ended_ts, 0, sampled);
-        for (int64_t at = 0; at < wanted; at++) newest[owners[slots[at]]] = larger(newest[owners[slots[at]]], sampled[at]);
+        for (int64_t at = 0; at < wanted; at++) {
+            uint8_t *mark = marks + (owners ? owners[slots[at]] : slots[at]);
+            if (sampled[at] + within_s >= time) *mark = STILL_HEARD;
+            else if (sampled[at] > -INFINITY && *mark == NEVER_HEARD) *mark = ONCE_HEARD;
+        }
     }
     return 0;
 }
@@ -527,6 +554,7 @@ int64_t load_rows(struct table *t, const char *rows, int64_t count) {
         if (t->first[slot]) before->next = number, t->further++;
         else t->first[slot] = number;
         if (t->overrides) *choice_of(t, row) = t->choices[slot];
+        t->has_had_alerts |= ORIGIN(row->variant) == ALERT;
         t->firing[slot] += row->flags & FIRES, t->owing[slot] += !!(row->flags & OWES);
         t->due[slot] = t->blocks_due[slot / SLOTS_PER_BLOCK] = 0;
     }

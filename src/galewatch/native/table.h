@@ -99,6 +99,7 @@ struct table {
     int64_t is_full;  // The fleet had too many of those at its last survey. See evidence/fleet.py.
     int64_t last_found;
     int64_t names_all;  // Healthy rows are NAMED too.
+    int64_t has_had_alerts;  // If not, no row is an alert's.
     int64_t records_used, records_free;
     struct series *records;  // With room for one a slot. Record 0 stays blank. A free one has the next in `recovered`.
     struct frozen *frozen;  // The captures that are still being read. See frozen.c.

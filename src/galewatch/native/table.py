@@ -35,6 +35,7 @@ EARLIER_MIN, EARLIER_MAX = 4, 60
 """How many timestamps a row keeps beyond its buffer's. It takes one less than a run has, to date the run."""
 RUNS_COUNTED = 4
 UNHEARD, HEALTHY, UNWELL = range(3)
+NEVER_HEARD, ONCE_HEARD, STILL_HEARD = range(3)
 _SLOTS_PER_BLOCK = 64
 _FEW = 16
 """For so many items a loop is quicker than a call into NumPy."""
@@ -97,6 +98,7 @@ class _NativeTable(ctypes.Structure):
                 "is_full",
                 "last_found",
                 "names_all",
+                "has_had_alerts",
                 "records_used",
                 "records_free",
             )
@@ -164,6 +166,7 @@ _read_health = _of_slots("read_health", c_double, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
 _hear_owners = _of_slots("hear_owners", c_double, c_double, c_double, c_void_p, c_int64)
+_list_occupied = _of_table("list_occupied", c_void_p)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
 _read_behind = _of_slots("read_behind", c_double, c_double, c_void_p)
 _read_near = _of_slots("read_near", c_int64, c_int64, c_void_p)
@@ -418,11 +421,17 @@ class ConditionTable:
         return self._column(_read_sampled, slots, np.float64, ended_ts, lasted_s)
 
     def hear_owners(
-        self, owners: Integers, newest: Floats, ended_ts: float, within_s: float, time: float
+        self, owners: Integers | None, marks: NDArray[np.uint8], ended_ts: float, within_s: float, time: float
     ) -> None:
-        """Raises each owner's `newest` by the `sampled` of its slots, until it is recent enough."""
-        given, out = address(owners, np.int64, len(owners)), address(newest, np.float64, len(newest))
-        _hear_owners(self.address, given, len(owners), ended_ts, within_s, time, out, len(newest))
+        """Raises each owner's mark towards `STILL_HEARD`, by the `sampled` of its slots. With no `owners`,
+        each slot is its own."""
+        given = (None, len(marks)) if owners is None else (address(owners, np.int64, 0), len(owners))
+        _hear_owners(self.address, *given, ended_ts, within_s, time, address(marks, np.uint8, 0), len(marks))
+
+    def occupied(self) -> Integers:
+        """Returns the slots that have a row or a record."""
+        slots = np.empty(len(self.first), np.int64)
+        return slots[: _list_occupied(self.address, address(slots, np.int64, 0))]
 
     def dates(self, slots: Integers, pods: Integers, time: float) -> Floats:
         return self._column(_read_dates, slots, np.float64, address(pods, np.int64, len(slots)), time)

@@ -130,7 +130,8 @@ def without(field):
 
 
 IMPURITIES = {
-    "signs of life from one shard": without("signs_of_life"),
+    "signs of life from one shard": without("signs"),
+    "signs of life that one shard awaits": without("awaited"),
     "the fleet's size from one shard": without("counts"),
     "rows counted in one shard": without("further_rows"),
     "a ration spent by shard": (Rations, "take", lambda take: lambda self, _, *more: take(self, 0, *more)),

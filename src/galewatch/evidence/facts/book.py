@@ -65,6 +65,11 @@ class FactBook:
                     changed.add(series)
         return changed
 
+    def unsure(self) -> list[int]:
+        """Returns the series with an alert whose end has yet to be believed."""
+        waiting = {series for _, series in self._reviews}
+        return [series for series in waiting if any(map(_unsure_until, self.facts.get(series, ())))]
+
     def _is_believed(self, resolved: Fact, time: float, is_in_touch: Callable[[float], bool]) -> bool:
         """No alert can fire again while its subject or its own exporter is away."""
         policy = self._world.policy

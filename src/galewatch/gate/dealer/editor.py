@@ -91,7 +91,9 @@ class Editor:
             self._survey()
 
     def _survey(self) -> None:
-        self.dealt.survey = fleet.merged(self._shards.ask(commands.SurveyFleet()).surveys)
+        self.dealt.survey = fleet.surveyed(
+            lambda awaited: self._shards.ask(commands.SurveyFleet(awaited)).surveys
+        )
         self._shards.tell(commands.ShareFleetView(self.dealt.survey))
 
     def _advance(self, entry: Entry) -> None:

@@ -47,8 +47,8 @@ class ShardEnd:
             case commands.PlacementChanged():
                 command.copy_to(self._roster)
                 shard.forget_voters()
-            case commands.SurveyFleet():
-                return ShardReply(surveys=[shard.observations.survey()])
+            case commands.SurveyFleet(awaited):
+                return ShardReply(surveys=[shard.observations.survey(awaited)])
             case commands.ShareFleetView(view):
                 shard.share(view)
             case commands.Requested(need):
