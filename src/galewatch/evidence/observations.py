@@ -10,6 +10,7 @@ Invariants:
 
 import contextlib
 import weakref
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Container, Iterator
 from typing import TypeVar
@@ -51,7 +52,7 @@ from galewatch.native.fold import CHANGED, KEEP_LABELS, LATECOMER, REVISED, SCRA
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY, lengthened
 from galewatch.policy.partitions import PARTITIONS
-from galewatch.policy.schema import Target
+from galewatch.policy.schema import Subject, Target
 from galewatch.policy.sites.names import split_entry
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
@@ -95,12 +96,18 @@ class Observations(Readings):
         self._statements = Statements(
             observations, changes, book, self.deploys, self._waiting, self._absent, self._partitions
         )
-        self._wanted_clear = {
+        wanted_clear = {
             policy.conditions[premise.condition].signal
             for action in policy.actions.values()
             for premise in action.when
             if premise.state == "clear" and action.undoes is None
         }
+        self._wanted_clear = [signal for signal in policy.signals if signal in wanted_clear]
+        self._stated_signals: dict[Subject, list[str]] = {}
+        """The signals of facts and deploys, by the sort of their subjects."""
+        for signal, declared in policy.signals.items():
+            if declared.role != "sample":
+                self._stated_signals.setdefault(declared.of, []).append(signal)
         self.changed = lengthened(self.changed, self.world.catalog.size, 0)
         self._count_afresh()
 
@@ -210,15 +217,19 @@ class Observations(Readings):
         resolver = resolver or Resolver(samples)
         samples = resolver.samples
         fold = Fold(samples.columns, samples.optional_columns, samples.spans, self._exporters.watched)
-        cursor, positions, numbers = fold.cursor, samples.positions, samples.series
+        cursor, positions, numbers = fold.cursor, samples.positions.data, samples.series
         contests = deque[tuple[int, list[int]]]()
 
         def fold_before(end: int) -> None:
-            if cursor.next == len(positions) or positions.item(cursor.next) >= end:
+            if cursor.next == len(positions) or positions[cursor.next] >= end:
                 return
             resolver.resolve_before(end, self.world)
-            rows = slice(cursor.next, int(positions.searchsorted(end)))
-            self.deploys.strays(samples, rows.start, rows.stop)
+            rows = slice(cursor.next, bisect_left(positions, end, cursor.next))
+            if samples.stray_instances:
+                self.deploys.strays(samples, rows.start, rows.stop)
+            if samples.kinships is None:  # No row can name a cluster, or be a query's sum.
+                fold_until(end)
+                return
             contests.extend(self.clusters.hear(samples, rows).items())
             for row in sums.rows_to_pass_over(self._observations, self._changes, samples, rows, fold_to):
                 cursor.next = row + 1
@@ -228,10 +239,10 @@ class Observations(Readings):
             """Folds the rows before this one."""
             while contests and contests[0][0] < stop:
                 row, contested = contests.popleft()
-                fold_until(positions.item(row) + 1)
-                self._changes.note_all(set(contested), positions.item(row))
+                fold_until(positions[row] + 1)
+                self._changes.note_all(set(contested), positions[row])
             if stop > cursor.next:
-                fold_until(positions.item(stop - 1) + 1)
+                fold_until(positions[stop - 1] + 1)
 
         def fold_until(end: int) -> None:
             fold.aim(self.tables.routes, end)
@@ -240,7 +251,7 @@ class Observations(Readings):
                 if why & KEEP_LABELS:
                     self._changes.keep_labels(samples, at)
                 if why & CHANGED or (why & KEEP_LABELS and self.fires(numbers.item(at))):
-                    self._changes.note(numbers.item(at), positions.item(at))
+                    self._changes.note(numbers.item(at), positions[at])
                 if why & (CHANGED | REVISED) and (
                     deploys := self.deploys.questioned_by(numbers.item(at), samples.ts.item(at))
                 ):
@@ -359,33 +370,33 @@ class Observations(Readings):
         if freed := touched.numbering.freed:  # The next subject in a slot inherits nothing.
             for signal, slots in by_signal(world, freed):
                 self.changed[world.series[signal][slots]] = 0
-        for signal, slots in by_signal(world, touched.joined):
-            if signal in tables.by_signal:
-                tables.join(signal, slots)
-            for series in world.series[signal][slots].tolist() if signal in self._wanted_clear else ():
+        for of, slots in touched.joined.items():
+            if slots:
+                tables.join(of, slots)
+        for signal in self._wanted_clear:
+            for series in world.series[signal][touched.joined[world.policy.signals[signal].of]].tolist():
                 self._changes.note(series, position)  # It starts clear, and no healthy sample will say so.
         self.censuses.follow(touched)
         if touched.relabelled:
             self._changes.note_all(edits.follow_labels(tables, touched.relabelled, position), position)
         Rollouts(self, self._changes, self.deploys, touched, position, time).follow()
         self._statements.follow_departures(touched, position, time)
-        for signal, slots in by_signal(world, touched.left):
-            self._forget(signal, slots, position)
+        for of, slots in touched.left.items():
+            if slots:
+                self._forget(of, slots, position)
         self._statements.follow_arrivals(touched, position, time)
 
-    def _forget(self, signal: str, slots: list[int], position: int) -> None:
+    def _forget(self, of: Subject, slots: list[int], position: int) -> None:
         """Whatever leaves the inventory is new if it comes back."""
-        numbers = list(map(self.world.series[signal].item, slots))
-        self.clusters.forget(numbers)
-        if signal in self.tables.by_signal:
-            self.tables.leave(signal, slots)
-            for series in numbers:
-                self.changed[series] = 0
-                self.labels.pop(series, None)
-            return
-        for series in numbers:
-            if self.facts.pop(series, None) or self.histories.forget(series):
-                self._changes.note(series, position)
+        self.clusters.forget(sampled := self.tables.leave(of, slots))
+        for series in sampled:
+            self.changed[series] = 0
+            self.labels.pop(series, None)
+        for signal in self._stated_signals.get(of, ()):
+            self.clusters.forget(stated := self.world.series[signal][slots].tolist())
+            for series in stated:
+                if self.facts.pop(series, None) or self.histories.forget(series):
+                    self._changes.note(series, position)
 
     # Stored evidence
 

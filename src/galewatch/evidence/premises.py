@@ -220,7 +220,9 @@ def explaining_fact(
     """
     action, because, changed_at = observations.world.policy.actions[need.kind], None, 0
     for caution in action.unless:
-        for series in observations.world.series_about(caution.fact or "", action.target, need.target):
+        if not caution.fact:
+            continue
+        for series in observations.world.series_about(caution.fact, action.target, need.target):
             changed_at = max(changed_at, observations.changed_at(series))
             if because is None and (
                 observations.fact_says(series, caution.equals)

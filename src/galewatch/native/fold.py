@@ -1,8 +1,10 @@
 """The walk that files a run of samples in their tables."""
 
 import ctypes
+import struct
 from collections.abc import Iterable, Sequence
 from ctypes import c_double, c_int64, c_void_p
+from itertools import starmap
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,7 +39,7 @@ instance that has left."""
 IS_UP, WATCHED_PLACES = constants("target_constants", 2)
 
 _ROUTE = np.dtype([("table", np.int32), ("slot", np.int32)])
-_SPAN = np.dtype([("position", np.int64), ("time", np.float64)])
+_pack_span = struct.Struct("qd").pack
 _fold = kernel("fold", c_void_p, brief=True)
 _expire = kernel("expire_tables", c_void_p, c_int64, c_double, c_int64, c_void_p, brief=True)
 
@@ -81,7 +83,7 @@ class _Cursor(ctypes.Structure):
         *((name, c_void_p) for name in ("positions", "series", "ts", "value")),
         *((name, c_void_p) for name in ("variants", "pods", "kinships", "targets", "watched")),
         ("count", c_int64),
-        ("spans", c_void_p),
+        ("spans", ctypes.c_char_p),
         *((name, c_int64) for name in ("span_count", "start", "before", "next", "span")),
     )
 
@@ -97,13 +99,11 @@ class Fold:
         """The optional columns are the variants, the pods, the kinships and the targets."""
         if not spans:
             raise Malformed("samples came without their log time")
-        times, count = np.array(spans, _SPAN), len(columns[0])
+        times, count = b"".join(starmap(_pack_span, spans)), len(columns[0])
         self._kept_alive = columns, optional_columns, times, watched
         optional = [None if its is None else address(its, np.int64, count) for its in optional_columns]
         optional.append(address(watched, np.int32, WATCHED_PLACES))
-        self.cursor = _Cursor(
-            None, None, 0, *addresses(columns), *optional, count, times.ctypes.data, len(times)
-        )
+        self.cursor = _Cursor(None, None, 0, *addresses(columns), *optional, count, times, len(spans))
         self._at = ctypes.addressof(self.cursor)
 
     def aim(self, routes: Routes, before: int) -> None:

@@ -569,6 +569,8 @@ int64_t set_records(struct table *t, const int64_t *slots, int64_t count, const 
 // Their subjects have left.
 int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++) {
+        if (!t->first[slots[at]] && !t->record_of[slots[at]]) continue;  // A page that is never written takes no memory.
+        before_write(t, slots[at]);
         while (t->first[slots[at]]) drop_row(t, &t->first[slots[at]]);
         const uint32_t record = t->record_of[slots[at]];
         if (record) t->records[record] = (struct series){.recovered = t->records_free}, t->records_free = record;

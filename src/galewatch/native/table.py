@@ -5,6 +5,7 @@ Series are known here by the slots of their subjects.
 
 import ctypes
 import math
+import mmap
 import struct
 import weakref
 from array import array
@@ -39,6 +40,7 @@ NEVER_HEARD, ONCE_HEARD, STILL_HEARD = range(3)
 _SLOTS_PER_BLOCK = 64
 _FEW = 16
 """For so many items a loop is quicker than a call into NumPy."""
+_pack_slot = struct.Struct("q").pack
 _NO_SLOTS = np.zeros(0, np.int64)
 
 
@@ -376,19 +378,21 @@ class ConditionTable:
     def _listed(self, slots: Sequence[int]) -> bytes:
         """For a few slots, this is much quicker than an array."""
         size = len(self.first)
+        if len(slots) == 1 and 0 <= slots[0] < size:
+            return _pack_slot(slots[0])
         for slot in slots:
             if not 0 <= slot < size:
                 self._checked(slot)
         return array("q", slots).tobytes()
 
     def _make_buffer(self, size: int) -> None:
-        self._buffer, self._room = ctypes.create_string_buffer(size), size
-        self._buffer_at = ctypes.addressof(self._buffer)
+        self._buffer, self._room = mmap.mmap(-1, size, mmap.MAP_PRIVATE), size  # It is the quickest to slice.
+        self._buffer_at = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer))
 
     def _written(self, function: Any, *arguments: Any) -> bytes:
         while (size := function(self.address, self._buffer_at, self._room, *arguments)) > self._room:
             self._make_buffer(size * 5 // 4)
-        return self._buffer[:size]  # type: ignore[return-value]
+        return self._buffer[:size]
 
     # Reading. Readings and traces come as MessagePack.
 
@@ -598,9 +602,8 @@ class ConditionTable:
         )
 
     def forget(self, slots: list[int]) -> None:
-        if self.is_unused:  # Its columns have never been written, and so take no memory.
-            return
-        self.announce(slots)
+        if self.listeners:
+            self._tell(np.array(slots, np.int64))
         _forget(self.address, self._listed(slots), len(slots))
 
     # Copies

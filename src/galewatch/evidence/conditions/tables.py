@@ -7,7 +7,7 @@ A rate or a pattern also has a *meter*, a table that works out the values which 
 from collections.abc import Iterator
 from functools import cache, reduce
 from operator import add
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 import numpy as np
@@ -24,7 +24,7 @@ from galewatch.native.library import Integers
 from galewatch.native.packing import Plan, unpack
 from galewatch.native.table import ConditionTable, Rule
 from galewatch.policy.catalog import BLANK
-from galewatch.policy.schema import Action, Policy
+from galewatch.policy.schema import Action, Policy, Subject
 from galewatch.policy.world import Need, World
 
 NO_CONDITION, METER = "", "\0meter"
@@ -165,6 +165,10 @@ class Tables:
         """By signal: the tables whose rows keep what their exporters' `up` has said."""
         self._absent_routes = {signal: self._absent(signal) for signal in self.by_signal}
         self._own_symptoms = {kind: list(self._own_symptoms_of(kind)) for kind in world.policy.actions}
+        self.signals_of: dict[Subject, list[str]] = {of: [] for of in get_args(Subject)}
+        """The signals that have tables, by the sort of their subjects."""
+        for signal in self.by_signal:
+            self.signals_of[world.policy.signals[signal].of].append(signal)
         self.route()
 
     def _own_symptoms_of(self, kind: str) -> Iterator[list[ConditionTable]]:
@@ -250,21 +254,27 @@ class Tables:
         """For what all of a signal's tables have in common: when its series were heard."""
         return next(iter(self.by_signal[signal].values()))
 
-    def join(self, signal: str, slots: list[int]) -> None:
+    def join(self, of: Subject, slots: list[int]) -> None:
         """Routes new subjects' samples to their tables. For a patch's few, a loop is quicker than NumPy."""
-        series, route = self.world.series[signal], self._numbers[signal]
-        for slot in slots:
-            self._targets[series.item(slot)] = route
-        for name, table in self.by_signal[signal].items() if self.has_overrides else ():
-            if len(table.rules) > 1:
-                table.choices[slots] = choices_of(self.world, name, slots)
+        for signal in self.signals_of[of]:
+            series, route = self.world.series[signal], self._numbers[signal]
+            for slot in slots:
+                self._targets[series.item(slot)] = route
+            for name, table in self.by_signal[signal].items() if self.has_overrides else ():
+                if len(table.rules) > 1:
+                    table.choices[slots] = choices_of(self.world, name, slots)
 
-    def leave(self, signal: str, slots: list[int]) -> None:
-        series, route = self.world.series[signal], self._absent_routes[signal]
-        for slot in slots:
-            self._targets[series.item(slot)] = route
-        for table in self.by_signal[signal].values():
-            table.forget(slots)
+    def leave(self, of: Subject, slots: list[int]) -> list[int]:
+        """Forgets some subjects' rows, and returns the series that those were of."""
+        left = []
+        for signal in self.signals_of[of]:
+            numbers, route = self.world.series[signal], self._absent_routes[signal]
+            for slot in slots:
+                left.append(series := numbers.item(slot))
+                self._targets[series] = route
+            for table in self.by_signal[signal].values():
+                table.forget(slots)
+        return left
 
     def expire(self, time: float, position: int) -> Iterator[int]:
         """Moves every table's time on. Yields the series that may now read otherwise, some more than once."""

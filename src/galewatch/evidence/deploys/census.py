@@ -211,14 +211,16 @@ class Census:
         self._add(zip(series, self._observations.pods_of_each(series, self.table_name), strict=True))
 
     def _add(self, readings: Iterable[tuple[int, list[ConditionReading]]]) -> None:
-        wanted, totals, version, keeps = self.premise.state, self._totals, None, False
+        wanted, totals = self.premise.state, self._totals
         for series, pods in readings:
             instances = self.instances[series] = []
             for it in pods or self._observations.pods(series, self.table_name):
                 if not it.counts:
                     continue
-                if self.notices:
+                if self._are_listed or (it.pod and self.notices):  # Any other runs the service's version.
                     version, keeps = self._version_of(series, it)
+                else:
+                    version, keeps = None, False
                 instance = InstanceState(
                     it.since,
                     it.began,

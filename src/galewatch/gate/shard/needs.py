@@ -69,6 +69,7 @@ class ShardContext(Protocol):
     observations: Observations
     dismissals: dict[Need, Dismissal]
     asked: set[Need]
+    undo_kinds: set[str]
     usually_holding: set[str]
     """The undos that wait only for conditions to be clear."""
 
@@ -194,11 +195,11 @@ class ShardNeeds:
         watch.poll.votes.pop(seat, None)
         watch.poll.votes[seat] = vote
         self._voted.add(need)
-        if vote.act:
+        if vote.act and not watch.may_be_reverted:
             self._note_support(need, watch)
         # Its replica may have been waiting for samples that changed no state, and so were not announced.
         symptoms = watch.told.symptoms
-        if symptoms.dated < dated_from if symptoms else self._is_undo(need):
+        if symptoms.dated < dated_from if symptoms else need.kind in self._shard.undo_kinds:
             self.due.add(need)
 
     def withdraw(self, need: Need, seat: str) -> None:
@@ -223,11 +224,11 @@ class ShardNeeds:
         if waiting := self._shard.observations.world.waiting_undos:
             due.update([Need(undo, target) for kind, target in due for undo in waiting.get(kind, ())])
         self.due, self._voted = set(), set()
-        statuses, tallies, time = {}, {}, self._shard.time
+        statuses, tallies, time, undo_kinds = {}, {}, self._shard.time, self._shard.undo_kinds
         for need in sorted(due | voted):
             told = watch.told if (watch := self.watches.get(need)) else QUIET
             # The arbiter may have dropped an undo's status, and may have voided one that has repeats.
-            is_kept = told.symptoms and not (told.repeats or self._is_undo(need) or need in self._retold)
+            is_kept = told.symptoms and not (told.repeats or need.kind in undo_kinds or need in self._retold)
             if watch and is_kept and need not in due:
                 if self._recount(need, watch, time):
                     tallies[need] = watch.told.tally
@@ -292,7 +293,7 @@ class ShardNeeds:
         else:
             self._wake(need, watch, time, min(counts_at, reads_at))
         # The arbiter may have dropped an undo's status, when there was nothing to undo.
-        may_be_dropped = reads and not is_quiet and self._is_undo(need)
+        may_be_dropped = reads and not is_quiet and need.kind in shard.undo_kinds
         return status if status != told or may_be_dropped or need in self._retold else None
 
     def _recount(self, need: Need, watch: NeedWatch, time: float) -> bool:
@@ -380,9 +381,6 @@ class ShardNeeds:
         poll = self.watches.pop(need).poll
         if poll.round or poll.mood != "waiting":
             self._shard.asked.add(need)
-
-    def _is_undo(self, need: Need) -> bool:
-        return self._shard.observations.world.policy.actions[need.kind].undoes is not None
 
     def _usual_status(self, need: Need) -> NeedStatus:
         """Of a need with no watch. What an undo waits for, that conditions are clear, is usually so."""

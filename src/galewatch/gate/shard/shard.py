@@ -155,6 +155,7 @@ class Shard:
         self._kinds_on: dict[str, list[str]] = {
             of: [one.kind for one in readers if one.action.target == of] for of in TARGETS
         }
+        self.undo_kinds = {reader.kind for reader in readers if reader.action.undoes is not None}
         self.usually_holding = {one.kind for one in readers if one.action.undoes and one.awaited == "clear"}
 
     def state(self) -> ShardState:
@@ -237,7 +238,7 @@ class Shard:
                     continue
             if awaited == "firing" != state and not is_news and need not in needs.watches:
                 continue  # A healthy pod has come or gone, say, or a healthy service repeated its version.
-            if target not in world.targets[action.target] or not self.owns(need):
+            if target not in world.targets[action.target] or not (need in needs.watches or self.owns(need)):
                 continue
             if self._is_patching:
                 if not action.undoes:  # A target that joins has nothing to undo.
@@ -356,7 +357,8 @@ class Shard:
     def hear(self, report: Report, worker: RosterWorker) -> None:
         """The dealer has taken out any cause that the fleet does not have."""
         for gone in report.withdrawals:
-            if gone.need in self._needs.watches and (seat := self._seat(gone, worker)):
+            watch = self._needs.watches.get(gone.need)
+            if watch and watch.poll.votes and (seat := self._seat(gone, worker)):
                 self._needs.withdraw(gone.need, seat)
         for said in report.proposals:
             is_current = said.reasoned_at >= self._common.edited_at.get(said.need.kind, 0)
@@ -450,9 +452,10 @@ class Shard:
         for name in patch.remove.services:
             self._add_watched_readers(name, needs)
         look.recovered += filter(self._needs.has_awaited_run, needs)
-        for of, names in patch.removed().items():
-            for name in names:
-                needs.update(self._watched_on(of, name))
+        for host in patch.remove.hosts:
+            needs.update(self._watched_on("host", host))
+        for tenant in patch.remove.tenants:
+            needs.update(self._watched_on("tenant", tenant))
         for need in needs:
             if need.kind in self.observations.world.taking_out:
                 found = Premises(need, self.observations, self.time)
@@ -510,7 +513,8 @@ class Shard:
         watches, actions = self._needs.watches, self.observations.world.policy.actions
         if len(targets) > len(watches):
             return [need for need in watches if (actions[need.kind].target, need.target) in targets]
-        return [need for of, target in targets for need in self._watched_on(of, target)]
+        kinds_on = self._kinds_on
+        return [Need(kind, name) for of, name in targets for kind in kinds_on[of] if (kind, name) in watches]
 
     def _note_leavers(self, touched: Touched, look: LastLook) -> None:
         left = set(touched.left["instance"])

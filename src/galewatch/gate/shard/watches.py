@@ -224,7 +224,7 @@ class NeedWatch(msgspec.Struct, omit_defaults=True, gc=False):
             else QUIET.last_heard,
             leavers_heard=self._leavers_heard(found) if is_unproven else QUIET.leavers_heard,
             unsettled_since=min(self.told.unsettled_since, found.time) if is_unsettled else NEVER,
-            other_causes=other_causes(found) if symptoms else (),
+            other_causes=other_causes(found) if symptoms and found.action.undoes else (),
             look_alike=because,
             changed_at=max(stated_at, self.patched_at) if symptoms else 0,
             notices=without_proofs(found.notices),
