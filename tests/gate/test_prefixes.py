@@ -66,3 +66,20 @@ def test_a_healthy_pod_that_ceases_to_count_is_a_change_to_the_premise():
         if second > 4 and rig.gate.shard.watches[ROLLBACK].told.symptoms:
             break
     assert_acts_only_on_a_later_prefix(rig, ROLLBACK, prefix)
+
+
+def test_a_new_hosts_first_bad_sample_is_a_change_to_the_premise():
+    """Until then the errors may be those of the old version. The sample changes no state."""
+    rig = Rig()
+    rig.send("deploy", None, service="s1", text="v2")
+    rig.wait(1)
+    rig.move("s1", "h1", "h2", "h3", "h9")
+    rig.wait(1)
+    rig.errors("s1", instances=3)
+    rig.wait(0)
+    assert rig.vote(*ROLLBACK, "yyyyy", params=TO_V1) == []
+    rig.wait(0.95)
+    prefix = rig.head
+    rig.send("error_rate", 0.5, service="s1", host="h9")
+    rig.wait(0.1)
+    assert_acts_only_on_a_later_prefix(rig, ROLLBACK, prefix)

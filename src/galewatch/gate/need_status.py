@@ -72,7 +72,7 @@ class NeedStatus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     look_alike: str | None = None
     """Why a declared fact explains the symptom."""
     changed_at: int = 0
-    """Where such a fact last changed, or a patch of the inventory may have made the premises hold."""
+    """Where such a fact last changed, or a change with no new witness may have made the premises hold."""
     notices: tuple[DeployNotice, ...] = ()
     """For a rollback: the service's deploys."""
     repeats: tuple[Repeat, ...] = ()
