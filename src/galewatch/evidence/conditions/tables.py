@@ -152,6 +152,8 @@ class Tables:
         self._second_tables = second_tables(world.policy)
         for name in NO_CONDITION, METER:
             self.by_condition.pop(name, None)
+        self.with_heirs = {name: self.by_condition[self.name_with_heirs(name)] for name in self.by_condition}
+        """By condition: the table that rollbacks and verdicts read. `evidence/deploys` looks up no other."""
         self.has_overrides = any(condition.overrides for condition in world.policy.conditions.values())
         self.of_silence = {
             name: table for name, table in self.by_condition.items() if table.rule.silent_for_s
@@ -234,9 +236,6 @@ class Tables:
     def name_with_heirs(self, condition: str) -> str:
         """Returns the name under which rollbacks, and the verdicts on versions, read a condition."""
         return self._second_tables.get(condition, condition)
-
-    def with_heirs(self, condition: str) -> ConditionTable:
-        return self.by_condition[self.name_with_heirs(condition)]
 
     def near(self, condition: str, slots: Integers, state: int, run_min: int) -> Integers:
         """As `ConditionTable.near`, of all its members' rows."""

@@ -84,7 +84,7 @@ class Deploys:
             is_of_instances = policy.signals[signal].of == "instance"
             if (
                 is_of_instances
-                and name in observations.tables.by_condition
+                and name in observations.tables.with_heirs
                 and name not in observations.tables.without_heirs
             ):
                 self.tables_with_heirs.setdefault(signal, []).append(name)
@@ -159,7 +159,7 @@ class Deploys:
     def lingers_s(self, condition: str) -> float:
         """For how long its values may go on showing errors that have stopped. A meter's errors are dated when
         they came (`metered.py`), so they need only be later than the instance that was replaced."""
-        return 0.0 if self._observations.tables.by_condition[condition].rule.window_s else RULE_WINDOW_S
+        return 0.0 if self._observations.tables.with_heirs[condition].rule.window_s else RULE_WINDOW_S
 
     def fired_by_a_rule(self, slot: int) -> Iterator[tuple[str, Trace]]:
         """Those in which a recording rule or a meter shows an instance failing, each with its condition."""

@@ -39,7 +39,7 @@ class InstanceHistoryReader:
         for signal, tables in observations.tables.by_signal.items():
             if (of := observations.world.policy.signals[signal].of) in self.judged:
                 its = [
-                    (name, observations.tables.with_heirs(name), signal)
+                    (name, observations.tables.with_heirs[name], signal)
                     for name in tables
                     if name in symptoms
                 ]
@@ -88,7 +88,7 @@ def opened(instance_period: InstancePeriod, observations: Readings) -> InstanceP
         return instance_period
     rows, traces, policy = dict(instance_period.rows), dict(instance_period.traces), observations.world.policy
     for name in rows:
-        table = observations.tables.by_condition[name]
+        table = observations.tables.with_heirs[name]
         is_query = policy.signals[policy.conditions[name].signal].query
         heard = {trace.variant: trace.heard for trace in traces.get(name, ())}
         for series, variant, ts, value, position in _LATE.iter_unpack(instance_period.late):

@@ -43,7 +43,7 @@ def error_dates(census: Census, witnesses: Sequence[InstanceState], observations
         return census.dates(witnesses)
     series, pods = np.array([one.series for one in witnesses]), np.array([one.pod for one in witnesses])
     slots = observations.tables.slots_of(series).tolist()
-    traces, dates = traces_at(observations.tables.by_condition[census.table_name], slots), []
+    traces, dates = traces_at(observations.tables.with_heirs[condition], slots), []
     for one, slot, its, dated in zip(
         witnesses,
         slots,

@@ -53,7 +53,7 @@ def _is_ordinary_move(found: Premises, census: Census, replaced: list[InstancePe
     condition = census.premise.condition
     if len(replaced) != 1 or any(_bad_run(one.stretches) for one in replaced[0].traces.get(condition, ())):
         return False
-    world, table = found.observations.world, found.observations.tables.with_heirs(condition)
+    world, table = found.observations.world, found.observations.tables.with_heirs[condition]
     fired = np.array(sorted({world.instance_of(one.series) for one in census.witnesses}), np.int64)
     runs = (_bad_run(one.stretches) for its in traces_of(table, fired).values() for one in its)
     return any(run[-1].first <= replaced[0].left for run in runs if run)
@@ -72,7 +72,7 @@ def _are_spared(found: Premises, census: Census, joined: dict[int, float], dated
     failing, spared = len(joined) - len(rest), 0
     if failing > share_of(premise.on_more_than, len(joined)):
         return False
-    table = found.observations.tables.with_heirs(premise.condition)
+    table = found.observations.tables.with_heirs[premise.condition]
     traces = traces_of(table, np.array(rest, np.int64))
     for slot in rest:
         own = [one for one in traces[slot] if one.stretches and (one.is_alert or one.heard > -math.inf)]

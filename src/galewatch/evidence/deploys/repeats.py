@@ -118,7 +118,7 @@ def has_fired_since(
             return True
         tables = observations.tables
         if changed_at > position and _show_firing(
-            ts, traces_of(tables.with_heirs(name), tables.slots_of(series)).values()
+            ts, traces_of(tables.with_heirs[name], tables.slots_of(series)).values()
         ):
             return True
     return False

@@ -52,7 +52,7 @@ class Unasked:
             return math.inf
         tables, signal = self._tables, self._new.conditions[name].signal
         slots = tables.slots_of(tables.world.series_about(signal, "service", service)).tolist()
-        traces = (one for its in traces_at(tables.with_heirs(name), slots) for one in its)
+        traces = (one for its in traces_at(tables.with_heirs[name], slots) for one in its)
         return min((one.stretches[0].first for one in traces if one.stretches), default=math.inf)
 
     def _blur(self, name: str, labels: Mapping[str, str]) -> Blur:
@@ -80,7 +80,7 @@ def after_relabelling(
     new = world.topology.labels_of("service", service)
     for name in shares:
         was, now = map(world.policy.conditions[name].choice_for, (old, new))
-        rules = tables.by_condition[name].rules
+        rules = tables.with_heirs[name].rules
         if was != now and (blur := blur_between(rules[was], rules[now])) != Blur():
             blurs[name] = blur
     return _put_in_doubt(history, ledger, shares, blurs, {})

@@ -136,7 +136,7 @@ class VersionJudge:
         self.width = len(self._instance_periods)
 
     def _with_early_samples(self, instance_period: InstancePeriod) -> InstancePeriod:
-        tables = self._observations.tables.by_condition
+        tables = self._observations.tables.with_heirs
         whole = {
             name: continued(early, instance_period.traces[name], tables[name].rule)
             for name, early in instance_period.early.items()
@@ -437,7 +437,7 @@ class VersionJudge:
             return False
         if (standings := self._standings(instance_period, start, end)) & {None, TraceStanding.FAILING}:
             return False
-        tables = self._observations.tables.by_condition
+        tables = self._observations.tables.with_heirs
         return TraceStanding.WELL not in standings or all(
             0 < trace.calm_samples < tables[name].rule.samples for name, trace in traces
         )
@@ -445,7 +445,7 @@ class VersionJudge:
     @cached_property
     def _run_s(self) -> float:
         """The least time in which one of the service's instances has been seen to send a run's samples."""
-        tables = self._observations.tables.by_condition
+        tables = self._observations.tables.with_heirs
         runs = (
             (tables[name].rule.samples - 1) * trace.interval_s
             for instance_period in self._instance_periods
@@ -637,7 +637,7 @@ class VersionJudge:
         self, instance_period: InstancePeriod, condition: str, start: Moment, end: Moment
     ) -> Iterator[InstanceEvidence]:
         """One, or one for each pod that telemetry named in the instance's place towards the end."""
-        table: ConditionTable = self._observations.tables.by_condition[condition]
+        table: ConditionTable = self._observations.tables.with_heirs[condition]
         series, traces, rule = (
             instance_period.series[condition],
             instance_period.traces[condition],
@@ -745,7 +745,7 @@ class VersionJudge:
                 came.add(one.since)
         is_whole = any(one.born <= one.fired_ts for one in line) and not any(one.is_alert for one in line)
         bad = sum(most_bad_samples(one.stretches, start) for one in line if one.heard > -math.inf)
-        return is_whole and bad < self._observations.tables.by_condition[condition].rule.samples
+        return is_whole and bad < self._observations.tables.with_heirs[condition].rule.samples
 
 
 def _as_last_seen(health: SeriesHealth, known: Proof | None, keeps_version: bool) -> SeriesHealth:
