@@ -35,3 +35,49 @@ Races on one core, two runs each, at loads of 25 to 95. The first three left the
 - Joining a round's patches was not built. What is left of a patch is work on its own service's ledger, which no other patch shares.
 - A second way to work out levels, for targets with one series, might save 4% of a shard. It would write the rules of vetoes twice.
 - Bug 706 stays. One shard could hold every service for the hosts' sake, but it would fold and judge them all, and I put the gain at 1.6 times. It needs slices of single instances.
+
+## A second try, for a hundred times
+
+The goal was again to halve a shard. **That is missed too.** What was gained is the part that grew with the whole fleet.
+
+**The limit.** At a hundred times, 64 shards share 7 cores, which is 110 ms a second each. One has 94,000 rows, 156 patches and 25 rounds a second.
+A row that misses the cache seven times needs about 50 ns, a patch that only copied two rows 20 µs, and a round's three messages 0.1 ms. That makes 10 ms a second.
+A replayed shard of that size takes about 100 ms on a host at a load of over 100. A real process took 1.4 times what its replay did, so sockets, the event loop and seals are not the cause.
+
+| share of one shard in seven, at ten times | ordinarily | in a storm (at the brief's size) |
+|---|---|---|
+| A patch: the slice's inventory, and the evidence | 14% and 26% | 4% and 14% |
+| The fold in C | 17% | 16% |
+| Unpacking and renumbering rows | 9% | 5% |
+| Needs and votes | 6% | 31% |
+| Notices and verdicts | 9% | 16% |
+| Surveys and silence | 8% | 1% |
+
+### What grew with the fleet
+
+Each shard has a slot for every host. So each of 64 shards went over a million hosts every second, and sent eight bytes for each at every survey. No replay at ten times shows that.
+These figures are of one shard with a million hosts and 62,500 services, in CPU time at a load of 110:
+
+| change | before | after |
+|---|---|---|
+| A survey has signs of life only for targets with an alert. If there are any, the dealer asks a second time, for those | 37 ms and 8.4 MB from each shard, every 5 s | 0.6 ms and 0.7 kB. With alerts on 1% of hosts, 2.6 ms and 120 kB more |
+| The look for silent hosts keeps a byte for each, and passes over empty slots sixteen at a time | 11.4 ms a second | 4.0 |
+| The count of silent series reads only occupied slots | 11 ms every 10 s | 7 |
+
+Together that is 15 ms a second in each shard, or a core in each zone. The dealer no longer merges 540 MB at a barrier.
+The answers are the same, since a sign of life must be newer than the alert's end, and so no survey from before the alert could prove anything. There is one exception, which only holds back: a resolved fact that waited for its subject to join is believed at the next survey at the earliest.
+A resolved alert keeps its row, so a host that has ever had one stays in the survey. The rows of a table that has had alerts are scanned at each survey, which was not timed.
+
+### What did not pay
+
+| change | gain, in three races on one core |
+|---|---|
+| A subject joins and leaves all its tables in one call. Plain rows skip the steps for labelled ones. Fewer calls into NumPy in each round | 0 to 5% ordinarily, and 1% in a storm |
+| A census asks for no version that it knows. Votes and withdrawals take fewer calls | 1 to 3% ordinarily, and 1% in a storm |
+
+Apart from the fold in C, no function has 3% to itself. A storm's second makes 370,000 Python calls at about 1 µs each, and the 110 commonest functions make 70% of them. Removing calls by hand cannot halve that.
+
+- *A calm service without a ledger* was not built. A departure must still be kept for late notices, and seals must hold it, so the raw rows would become the stored form. The ledger's part of a patch is 10% of a shard, of which about half could go, and raw rows take more memory than packed traces.
+- *A round with nothing in it* takes 0.04 ms in `Shard.step`, with a million hosts. A round with rows takes about 0.3 ms to unpack and set up, with cold caches.
+- *Memory* is unchanged, at 0.65 kB for a calm series. Half of the rows are of signals that no condition reads, and keep a whole row only to show that a version ran. Each shard also holds the names of all hosts.
+- Compiling the typed Python, as mypyc does, is the one lever that would act on a flat profile. It was not tried.
