@@ -1,8 +1,11 @@
 """Runs the real gate and replicas in process on a random policy, and writes down what a client would see.
 
 `python -m tests.check.rehearsed FIRST LAST [OPTION...]` tries a range of seeds, with options of `rehearse`.
+The option `mixed` draws a few others for each seed. Each log is also played through a gate of several shards
+and deciders, which must decide the same.
 """
 
+import inspect
 import sys
 from collections import defaultdict
 from functools import partial
@@ -21,8 +24,10 @@ from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.provenance import UNDATED
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
+from galewatch.gate.gate import Gate
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
+from galewatch.policy.world import World
 from galewatch_lab.check import api, record
 from galewatch_lab.check.fleet import Fleet
 from galewatch_lab.check.judge import judge
@@ -52,9 +57,21 @@ class Recorded(Rehearsal):
     def __init__(self, policy, inventory, random):
         self.run = record.Run(1, inventory, "settles", [], pager=True, policy=policy)
         self.policy, self.fleet, self.changes = policy, Fleet(inventory), 0
-        self.lines, self.seen, self.random = {}, [], random
+        self.lines, self.seen, self.random, self.entries = {}, [], random, []
         reasoner = ReasonerSettings(error=random.choice([0, 0.05, 0.2]), seed=random.randrange(1000))
         super().__init__(parse_policy(encode(policy)), parse_inventory(encode(inventory)), START, reasoner)
+
+    def _append(self, *fields):
+        super()._append(*fields)
+        self.entries.append(self._unapplied[-1])
+
+    def is_the_same_when_divided(self, random):
+        """Says whether a gate of several shards and deciders, with shuffled messages, agrees."""
+        world = World.of(parse_policy(encode(self.run.policy)), parse_inventory(encode(self.run.inventory)))
+        gate = Gate(world=world, shards=random.randint(2, 4), deciders=random.randint(2, 4), shuffle=random)
+        output = gate.apply(self.entries[: len(self.entries) - len(self._unapplied)])
+        decisions = [decision for decision, _, _ in output.decisions]
+        return (decisions, gate.digest) == (self.decisions, self._gate.digest)
 
     def _show(self, position, **fields):
         self.lines[position] = encode({"position": position, "time": self.time, **fields}) + b"\n"
@@ -492,9 +509,23 @@ def rehearse(
     return cluster
 
 
+def options_for(seed, named):
+    if "mixed" not in named:
+        return named
+    _, _, *options = inspect.signature(rehearse).parameters
+    drawn = {*named, *Random(seed).sample(options, 3)} - {"mixed"}
+    return sorted(drawn - {"silences"} if drawn & {"readers", "meters"} else drawn)  # Those rename signals.
+
+
 if __name__ == "__main__":
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        verdict = judge(rehearse(seed, **dict.fromkeys(sys.argv[3:], True)).record())
-        print(seed, verdict.outcomes, len(verdict.required), "required", len(verdict.missed), "missed")
+        options = options_for(seed, sys.argv[3:])
+        cluster = rehearse(seed, **dict.fromkeys(options, True))
+        verdict = judge(cluster.record())
+        unexcused = [need for need in verdict.missed if not (need.excuse or need.declined or need.escalated)]
+        counts = f"{len(verdict.required)} required, {len(verdict.missed)} missed, {len(unexcused)} unexcused"
+        print(seed, *options, verdict.outcomes, counts, flush=True)
+        if not cluster.is_the_same_when_divided(Random(seed)):
+            print("   ", seed, "A divided gate decides otherwise.")
         for violation in verdict.violations[:3]:
             print("   ", seed, violation.check, violation.evidence[:400])

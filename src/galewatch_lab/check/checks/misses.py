@@ -81,7 +81,7 @@ class Answers:
         policy = self._log.edits.policy_at(need.position)
         remedies = {policy.remedy(need.kind, params) for params in need.params}
         last = {
-            (machine_of(each.report.worker), each.proposal.second): each.proposal.act
+            (machine_of(each.report.worker), bool(each.proposal.second)): each.proposal.act
             for each in self._on[need.kind, need.target]
             if need.onset <= each.proposal.reasoned_at and each.position < before
             if policy.remedy(need.kind, each.proposal.params) in remedies

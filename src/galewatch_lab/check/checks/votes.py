@@ -39,6 +39,8 @@ class _Ballots:
         self._sessions: dict[str, str] = {}
         self._joined_at: dict[str, int] = {}
         self._votes: dict[tuple[str, str], dict[tuple[str, bool], _Vote]] = defaultdict(dict)
+        self.doubted: set[tuple[str, str]] = set()
+        """The needs that have had a no which named no cause. Only such a need can have been dismissed."""
         self._enlisted: dict[str, int] = {}
         self._zones = {each.name: each.zone for _, n in notes if isinstance(n, Enlist) for each in n.machines}
         self._crews: dict[str, int] = {}
@@ -104,6 +106,8 @@ class _Ballots:
                     votes[worker, second] = earlier._replace(surely_stands=False)
             if isinstance(answer, Proposal):
                 votes[report.worker, second] = _Vote(report.worker, position, answer, surely)
+                if not (answer.act or answer.cause):
+                    self.doubted.add(answer.need)
 
     def _may_succeed(self, worker: str, earlier: _Vote) -> bool:
         """Whether the group can have moved to this worker since that vote. A move ends both sessions."""
@@ -135,7 +139,8 @@ def check_votes(log: Log, history: History, episodes: dict[int, Episode], findin
             ballots.read(*log.reports[read])
             read += 1
         if decision.rule == "cause":
-            _check_cause(decision, ballots.on(decision.kind or "", decision.about or ""), ballots, findings)
+            votes = ballots.on(decision.kind or "", decision.about or "")
+            _check_cause(decision, episodes.get(decision.number), votes, ballots, findings)
         elif (action := decision.action) and (episode := episodes.get(decision.number)):
             votes = ballots.on(action.kind, action.target)
             backers = _check_backers(decision, votes, ballots, findings)
@@ -143,7 +148,10 @@ def check_votes(log: Log, history: History, episodes: dict[int, Episode], findin
             _check_majority(log, decision, episode, backers, votes, ballots, findings)
 
 
-def _check_cause(decision: Decision, votes: list[_Vote], ballots: _Ballots, findings: Findings) -> None:
+def _check_cause(
+    decision: Decision, episode: Episode | None, votes: list[_Vote], ballots: _Ballots, findings: Findings
+) -> None:
+    """A second group weighs no causes, so its yes speaks against one only in the review of a dismissal."""
     noes = [vote for vote in votes if not vote.proposal.act]
     named = [vote for vote in noes if vote.proposal.cause]
     newest = max((vote.proposal.reasoned_at for vote in noes), default=0)
@@ -151,7 +159,7 @@ def _check_cause(decision: Decision, votes: list[_Vote], ballots: _Ballots, find
         vote
         for vote in votes
         if vote.proposal.act and vote.surely_stands and vote.proposal.reasoned_at >= newest
-        if not vote.proposal.second  # A second group weighs no causes, so its yes does not speak against one.
+        if not vote.proposal.second or (episode and episode.dismissed)
     ]
     findings.expect(
         Check.CAUSE_SUPPORTED,
@@ -216,6 +224,8 @@ def _check_majority(
         and decision.time - log.time_at(vote.proposal.reasoned_at) < CALL_AGE_S_MAX
     ]
     carried = len(backers) > len(against)
+    if any(vote.proposal.cause and vote.proposal.need not in ballots.doubted for vote in against):
+        carried &= not any(vote.proposal.second for vote in backers)
     if episode.dismissed:
         groups = {bool(vote.proposal.second) for vote in backers + against} | {False}
         alive = ballots.zones_alive(lambda report: decision.time - log.time_at(report.prefix) <= LAG_S_MAX)

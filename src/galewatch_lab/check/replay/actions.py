@@ -30,7 +30,7 @@ class ActionChecks:
         self.wrong: dict[tuple[str, Subject, int], int] = {}
         """The first decision that acted on each look-alike."""
         self.episodes: dict[int, Episode] = {}
-        """The one that each of the agent's actions belongs to, by the number of its decision."""
+        """The one that each action or excuse of the agent's belongs to, by the number of its decision."""
         self._log, self._history, self._world, self._needs = log, history, world, needs
         self._trials, self._shadow, self._findings, self._position = trials, shadow, findings, position
 

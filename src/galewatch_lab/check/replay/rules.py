@@ -174,12 +174,20 @@ class Ledger:
 
     def relabelled(self, subject: Subject, before: dict[str, str], time: float) -> None:
         for name, rule in self.epoch.policy.rules.items() if subject in self.of else ():
-            if not isinstance(rule, Budget) or (left := pool_of(rule.per, before)) == self._pool(
-                rule, subject
-            ):
+            if not isinstance(rule, Budget):
                 continue
-            if actions := self._counted(rule, subject, time, surely=False):
+            left, actions = pool_of(rule.per, before), self._counted(rule, subject, time, surely=False)
+            if actions and left != self._pool(rule, subject):
                 self._moves.append(_Move(name, rule.per, left, subject, actions))
+
+    def end_moves(self, subject: Subject, time: float) -> None:
+        """Call it before an action commits. Once a target has had no place, it has left none behind."""
+
+        def lasts(move: _Move) -> bool:
+            rule = self.epoch.policy.rules[move.budget]
+            return isinstance(rule, Budget) and bool(self._counted(rule, subject, time, surely=False))
+
+        self._moves = [move for move in self._moves if move.subject != subject or lasts(move)]
 
     def recount(self, kind: str) -> None:
         """Call it when an action of that kind commits or ends."""

@@ -35,6 +35,7 @@ class World:
     def commit(self, taken: Taken) -> None:
         kind, subject = taken.action.kind, taken.subject
         standing = self.ledger.of[subject]
+        self.ledger.end_moves(subject, taken.time)
         standing.unfinished.append(taken)
         standing.counted.append(taken)
         self.ledger.commits[kind].append(taken)
