@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from galewatch_lab.bench import report
-from galewatch_lab.bench.figures import compute, spread
+from galewatch_lab.bench.figures import compute, ingestion, spread
 from galewatch_lab.bench.run import Timing
 from galewatch_lab.bench.scenarios import Plan, Scenario
 from galewatch_lab.bench.usage import Usage
@@ -30,6 +30,7 @@ def figures(seen=(), needs=(), usage=None, **verdict):
         Timing(1, Plan(Scenario.STORM, WORKLOAD, None), START, usage),
         Record(Run(1, Inventory([], [], []), "settles", []), [*seen, scripted(Script.of(WORKLOAD))], []),
         Verdict(**empty | {"needs": list(needs)} | verdict),
+        ingestion([each for each in seen if isinstance(each, Batch)], START, START + WORKLOAD.duration_s),
     )
 
 

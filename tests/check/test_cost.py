@@ -1,10 +1,13 @@
 """The checker's work grows no faster than the record. Work is counted in calls, not in seconds."""
 
 import cProfile
+from unittest import mock
 
 import pytest
 
+from galewatch_lab.check.evidence.deploys import Deploys
 from galewatch_lab.check.judge import judge
+from tests.check.rehearsed import rehearse
 from tests.check.scene import Scene, edited
 
 WEB = "h0", "h1", "h2"
@@ -52,3 +55,32 @@ def test_a_budget_with_a_window_does_not_read_every_past_action_at_each_review()
         return calls_to_judge(scene) - before
 
     assert calls(200) < 1.2 * calls(20)
+
+
+def test_a_rollback_in_doubt_is_not_read_afresh_for_each_batch():
+    scene = Scene()
+    scene.errors(*WEB, value=0.0)
+    after_a_version_that_cannot_be_judged(scene)
+    for _ in range(100):
+        scene.errors(*WEB)
+    with mock.patch.object(Deploys, "_read", autospec=True, side_effect=Deploys._read) as read:
+        scene.judge()
+    assert 0 < read.call_count < 10
+
+
+@pytest.mark.parametrize(
+    ("seed", "options"),
+    [(0, "instances"), (1, "instances labels"), (2, "holes backlogs"), (3, "instances holes")],
+)
+def test_a_reading_that_is_kept_is_the_one_that_would_be_read_afresh(seed, options):
+    kept, agreements = Deploys.proposals, []
+
+    def compared(deploys, kind, service, time):
+        readings = kept(deploys, kind, service, time)
+        agreements.append(readings == list(deploys._read(kind, service, time)))
+        return readings
+
+    record = rehearse(seed, 200, **dict.fromkeys(options.split(), True)).record()
+    with mock.patch.object(Deploys, "proposals", compared):
+        judge(record)
+    assert agreements and all(agreements)

@@ -14,7 +14,7 @@ from galewatch_lab.check.replay import shares
 from galewatch_lab.check.replay.replay import Share
 from galewatch_lab.fleet.random_events import random_events
 from galewatch_lab.fleet.random_policy import random_inventory, random_patch
-from tests.check.rehearsed import START, Recorded, with_short_windows
+from tests.check.rehearsed import START, Recorded, meddle, retract, with_short_windows
 from tests.check.scene import Scene, edited
 from tests.check.test_checks_can_fail import CASES, honest
 
@@ -24,9 +24,12 @@ def in_shares(monkeypatch):
     """Only the replay has several processes. Starting the log's readers would take seconds each time."""
     divide = shares.replayed_in_shares
 
+    def three(run, log, _, meanwhile):
+        return divide(run, log, 3, meanwhile)
+
     def verdict(record):
         with monkeypatch.context() as patched:
-            patched.setattr("galewatch_lab.check.judge.replayed_in_shares", lambda *it: divide(*it[:2], 3))
+            patched.setattr("galewatch_lab.check.judge.replayed_in_shares", three)
             return judge(record)
 
     return verdict
@@ -44,8 +47,8 @@ def test_every_doctored_run_is_judged_alike(in_shares, check, saying, doctor):
     assert comparable(in_shares(record)) == comparable(judge(record))
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_the_real_gate_with_churn_is_judged_alike(in_shares, seed):
+@pytest.mark.parametrize("seed", range(8))
+def test_the_real_gate_with_churn_and_orders_is_judged_alike(in_shares, seed):
     random = Random(seed)
     policy, inventory = replace(with_short_windows(random), unknown_after_s=600), random_inventory(random)
     cluster = Recorded(policy, inventory, random)
@@ -54,6 +57,10 @@ def test_the_real_gate_with_churn_is_judged_alike(in_shares, seed):
         cluster.send([event])
         if random.random() < 0.005:
             cluster.change(random_patch(random, cluster.fleet.inventory(), inventory))
+        if seed % 2 and random.random() < 0.01:
+            meddle(cluster, random)
+        if seed % 4 == 3 and random.random() < 0.005:
+            retract(cluster, random, [event])
     record = cluster.record()
     whole = judge(record)
     assert shares.is_divisible(Log(record, 1, Findings()))
@@ -75,7 +82,7 @@ def test_a_silent_host_of_another_share_still_blocks_a_drain(in_shares):
     ("policy", "order", "is_divisible"),
     [
         (REFERENCE, None, True),
-        (REFERENCE, Stop(True), False),
+        (REFERENCE, Stop(True), True),
         (edited("actions", "drain_host", when=REFERENCE.actions["rollback_deploy"].when), None, False),
         (edited("rules", "rollback_budget", within_s=None), None, False),
     ],

@@ -135,11 +135,10 @@ class Figures(msgspec.Struct, frozen=True):
         return not (self.broken or self.decided.unscripted)
 
 
-def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
+def compute(timing: Timing, record: Record, verdict: Verdict, ingested: Ingested) -> Figures:
     start, end = timing.start, timing.start + timing.plan.workload.duration_s
     script = Script.of(timing.plan.workload)
     decided = _decided(timing, script, record, verdict)
-    ingested = ingestion(record.all(Batch), start, end)
     views: dict[str, list[Status]] = defaultdict(list)
     for read in sorted(record.all(StatusRead), key=lambda read: read.returned):
         if read.view is not None and start <= read.returned <= end:

@@ -25,7 +25,7 @@ from galewatch_lab.check.api import Inventory
 from galewatch_lab.check.observe import Observer
 from galewatch_lab.check.record import DELIVERY_S_MAX, Run, start_record, write_whole
 from galewatch_lab.check.sent import read_sets
-from galewatch_lab.check.slices.replaying import replay_own_slices
+from galewatch_lab.check.slices.replaying import replaying
 from galewatch_lab.fleet.script import Script
 
 LEAD_IN_S = 3.0
@@ -81,6 +81,7 @@ async def run_first(plan: Plan, record: Path, remote: Remote, processes: int, sa
             for number in others:  # The log must be read after the slowest shard's last batch.
                 await _delivery(record / f"meeting/done-{number}")
             await read_back(observer, plan, say)
+    say("The record is complete. Only the load machines are needed from here on.")
     Timing(1, plan, start.time, None, remote.shard.count, names, None, harness).save(record)
 
 
@@ -103,13 +104,13 @@ async def run_other(plan: Plan, record: Path, remote: Remote, processes: int, sa
 
 
 def replay_for_first(record: Path, meeting: Meeting, workers: int) -> None:
-    """Replays the slices of this machine's own events, once the first load machine has cut them."""
-    names = [sent.name for sent in read_sets(record)]
-    for name in names:
-        write_whole(record / "slices" / name, meeting.get(f"slices/{name}"))
-    replay_own_slices(record, workers)
-    for name in names:
-        meeting.put(f"replayed/{name}", (record / "replayed" / name).read_bytes())
+    """Replays the slices of this machine's own events, each as soon as the first load machine has cut it."""
+    sets = read_sets(record)
+    with replaying(record, workers) as begin:
+        for sent in sets:
+            begin(sent, meeting.get(f"slices/{sent.name}"))
+    for sent in sets:
+        meeting.put(f"replayed/{sent.name}", (record / "replayed" / sent.name).read_bytes())
 
 
 def _load(plan: Plan, record: Path, remote: Remote, processes: int) -> Load:

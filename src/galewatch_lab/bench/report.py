@@ -2,7 +2,7 @@
 
 from rich.table import Table
 
-from galewatch_lab.bench.figures import Figures, Spread
+from galewatch_lab.bench.figures import Figures, Ingested, Spread
 from galewatch_lab.bench.usage import Peak
 
 
@@ -87,6 +87,11 @@ def processes(figures: Figures) -> list[str]:
         f"{peak.thread_share:>16.2f}{peak.waiting_share:>9.2f}{peak.rss_bytes / 1e6:>12.0f}"
         for role, cpu_s, peak in kinds
     ]
+
+
+def ingestion_line(ingested: Ingested) -> str:
+    """These figures need no verdict, so a large run can show them minutes before the rest."""
+    return f"{ingested.events_per_s:,.0f} events/s were acknowledged, at p99 in {_p99_ms(ingested.ack)} ms."
 
 
 def summary_line(figures: Figures) -> str:

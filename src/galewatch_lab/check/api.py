@@ -11,7 +11,7 @@ from xxhash import xxh3_64_intdigest, xxh32_intdigest
 Hashes = NDArray[np.uint32]
 
 
-class _Item(msgspec.Struct, frozen=True, omit_defaults=True):
+class _Item(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     pass
 
 

@@ -65,7 +65,9 @@ class Touched(NamedTuple):
 class Fleet:
     """It changes in place."""
 
-    def __init__(self, inventory: Inventory) -> None:
+    def __init__(self, inventory: Inventory, tells_of_instances: bool = True) -> None:
+        """Without `tells_of_instances`, `apply` does not work out which instances came and went."""
+        self._tells_of_instances = tells_of_instances
         self.services: dict[str, Service] = {}
         self.hosts: dict[str, Host] = {}
         self.tenants: dict[str, Tenant] = {}
@@ -78,13 +80,20 @@ class Fleet:
             "tenant": self.tenants,
             "service": self.services,
         }
-        self.apply(as_patch(inventory))
+        self.apply(Patch(inventory.hosts, inventory.tenants))
+        for service in inventory.services:  # That is several times quicker than a patch of them all.
+            self.services[service.id] = service
+            self.services_for[service.tenant].append(service.id)
+            for host in service.hosts:
+                self.services_on[host].append(service.id)
 
     def inventory(self) -> Inventory:
         return Inventory([*self.hosts.values()], [*self.tenants.values()], [*self.services.values()])
 
     def spelt_out(self, patch: Patch) -> Patch | None:
         """With whole services in the place of its updates. None if one is of no service with instances."""
+        if not patch.updates:
+            return patch
         services = list(patch.services)
         for update in patch.updates:
             if (old := self.services.get(update.service)) is None or old.instances is None:
@@ -134,9 +143,10 @@ class Fleet:
             for host in after:
                 if host not in before:
                     self.services_on[host].append(id_)
-            had, has = instances_of(old), instances_of(new)
-            left["instance"] += [name for name in had if name not in has]
-            joined["instance"] += [name for name in has if name not in had]
+            if self._tells_of_instances:
+                had, has = instances_of(old), instances_of(new)
+                left["instance"] += [name for name in had if name not in has]
+                joined["instance"] += [name for name in has if name not in had]
             if old:
                 self.services_for[old.tenant].remove(id_)
             if new:
@@ -376,13 +386,24 @@ class Series:
             numbers += [block.numbers.start + places[name] for name in names if name in places]
         return numbers
 
-    def of_id(self, ids: set[str]) -> list[int]:
-        """The series of the hosts, tenants and services with these ids, and of their instances."""
+    def of_id(self, ids: set[str], signals: set[str]) -> list[int]:
+        """Lists those signals' series of the subjects with these ids, and of their instances."""
 
         def is_named(name: Name) -> bool:
             return name in ids if isinstance(name, str) else not ids.isdisjoint(name[:2])
 
-        return self.named({of: list(filter(is_named, names)) for of, names in self._places.items()})
+        return [
+            block.numbers.start + place
+            for block in self.blocks.values()
+            if ids and block.signal in signals
+            for name, place in self._places[block.of].items()
+            if is_named(name)
+        ]
+
+    def owners(self) -> Iterator[str]:
+        """Gives for each series, in order, the id of its subject or of its instance's service."""
+        for block in self.blocks.values():
+            yield from (name if isinstance(name, str) else name.service for name in self._names[block.of])
 
     def within(self, epoch: Epoch) -> NDArray[np.bool_]:
         listed = np.zeros(self.count, np.bool_)

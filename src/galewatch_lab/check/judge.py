@@ -32,24 +32,27 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     history = History(record, log, findings)
     stamps = read_stamps(record, log, history)
     outages = Outages(record, stamps)
+
+    def check_what_needs_no_replay() -> None:
+        check_saved(record, log, history, findings)
+        check_fresh(log, history, stamps, outages, findings)
+        check_one_history(record, log, history, outages, findings)
+        check_obeyed(record, log, history, outages, findings)
+        check_scripted(record, history, findings)
+
     if record.run.log == "outline":
-        found = replayed_in_slices(record, log, history, workers)
+        found = replayed_in_slices(record, log, history, workers, meanwhile=check_what_needs_no_replay)
     else:
         replay = Replay(log, history, outages, record.all(Excuse), record.run.target == "shadow")
-        found = replayed_in_shares(replay.run, log, workers)
+        found = replayed_in_shares(replay.run, log, workers, meanwhile=check_what_needs_no_replay)
     findings.add(found.findings)
-    check_saved(record, log, history, findings)
     check_once(record, log, history, found.taken, findings)
-    check_fresh(log, history, stamps, outages, findings)
     check_votes(log, history, found.episodes, findings)
-    check_one_history(record, log, history, outages, findings)
     answers = Answers(log, history)
     for need in found.needs:
         need.declined |= answers.was_dismissed_beforehand(need)
     check_live(record, log, history, found.needs, outages, findings)
     check_misses(log, history, found.needs, answers, outages, findings)
-    check_obeyed(record, log, history, outages, findings)
-    check_scripted(record, history, findings)
     owed = [*found.owed, *pages_for_misses(log, found.needs)]
     check_paged(record, log, history, owed, outages, findings)
     return Verdict(

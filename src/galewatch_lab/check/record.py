@@ -19,6 +19,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import chain
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -37,6 +38,7 @@ from galewatch_lab.check.api import (
     Patch,
     Status,
 )
+from galewatch_lab.check.compaction import compact
 from galewatch_lab.check.policy import REFERENCE, Policy
 
 DELIVERY_S_MAX = 1800.0
@@ -73,7 +75,7 @@ class Answer(Call, frozen=True):
     count: int = 0
 
 
-class Batch(msgspec.Struct, frozen=True, tag="batch"):
+class Batch(msgspec.Struct, frozen=True, tag="batch", gc=False):
     """A batch of events and every try at sending it. Write it even if it was never acknowledged."""
 
     producer: str
@@ -85,7 +87,7 @@ class Batch(msgspec.Struct, frozen=True, tag="batch"):
     answers: list[Answer]
 
 
-class Patched(msgspec.Struct, frozen=True, tag="patched"):
+class Patched(msgspec.Struct, frozen=True, tag="patched", gc=False):
     """A `PATCH /v1/inventory` and every try at it, answered or not. An answer's `first` is its position."""
 
     producer: str
@@ -331,12 +333,20 @@ class Record:
     folder: Path | None = None
 
     def all(self, kind: type[Kind]) -> list[Kind]:
-        return [seen for seen in self.seen if type(seen) is kind]
+        return list(self._by_kind[kind])
+
+    @cached_property
+    def _by_kind(self) -> dict[type, list[Any]]:
+        by_kind = defaultdict(list)
+        for seen in self.seen:
+            by_kind[type(seen)].append(seen)
+        return by_kind
 
     @classmethod
     @uncollected()
     def load(cls, folder: Path) -> "Record":
         run = _load(folder / "run.json", msgspec.json.Decoder(Run).decode)
+        compact(run.inventory)
         seen = list(load_observations(sorted(folder.glob("seen/*.jsonl"))))
         log, sample = (sorted(folder.glob(f"{part}/*.jsonl.zst")) for part in ("log", "sample"))
         return cls(run, seen, log, sample, folder)
@@ -363,6 +373,8 @@ def load_observations(paths: list[Path]) -> Iterator[Observation]:
             for seen in chain.from_iterable(map(decode, lines)):
                 if isinstance(seen, DecisionsRead):
                     seen.decisions[:] = map(shared, seen.decisions)
+                elif isinstance(seen, Patched):
+                    compact(seen.patch)
                 yield seen
 
 
@@ -389,9 +401,13 @@ def start_record(folder: Path, run: Run) -> None:
     (folder / "run.json").write_bytes(msgspec.json.encode(run))
 
 
+def seen_path(folder: Path, writer: str) -> Path:
+    return folder / "seen" / f"{writer}.jsonl"
+
+
 def write_seen(folder: Path, writer: str, observations: Iterable[Observation]) -> None:
     """Append observations. Processes that write at the same time use different `writer` names."""
-    with (folder / "seen" / f"{writer}.jsonl").open("ab") as file:
+    with seen_path(folder, writer).open("ab") as file:
         file.write(msgspec.json.Encoder().encode_lines(observations))
 
 

@@ -30,7 +30,7 @@ from galewatch_lab.bench.run import Layout, Timing, run_local
 from galewatch_lab.bench.scenarios import REASONER, Scenario, make_plan
 from galewatch_lab.bench.target_process import TargetMode
 from galewatch_lab.bench.usage import gauge, measure_processes, of_machines
-from galewatch_lab.check.record import Record
+from galewatch_lab.check.record import Batch, Record
 from galewatch_lab.check.report import render
 from galewatch_lab.check.verdict import Verdict
 from galewatch_lab.cli.check import CORES, WORKERS, last_verdict
@@ -252,10 +252,12 @@ def bench_usage(
 
 def check_run(record: Path, program: Path | None = None) -> tuple[Verdict, figures.Figures]:
     timing, loaded = Timing.load(record), Record.load(record)
-    _say("Checking every answer.")
+    end = timing.start + timing.plan.workload.duration_s
+    ingested = figures.ingestion(loaded.all(Batch), timing.start, end)
+    _say(f"{report.ingestion_line(ingested)} Checking every answer.")
     with interrupted_after(patience_s(timing.plan.workload, timing.plan.flood_per_s), "checking"):
         verdict = (program and _verdict_of(program, record)) or last_verdict(loaded)
-        return verdict, figures.compute(timing, loaded, verdict)
+        return verdict, figures.compute(timing, loaded, verdict, ingested)
 
 
 def _verdict_of(program: Path, record: Path) -> Verdict | None:

@@ -8,14 +8,16 @@ import enum
 import random
 import time
 from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
-from typing import Any, Literal, NamedTuple, Self, TypeVar
+from typing import Any, Literal, NamedTuple, Self
 
 import msgspec
-from aiohttp import web
+from msgspec.json import encode
 
 from galewatch.errors import InvalidInput
-from galewatch_lab.check.record import Execute, Settle, write_seen
+from galewatch_lab.check.record import Execute, Settle, seen_path
+from galewatch_lab.fleet.plain_http import Answer, Connection
 
 ACTION_S = 2.0
 SLOW_ACTION_S = 20.0
@@ -48,7 +50,7 @@ class _Order(_Attempt):
     params: dict[str, Any]
 
 
-Body = TypeVar("Body", bound=_Attempt)
+_ORDERS, _ATTEMPTS = msgspec.json.Decoder(_Order), msgspec.json.Decoder(_Attempt)
 
 
 class MockTarget:
@@ -82,49 +84,62 @@ class MockTarget:
         self._fates: dict[tuple[str, int], float | Literal["failed", "void"]] = {}
         """A number is the time at which the attempt is done."""
         self._fenced_out: set[tuple[str, int]] = set()
-        app = web.Application()
-        app.add_routes([web.post("/execute", self._execute), web.post("/settle", self._settle)])
-        app.add_routes([web.get("/rollbacks", self._list_rollbacks)])
-        self._runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+        self._transports: set[asyncio.Transport] = set()
 
     @property
     def url(self) -> str:
-        return f"http://{self._host}:{self._runner.addresses[0][1]}"
+        return f"http://{self._host}:{self._server.sockets[0].getsockname()[1]}"
 
     async def __aenter__(self) -> Self:
-        await self._runner.setup()
+        connection = partial(Connection, self._answer, self._transports)
         try:
-            await web.TCPSite(self._runner, self._host, self._port, backlog=4096).start()
+            self._server = await asyncio.get_running_loop().create_server(
+                connection, self._host, self._port, backlog=4096
+            )
         except OSError as error:
             raise InvalidInput(
                 f"the mock target cannot listen on {self._host}:{self._port}: {error}"
             ) from None
+        self._seen = seen_path(self._record, "target").open("ab", buffering=0)
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self._runner.cleanup()
+        self._server.close()
+        for transport in list(self._transports):
+            transport.abort()
+        self._seen.close()
 
-    async def _execute(self, request: web.Request) -> web.Response:
-        order = await _read(request, _Order)
-        shares = [*self._quirks.values(), 1 - sum(self._quirks.values())]
-        quirk = self._random.choices([*self._quirks, None], shares)[0]
-        now = time.time()
+    def _answer(self, method: str, path: str, body: bytes) -> Answer:
+        try:
+            match method, path.partition("?after="):
+                case "POST", ("/execute", _, _):
+                    return self._execute(_ORDERS.decode(body))
+                case "POST", ("/settle", _, _):
+                    return self._settle(_ATTEMPTS.decode(body))
+                case "GET", ("/rollbacks", _, after) if after.isdecimal():
+                    return Answer(200, encode(self._rollbacks[int(after) :]))
+                case "GET", (route, _, _) if route.startswith("/rollbacks"):
+                    return Answer(400, encode("give after=N, the number of rollbacks to leave out"))
+        except msgspec.DecodeError as error:
+            return Answer(400, encode(str(error)))
+        return Answer(404, encode(f"the mock target has no {method} {path}"))
+
+    def _execute(self, order: _Order) -> Answer:
+        quirk, now = self._draw_quirk() if self._quirks else None, time.time()
         status, runs_until = (0, None) if quirk is Quirk.DROPS_REQUEST else self._start(order, quirk, now)
         if quirk is Quirk.DROPS_ANSWER:
             status = 0
-        seen = Execute(now, **msgspec.structs.asdict(order), status=status, runs_until=runs_until)
-        self.executes.append(seen)
-        write_seen(self._record, "target", [seen])
+        self.executes.append(seen := Execute(now, *msgspec.structs.astuple(order), status, runs_until))
+        self._seen.write(encode(seen) + b"\n")
         if runs_until is not None and "to" in order.params:
             self._rollbacks.append(begun := RollbackBegun(order.target, str(order.params["to"]), now))
             self.on_rollback(begun.service, begun.version)
-        if runs_until is not None and status == 200:
-            await asyncio.sleep(runs_until - now)
-        if status == 0 and request.transport is not None:
-            request.transport.abort()
-        return web.json_response(
-            {"fenced": (order.id, order.attempt) in self._fenced_out}, status=status or 500
-        )
+        takes_s = runs_until - now if runs_until is not None and status == 200 else 0.0
+        return Answer(status, encode({"fenced": (order.id, order.attempt) in self._fenced_out}), takes_s)
+
+    def _draw_quirk(self) -> Quirk | None:
+        shares = [*self._quirks.values(), 1 - sum(self._quirks.values())]
+        return self._random.choices([*self._quirks, None], shares)[0]
 
     def _start(self, order: _Order, quirk: Quirk | None, now: float) -> tuple[int, float | None]:
         key = order.id, order.attempt
@@ -139,27 +154,13 @@ class MockTarget:
         self._fates[key] = runs_until = now + (SLOW_ACTION_S if quirk is Quirk.SLOW else self._action_s)
         return 202 if self._accepts_early else 200, runs_until
 
-    async def _list_rollbacks(self, request: web.Request) -> web.Response:
-        try:
-            return web.json_response(self._rollbacks[int(request.query["after"]) :])
-        except (KeyError, ValueError):
-            raise web.HTTPBadRequest(text="give after=N, the number of rollbacks to leave out") from None
-
-    async def _settle(self, request: web.Request) -> web.Response:
-        asked = await _read(request, _Attempt)
+    def _settle(self, asked: _Attempt) -> Answer:
         now = time.time()
         state: Literal["done", "running", "failed", "void"] | None = None
         if self._settles:
             fate = self._fates.setdefault((asked.id, asked.attempt), "void")
             state = fate if isinstance(fate, str) else "running" if now < fate else "done"
         status = 200 if self._settles else 404
-        write_seen(self._record, "target", [Settle(now, asked.id, asked.attempt, status, state)])
+        self._seen.write(encode(Settle(now, asked.id, asked.attempt, status, state)) + b"\n")
         is_fenced_out = (asked.id, asked.attempt) in self._fenced_out
-        return web.json_response({"state": state, "fenced": is_fenced_out}, status=status)
-
-
-async def _read(request: web.Request, shape: type[Body]) -> Body:
-    try:
-        return msgspec.json.decode(await request.read(), type=shape)
-    except msgspec.DecodeError as error:
-        raise web.HTTPBadRequest(text=str(error)) from None
+        return Answer(status, encode({"state": state, "fenced": is_fenced_out}))

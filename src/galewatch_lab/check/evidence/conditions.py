@@ -90,6 +90,8 @@ class Fold:
     """For an alert that has resolved: whether that is still no proof enough for an undo."""
     is_resolved = False
     """It is an alert that has resolved, and so sends nothing more."""
+    _reset_at = -math.inf
+    """The date of the last deploy that may reset it."""
     may_be_replaced = False
     """Another exporter's series may have taken its place."""
 
@@ -271,7 +273,7 @@ class Fold:
         """Whether a whole healthy run was completed after that position."""
         return any(
             happened.position > position and reading.says is State.CLEAR and reading.is_whole
-            for happened, reading in zip(self._happened, self._readings[1:], strict=True)
+            for happened, reading in zip(reversed(self._happened), reversed(self._readings), strict=False)
         )
 
     def has_run_since(self, date: float, surely: bool) -> bool:
@@ -309,9 +311,7 @@ class Fold:
 
     def has_run_since_a_reset(self) -> bool:
         """Whether samples show its present state, and not only a deploy."""
-        deploys = [e for e in self._happened if e.what == "deploy" and e.reset is not Reset.NEVER]
-        is_reset = deploys and self.condition.reset_by_deploy
-        return not is_reset or self.has_run_since(deploys[-1].date, surely=False)
+        return not self.condition.reset_by_deploy or self.has_run_since(self._reset_at, surely=False)
 
     def succeed(self, predecessor: "Fold") -> None:
         """A new series counts as firing in that one's place, until it has as many samples as a run."""
@@ -360,7 +360,7 @@ class Fold:
 
     def was_unhealthy(self, start: Place, end: Place) -> bool:
         (low, high), happened = self._clears, self._happened
-        between = happened[bisect_left(happened, start) : bisect_left(happened, end)]
+        between = map(happened.__getitem__, range(bisect_left(happened, start), bisect_left(happened, end)))
         return any(each.what == "sample" and not low < each.value < high for each in between)
 
     def replace(self, earlier: Iterable["Fold"], position: int) -> None:
@@ -399,6 +399,9 @@ class Fold:
         del readings[start + 1 :]
         for at in range(start, len(self._happened)):
             readings.append(self._step(readings[-1], at))
+        if any(each.what == "deploy" for each in self._happened[start:]):
+            resets = (each.date for each in reversed(self._happened) if each.reset is not Reset.NEVER)
+            self._reset_at = next(resets, -math.inf)
         if (
             self._doubts
             and readings[-1].is_whole

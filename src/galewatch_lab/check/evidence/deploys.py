@@ -33,7 +33,7 @@ from galewatch_lab.check.evidence.stretch import (
 from galewatch_lab.check.evidence.versions import Release, Versions
 from galewatch_lab.check.fleet import Epoch, InstanceName, Subject
 from galewatch_lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
-from galewatch_lab.check.reading.log import Log
+from galewatch_lab.check.reading.log import ROUNDING_S, Log
 
 STATES = {"firing": State.FIRING, "clear": State.CLEAR}
 _WHOLE_SERVICE = Member(InstanceName("", "", None), None)
@@ -128,7 +128,10 @@ class Deploys:
         self.paused: dict[str, Pause] = {}
         self.relabelled_at: dict[str, int] = {}
         """Where new labels last gave a service another override."""
-        self._readings: dict[object, list[Reading]] = {}
+        self._readings: dict[str, dict[object, tuple[list[Reading], float]]] = defaultdict(dict)
+        """By service: what `proposals` last found, and the log time up to which that holds."""
+        self._holds_until = math.inf
+        """That time, for the reading that is being worked out."""
 
     def versions(self, service: str) -> Versions:
         if service not in self.known:
@@ -141,12 +144,15 @@ class Deploys:
         return self.rosters[service]
 
     def forget(self, service: str) -> None:
-        for table in (self.known, self.rosters, self._served, self.paused):
+        for table in (self.known, self.rosters, self._served, self.paused, self._readings):
             table.pop(service, None)
 
-    def forget_readings(self) -> None:
-        """Call it before each step of the replay. A step changes the evidence first, and only then asks."""
-        self._readings.clear()
+    def forget_readings(self, service: str | None = None) -> None:
+        """Call it when anything happens to a service, or to all, that may bear on its earlier versions."""
+        if service is None:
+            self._readings.clear()
+        else:
+            self._readings.pop(service, None)
 
     def note(self, service: str, release: Release) -> None:
         self._policy_at[service, release.position] = self._epoch().policy
@@ -309,10 +315,19 @@ class Deploys:
 
     def proposals(self, kind: Kind, service: Subject, time: float) -> list[Reading]:
         unless = tuple(each.failing_before_deploy for each in kind.unless)
-        key = kind.reverts_deploy_within_s, unless, service.id, time, self.paused.get(service.id)
-        if key not in self._readings:
-            self._readings[key] = list(self._read(kind, service, time))
-        return self._readings[key]
+        key = kind.reverts_deploy_within_s, unless, self.paused.get(service.id)
+        known = self._readings[service.id]
+        if key not in known or known[key][1] < time:
+            self._holds_until = math.inf
+            readings = list(self._read(kind, service, time))
+            known[key] = readings, self._holds_until
+        return known[key][0]
+
+    def _is_within(self, since: float, within_s: float, time: float) -> bool:
+        if time - since > within_s:
+            return False
+        self._holds_until = min(self._holds_until, since + within_s - ROUNDING_S)
+        return True
 
     def _read(self, kind: Kind, service: Subject, time: float) -> Iterator[Reading]:
         versions, within_s = self.versions(service.id), kind.reverts_deploy_within_s or 0
@@ -323,10 +338,14 @@ class Deploys:
             lambda deploy, successor: self._may_be_unknown(service.id, deploy, successor, time),
         ):
             replaced = running.replaced_last_good
-            if not (replaced and running.last_good) or time - running.deployed > within_s:
+            if not (replaced and running.last_good) or not self._is_within(running.deployed, within_s, time):
                 yield None, {False}
                 pause = self.paused.get(service.id)
-                may_be_open = pause and pause.version == running.version and time - pause.until <= within_s
+                may_be_open = (
+                    pause
+                    and pause.version == running.version
+                    and self._is_within(pause.until, within_s, time)
+                )
                 if not (replaced and running.last_good and may_be_open):
                     continue
             holes = versions.holes_after(versions.before(replaced))
@@ -573,7 +592,11 @@ class Deploys:
         kept = self._kept(service, condition.signal, member)
         # Once a successor has samples that may be its own, those that it lacks are awaited for good.
         time = -math.inf if misfiled_from < member.left.date < math.inf else time
-        word = tells(member, kept, condition, start, end, time) if history.is_plain else Tells.AWAITED
+        word = Tells.AWAITED
+        if history.is_plain:
+            word, until = tells(member, kept, condition, start, end, time)
+            if time > -math.inf or word is not Tells.AWAITED:
+                self._holds_until = min(self._holds_until, until)
         fires = condition in history and history[condition].before(*min(end, member.left))[0]
         if self._has_unplaced(service, condition.signal, member, kept, end):
             word = Tells.BLURRED

@@ -28,7 +28,9 @@ class Tells(enum.Enum):
 
 def tells(
     member: Member, kept: Stretch, condition: Condition, start: Moment, end: Moment, time: float
-) -> Tells:
+) -> tuple[Tells, float]:
+    """Also returns the log time up to which that holds, if all further samples are dated after `end` and
+    follow one that is."""
     replaced = end.date
     end, (low, high) = min(end, member.left), condition.fires.interval
     samples, bad = kept.valued, kept.within((low, high))
@@ -38,11 +40,11 @@ def tells(
     was_listed_late = start.date > -math.inf and member.joined.date + SCRAPE_S > replaced
     if not samples and member.was_ever_ready and -math.inf < start.date < replaced - MOMENT_S:
         if was_listed_late:
-            return Tells.TOO_LATE
-        if time <= member.joined.date + SCRAPE_S + LATE_S:
-            return Tells.AWAITED
+            return Tells.TOO_LATE, math.inf
+        if time <= (until := member.joined.date + SCRAPE_S + LATE_S):
+            return Tells.AWAITED, until
     if samples and not before and member.version and was_listed_late:  # Its later samples speak for it.
-        return Tells.BLURRED if bad else Tells.WELL
+        return (Tells.BLURRED, math.inf) if bad else (Tells.WELL, -math.inf)
     if before and count == len(samples):
         last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
         gaps = gaps or [SCRAPE_S / condition.samples]  # One sample is good for a usual scrape.
@@ -53,8 +55,8 @@ def tells(
         if end.date - last >= (max(gaps) * condition.samples if is_steady else needed_s) - 1e-6:
             was_well_lately = is_steady and not are_bad[-1] and end.date - last < MOMENT_S
             late_s = 0 if was_well_lately else max([SCRAPE_S, *gaps]) + LATE_S
-            if time <= max(last + late_s, end.date + (MOMENT_WAITED_S if was_well_lately else 0)):
-                return Tells.AWAITED
+            if time <= (until := max(last + late_s, end.date + (MOMENT_WAITED_S if was_well_lately else 0))):
+                return Tells.AWAITED, until
     first = Moment(-math.inf, 0) if member.version and member.joined == LONG_AGO else start
     own, own_bad = count_between(samples, first, end), count_between(bad, first, end)
-    return Tells.NOTHING if not own else Tells.TOO_FEW if own_bad == own else Tells.WELL
+    return Tells.NOTHING if not own else Tells.TOO_FEW if own_bad == own else Tells.WELL, math.inf

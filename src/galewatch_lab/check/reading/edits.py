@@ -27,15 +27,16 @@ class Edits:
         self.unsent: list[int] = []
         """The positions of patches that no client sent."""
         self._puts = {put.replaces: put for put in record.all(Reconfigured)}
-        self._sent: dict[tuple[str | None, int], list[Patch]] = defaultdict(list)
+        self._sent: dict[str | None, dict[int, tuple[Patch, ...]]] = defaultdict(dict)
         for sent in record.all(Patched):
-            self._sent[sent.producer, sent.seq].append(sent.patch)
+            by_seq = self._sent[sent.producer]
+            by_seq[sent.seq] = *by_seq.get(sent.seq, ()), sent.patch
         puts = self._puts.values()
         self.policies = [record.run.policy, *(put.policy for put in puts if put.policy)]
         """All that may come to be in force. So are the next."""
         self.patches = [as_patch(record.run.inventory), *(as_patch(p.inventory) for p in puts if p.inventory)]
         self.patches += [sent.patch for sent in record.all(Patched)]
-        self.fleet = Fleet(record.run.inventory)
+        self.fleet = Fleet(record.run.inventory, tells_of_instances=record.run.log != "outline")
         """As of the last edit that was read."""
         self._in_force = [(0, with_caps(record.run.policy))]
         self._last_seq: dict[str, int] = defaultdict(int)
@@ -72,15 +73,22 @@ class Edits:
         )
 
     def _patch(self, position: int, note: Change) -> Edit | None:
-        if note.producer is None or note.patch not in self._sent[note.producer, note.seq]:
+        sent = self._sent[note.producer].get(note.seq, ())
+        if note.producer is None or note.patch not in sent:
             self.unsent.append(position)
             return None
         is_due = note.seq == self._last_seq[note.producer] + 1 and note.session in ("", self._following)
-        if not (is_due and (patch := self.fleet.spelt_out(note.patch)) and self.fleet.fits(patch)):
+        as_sent = sent[sent.index(note.patch)]  # The log's copy can then be freed.
+        if not (is_due and (patch := self.fleet.spelt_out(as_sent)) and self.fleet.fits(patch)):
             return None
         self._last_seq[note.producer] = note.seq
         self.patched_at[note.producer, note.seq] = position
         return Edit(position, None, patch)
+
+    @property
+    def policies_in_force(self) -> list[Policy]:
+        """Lists them in order, each with its implied budgets."""
+        return [policy for _, policy in self._in_force]
 
     def policy_at(self, position: int) -> Policy:
         return self._in_force[bisect_right(self._in_force, position, key=lambda pair: pair[0]) - 1][1]

@@ -28,6 +28,8 @@ ENDED = ("done", "failed", "cancelled", "shadow")
 
 
 def acknowledgements(batch: Batch | Patched) -> list[Answer]:
+    if len(batch.answers) == 1 and batch.answers[0].status == 200:  # Nearly all of several million are so.
+        return batch.answers
     return sorted((answer for answer in batch.answers if answer.status == 200), key=lambda a: a.returned)
 
 

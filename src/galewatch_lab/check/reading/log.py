@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -18,6 +19,7 @@ from galewatch_lab.check.api import (
     Follow,
     Join,
     Note,
+    Patch,
     Report,
     Retract,
     Service,
@@ -25,7 +27,7 @@ from galewatch_lab.check.api import (
     machine_of,
 )
 from galewatch_lab.check.fleet import Series
-from galewatch_lab.check.policy import Signal
+from galewatch_lab.check.policy import Policy, Signal
 from galewatch_lab.check.promises import Check, Findings
 from galewatch_lab.check.reading.clock_steps import Tick, steps_among
 from galewatch_lab.check.reading.contents import Contents
@@ -49,6 +51,8 @@ from galewatch_lab.check.record import ActionRead, DecisionsRead, OperatorReques
 LOG_TIME_ERROR_S = 0.5
 ROUNDING_S = 1e-6
 """Unix times as floats are this coarse."""
+_A_CHANGE = Change(Patch(), None, 0)
+"""Stands for each change among the notes. `Edits` has the patches, and a second copy would take gigabytes."""
 
 
 class Unplaced(NamedTuple):
@@ -115,7 +119,8 @@ class Log:
         notes: list[tuple[int, Note]] = []
         ticks: list[Tick] = []
         set_aside = record.all(SetAside)
-        for page in scan(Wanted(blocks, noticed - routed, routed), record.log, workers):
+        wanted = Wanted(blocks, noticed - routed, routed, hashes=self._form == "whole")
+        for page in scan(wanted, record.log, workers):
             if not len(page.positions):
                 continue
             if not self._extend(page, findings):
@@ -133,9 +138,11 @@ class Log:
             self.labels |= page.labels
             self.notices += page.notices
             self.round_ends += page.round_ends
-            notes += page.notes
+            notes += ((at, _A_CHANGE if isinstance(note, Change) else note) for at, note in page.notes)
             ticks += page.ticks
-        for page in scan(Wanted([], set(), set()), record.sample, workers if record.sample else 1):
+        for page in scan(
+            Wanted([], set(), set(), hashes=True), record.sample, workers if record.sample else 1
+        ):
             self._compare_with_outline(page, findings)
             self.contents.note_hashes(page)
         self.notes = notes
@@ -190,12 +197,23 @@ class Log:
         )
 
     def _of_failed_or_vetoed_actions(self, record: Record) -> list[int]:
-        """The series of their targets. Even healthy samples tell when such an action may be taken again."""
+        """Lists the series that actions on their targets rest on.
+
+        Even healthy samples tell when such an action may be taken again.
+        """
         views = (read.view for read in record.all(ActionRead))
         ended = {view.id for view in views if view and view.state in ("failed", "cancelled")}
         actions = (decision.action for read in record.all(DecisionsRead) for decision in read.decisions)
-        targets = {action.target for action in actions if action and action.id in ended}
-        return self.series.of_id(targets | {request.target for request in record.all(OperatorRequest)})
+        asked = {(action.kind, action.target) for action in actions if action and action.id in ended}
+        asked |= {(request.kind, request.target) for request in record.all(OperatorRequest)}
+        kinds = [(policy, *named) for policy in self.edits.policies for named in policy.actions.items()]
+        numbers = []
+        for of in "host", "tenant", "service":
+            names = {name for _, name, kind in kinds if kind.target == of}
+            read = (policy.conditions_of(*kind.when) for policy, _, kind in kinds if kind.target == of)
+            signals = {condition.signal for conditions in read for condition in conditions}
+            numbers += self.series.of_id({target for name, target in asked if name in names}, signals)
+        return numbers
 
     def _follow_edits(self, page: Columns) -> tuple[Samples, NDArray[np.bool_]]:
         """Returns its samples, and which series an edit or a deploy bears on."""
@@ -217,8 +235,9 @@ class Log:
                 edit, touched = done
                 if touched and self._readers.names:
                     self._meters.forget(self.series.named(touched.left))
-                if edit.policy or not touched:
-                    edited[:] = True
+                if edit.policy:
+                    edited |= self._reread(self.edits.policy_at(position - 1), edit.policy)
+                if not touched:
                     continue
                 edited[self.series.named(touched.joined)] = True
                 for old in touched.replaced.values():
@@ -230,6 +249,16 @@ class Log:
         if not placed:
             return page.samples, edited
         return in_series_order(np.concatenate([page.samples, np.array(placed, SAMPLE)])), edited
+
+    def _reread(self, old: Policy, new: Policy) -> NDArray[np.bool_]:
+        """Marks the series that a new policy may read otherwise. Its rules and thresholds reach only some."""
+        others = msgspec.structs.replace(new, rules=old.rules, conditions=old.conditions)
+        marks = np.full(self.series.count, others != old)
+        differing = {condition for _, condition in old.conditions.items() ^ new.conditions.items()}
+        for block in self.series.blocks.values():
+            if any(condition.any or condition.signal == block.signal for condition in differing):
+                marks[block.numbers.start : block.numbers.stop] = True
+        return marks
 
     def _place(self, stray: Stray, notices: list[Notice]) -> Iterator[Sample]:
         """Gives it as a sample, or adds it to the notices, or neither if it counts for nothing."""

@@ -55,6 +55,8 @@ class Wanted(NamedTuple):
     """The signals of deploys and facts."""
     routed: set[str]
     """The names whose events are all strays."""
+    hashes: bool
+    """Whether the page will be compared with what clients sent and read."""
 
 
 class _Entry(msgspec.Struct, gc=False):
@@ -112,7 +114,8 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
     if not all(events):
         raise InvalidInput(f"the log from {positions[0]} on has an entry of type event with no event")
     hashes = np.zeros(len(entries), np.uint32)
-    hashes[is_event] = event_hashes(events)
+    if wanted.hashes:
+        hashes[is_event] = event_hashes(events)
     names = {
         name: code
         for code, name in enumerate({*wanted.notices, *wanted.routed, *(b.signal for b in wanted.blocks)})
@@ -144,7 +147,7 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
         times,
         is_event | (types == _EVENTS),
         ends,
-        hash_lines(lines),
+        hash_lines(lines if wanted.hashes else []),
         hashes,
         in_series_order(np.concatenate(samples)),
         labels,

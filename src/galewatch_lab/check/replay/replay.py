@@ -28,7 +28,7 @@ from galewatch_lab.check.evidence.scrapes import Scrapes
 from galewatch_lab.check.evidence.series import SeriesHistory
 from galewatch_lab.check.evidence.silences import TICK_S
 from galewatch_lab.check.fleet import InstanceName, Subject, subjects_in
-from galewatch_lab.check.policy import LATE_S, Budget, HoldDown, Kind, Policy, Rate, Window
+from galewatch_lab.check.policy import LATE_S, Budget, HoldDown, Kind, Policy, Rate, Remedy, Window
 from galewatch_lab.check.promises import Check, Findings, OwedPage
 from galewatch_lab.check.reading.controls import Controls
 from galewatch_lab.check.reading.edits import Edit
@@ -38,6 +38,7 @@ from galewatch_lab.check.reading.outages import Outages
 from galewatch_lab.check.reading.scan import Notice, Sample
 from galewatch_lab.check.record import Excuse
 from galewatch_lab.check.replay.actions import ActionChecks
+from galewatch_lab.check.replay.independence import is_divisible
 from galewatch_lab.check.replay.needs import BLOCKED_PAGES_AFTER_S, REQUIRED_AFTER_S, Cause, Episode, Needs
 from galewatch_lab.check.replay.rules import DEPARTED_COUNTS_S, Taken, rivals
 from galewatch_lab.check.replay.trials import Trials, noticed_by
@@ -102,7 +103,7 @@ class Replay:
         self.taken: list[Taken] = []
         self._excuses, self._share, self._findings = excuses, WHOLE, Findings()
         self._log, self._history, self._shadow = log, history, shadow
-        self._position = 0
+        self._position, self._is_divisible = 0, is_divisible(log)
         self._world = World(
             Evidence(log, history.undated), lambda: self._position, partial(noticed_by, log, outages)
         )
@@ -205,9 +206,7 @@ class Replay:
         """Samples are too many for the agenda, and are in order already."""
         samples, may_lapse, agenda = self._log.samples, self._log.may_lapse, self._agenda
         if self._share != WHOLE:
-            numbers, places = np.unique(samples["series"], return_inverse=True)
-            owners = (self._log.series.describe(number)[1][0].id for number in numbers.tolist())
-            is_own = np.fromiter(map(self._share.has, owners), np.bool_)[places]
+            is_own = np.fromiter(map(self._share.has, self._log.series.owners()), np.bool_)[samples["series"]]
             samples, may_lapse = samples.compress(is_own), may_lapse[is_own]
         count = int(samples["position"].searchsorted(horizon, "right"))
         for start in range(0, count, _SAMPLES_AT_ONCE):
@@ -227,7 +226,6 @@ class Replay:
             if step is not _Step.REVIEW:
                 self._sampled_at.clear()
             self._position = max(self._position, at)
-            self._world.evidence.deploys.forget_readings()
             work()
         self._position = position
 
@@ -237,6 +235,12 @@ class Replay:
     @property
     def _time(self) -> float:
         return self._log.time_at(self._position)
+
+    def _turn(self, *subjects: Subject) -> None:
+        """Notes a notice, a patch or the end of an action."""
+        for subject in subjects:
+            self._turned_at[subject] = self._time
+            self._world.evidence.deploys.forget_readings(subject.id)
 
     # Evidence
 
@@ -248,13 +252,17 @@ class Replay:
                 unplaced = self._log.unplaced[name.service, signal, name.id or name.host]
                 insort(unplaced, Unplaced(ts, position, value))
                 self._sampled_at.pop(Subject("service", name.service), None)
+                evidence.deploys.forget_readings(name.service)
             return
         history, subjects = evidence.history(number)
         if self._world.brakes.rules:
             self._recount(subjects)
         if evidence.silences.are_declared:
             self._hear(sample, subjects)
-        series = history.variant(variant)
+        series, owner = history.variant(variant), subjects[0]
+        is_routine = self._turned_at.get(owner, -math.inf) < series.newest <= ts and not series.silent
+        if not is_routine or self._scrapes.requests:
+            evidence.deploys.forget_readings(owner.id)  # Only such a sample can speak of an earlier version.
         if self._scrapes.requests and (request := self._scrapes.request_at(position)):
             taken = self._scrapes.hear(request, sample, series, subjects[0])
             self._at(position, _Step.COUNT, lambda: self._review_soon(self._scrapes.after_sample(sample)))
@@ -286,28 +294,36 @@ class Replay:
             changed |= series.follow_lag(time)
             self._owe_a_page_if_held(number, series.held_for_s(time))
         if position in self._log.blurred:
+            evidence.deploys.forget_readings(owner.id)
             series.blur(position, self._log.blurred[position])
             changed = True
         if may_lapse:
             self._watch(number, variant, series.newest)
-        for subject in subjects:
+        for subject in self._readers(subjects):
             is_awaited = subject in self.needs.awaiting_samples
             if changed or (is_awaited and not (is_steady and self._tells_nothing_new(series, subject, time))):
                 self._sampled_at[subject] = time
                 self._after_event(subject, ts)
-            elif subject in self._trials.awaiting_samples:
-                self._look_at(position, subject)
-            if not was_live and series.is_live:
-                self._after_sign_of_life(subject)
+            elif (settles_at := self._trials.awaiting_samples.get(subject)) is not None:
+                since = max(settles_at, self._turned_at.get(subject, -math.inf))
+                if not (is_steady and series.has_had_runs_since(since)):
+                    self._look_at(position, subject)
+        for subject in subjects if not was_live and series.is_live else ():
+            self._after_sign_of_life(subject)
+
+    def _readers(self, subjects: list[Subject]) -> list[Subject]:
+        """Takes a series' owner and its hosts, and leaves out the hosts if no kind reads it for them."""
+        return subjects[:1] if self._is_divisible else subjects
 
     def _note_lag(self, series: SeriesHistory, subjects: list[Subject], lag_s: float, gap_s: float) -> None:
         def look_again() -> None:
             if series.follow_lag(self._time):
-                self._review_soon(subjects)
+                self._review_soon(self._readers(subjects))
 
         has_lapsed = lag_s > LATE_S and self._world.policy.unknown_after_s < lag_s + gap_s < math.inf
         if has_lapsed:
             series.doubt_unknown(self._position)  # It is so late that it fell silent between two samples.
+            self._world.evidence.deploys.forget_readings(subjects[0].id)
         if series.note_lag(self._time, lag_s, gap_s, has_lapsed) and series.lag:
             for time in series.lag.changes_at:
                 self._at(self._log.first_at(time), _Step.SILENCE, look_again)
@@ -339,6 +355,7 @@ class Replay:
         self._at(self._log.first_at(self._time + TICK_S), _Step.SILENCE, self._listen)
 
     def _follow_scrapes(self) -> None:
+        self._world.evidence.deploys.forget_readings()
         self._review_soon(self._scrapes.review_all(self._time))
         self._at(self._log.first_at(self._time + scrapes.TICK_S), _Step.SILENCE, self._follow_scrapes)
 
@@ -387,6 +404,7 @@ class Replay:
     def _fall_silent(self, number: int, variant: int) -> None:
         self._silent_at = self._silent_at or self._position
         self._world.evidence.fall_silent(number, variant, self._position)
+        self._world.evidence.deploys.forget_readings()
         for subject in self._world.evidence.history(number)[1]:
             self._review_soon([subject])
             self._after_sign_of_life(subject)
@@ -403,8 +421,8 @@ class Replay:
         known = notice.event.service in world.epoch.fleet.services
         was_running = known and world.evidence.versions(str(notice.event.service)).newest.version
         subjects = world.evidence.notice(notice)
-        self._turned_at[Subject("service", str(notice.event.service))] = self._time
-        for subject in subjects:
+        self._turn(Subject("service", str(notice.event.service)))
+        for subject in self._readers(subjects):
             self._after_event(subject, notice.event.ts)
         if subjects and world.policy.signals[notice.event.signal].role == "deploy":
             if world.evidence.versions(subjects[0].id).newest.version != was_running:
@@ -429,6 +447,7 @@ class Replay:
         world = self._world
         self.needs.close(self._position, staying=policy.actions)
         world.evidence.adopt(policy, self._position)
+        world.evidence.deploys.forget_readings()
         world.ledger.adopt(world.epoch)
         world.brakes.begin()
         self._recount([])
@@ -447,7 +466,7 @@ class Replay:
         labels = {subject: fleet.labels_of(subject) for subject in relabelled if fleet.knows(subject)}
         touched = fleet.apply(patch)
         self._recount(named)
-        self._turned_at.update(dict.fromkeys(named, self._time))
+        self._turn(*named)
         near.update(each for subject in named for each in world.ledger.near(subject))
         for subject in named:
             if not fleet.knows(subject):
@@ -509,6 +528,7 @@ class Replay:
 
     def _retract(self, order: Retract) -> None:
         self._review_soon(self._world.retract(order))
+        self._world.evidence.deploys.forget_readings()
 
     def _resolve(self, order: Resolve) -> None:
         if subject := self._world.resolve(order.action, order.state):
@@ -530,6 +550,10 @@ class Replay:
             self._world.brakes.blocked(decision.rule, about, self._time)
         if request is None:
             if about and self._share.has(about.id):
+                if decision.rule == "cause" and (
+                    episode := self.needs.episode(Remedy(decision.kind or ""), about)
+                ):
+                    self.checks.episodes[decision.number] = episode
                 self.needs.decided(decision, about)
                 self.checks.set_aside(decision, about)
         elif decision.outcome == "merged" and (subject := epoch.subject_of(request.kind, request.target)):
@@ -583,7 +607,7 @@ class Replay:
 
     def _finish(self, taken: Taken, state: str) -> None:
         world, orders, at = self._world, self._log.orders, (taken.action.id, self._position)
-        self._turned_at[taken.subject] = self._time
+        self._turn(taken.subject)
         reported = self._log.result_ruled_at(*at)
         was_refused = reported != "failed" and orders.refused_at.get(at[0], math.inf) <= self._position
         taken.refused = state == "failed" and was_refused and not orders.resolved_as(*at)
@@ -662,7 +686,7 @@ class Replay:
         freed = self._world.expire(subject, self._time)
         self._trials.follow(subject, self._position)
         self.needs.review(subject, self._position, self._controls, cause, since)
-        if freed:
+        if freed and not self._is_divisible:
             self._review_around(subject)
 
     def _look_at(self, position: int, subject: Subject) -> None:

@@ -88,7 +88,8 @@ class Trials:
     ) -> None:
         """`look_at` has `follow` called for a subject at a later position."""
         self.owed: list[OwedPage] = []
-        self.awaiting_samples: set[Subject] = set()
+        self.awaiting_samples: dict[Subject, float] = {}
+        """The subjects whose samples may settle an outcome, each with the last date that those must pass."""
         self._log, self._history, self._outages, self._world = log, history, outages, world
         self._findings, self._look_at = findings, look_at
         self._of: dict[Subject, list[_Trial]] = defaultdict(list)
@@ -191,7 +192,7 @@ class Trials:
             view = self._history.states.get(taken.action.id)
             if view and view.outcome == "unknown" and self._is_needless(taken, view.state == "failed", time):
                 self._may_be_aborted.add(taken)
-        self.awaiting_samples.discard(subject)
+        self.awaiting_samples.pop(subject, None)
         if not (trials := self._of.get(subject)):
             return
         for trial in trials:
@@ -245,7 +246,7 @@ class Trials:
             trial.page_from = time if trial.is_agents and trial.is_done else math.inf
             self._look_at(self._log.first_at(time + PAGE_STANDS_S), subject)
             return
-        self.awaiting_samples.add(subject)
+        self.awaiting_samples[subject] = max(trial.settles_at, self.awaiting_samples.get(subject, -math.inf))
 
     def _verdicts(self, trial: _Trial) -> set[Outcome | None]:
         """Those that the evidence may give now. None is to wait."""

@@ -44,7 +44,7 @@ from galewatch_lab.check.record import (
     Run,
     SetAside,
 )
-from galewatch_lab.check.replay.shares import is_divisible
+from galewatch_lab.check.replay.independence import is_divisible
 from galewatch_lab.check.sent import SentSet
 
 _PRODUCER = "slice"
@@ -69,7 +69,14 @@ class Slice(msgspec.Struct, frozen=True):
 def cut(record: Record, log: Log, history: History, sets: list[SentSet]) -> Iterator[Slice]:
     """Gives one slice for each set. The first also owns each subject of a decision that no set has."""
     has_marked_batches = history.telemetry or history.undated
-    if not is_divisible(log) or log.has_routed_signals or record.all(Restore) or has_marked_batches:
+    is_steered = log.orders.all or log.retractions or log.edits.policies_in_force != [record.run.policy]
+    if (
+        is_steered
+        or not is_divisible(log)
+        or log.has_routed_signals
+        or record.all(Restore)
+        or has_marked_batches
+    ):
         raise InvalidInput(
             "a run with orders, restores, edits of the policy, implied caps, scrapes, undated notices, "
             "or rules that read other subjects' samples must be read back whole"

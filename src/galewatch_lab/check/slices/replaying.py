@@ -10,9 +10,9 @@ import heapq
 import multiprocessing
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from contextlib import contextmanager
 from operator import itemgetter
 from pathlib import Path
 
@@ -66,15 +66,17 @@ class _Found(msgspec.Struct, frozen=True):
         )
 
 
-def replayed_in_slices(record: Record, log: Log, history: History, workers: int) -> Replayed:
-    """Waits for the results of slices whose events are on other machines."""
-    if record.folder is None or not (sets := read_sets(record.folder)):
+def replayed_in_slices(
+    record: Record, log: Log, history: History, workers: int, meanwhile: Callable[[], None]
+) -> Replayed:
+    """Calls `meanwhile` once all slices are cut, and then waits for their results, from any machine."""
+    if (folder := record.folder) is None or not (sets := read_sets(folder)):
         raise InvalidInput("the record has only an outline of the log, and no events in its `sent` folder")
-    for sent, part in zip(sets, cut(record, log, history, sets), strict=True):
-        write_whole(record.folder / "slices" / sent.name, msgspec.msgpack.encode(part))
-    replay_own_slices(record.folder, workers)
-    results = (await_file(record.folder / "replayed" / sent.name) for sent in sets)
-    parts = [_decoded(result).as_replayed() for result in results]
+    with replaying(folder, workers) as begin:
+        for sent, part in zip(sets, cut(record, log, history, sets), strict=True):
+            begin(sent, msgspec.msgpack.encode(part))
+        meanwhile()
+    parts = [_decoded(await_file(folder / "replayed" / sent.name)).as_replayed() for sent in sets]
     taken = sorted((each for part in parts for each in part.taken), key=lambda each: each.position)
     return joined(parts)._replace(taken=taken)
 
@@ -86,13 +88,24 @@ def _decoded(result: bytes) -> _Found:
     return found
 
 
-def replay_own_slices(folder: Path, workers: int) -> None:
-    own = [
-        sent for sent in read_sets(folder) if all(excerpts_path(folder, p).exists() for p in sent.producers)
-    ]
+@contextmanager
+def replaying(folder: Path, workers: int) -> Iterator[Callable[[SentSet, bytes], None]]:
+    """Gives a function that stores a set's slice, and begins its replay if the events are on this machine.
+
+    Leaving waits for those replays.
+    """
+    begun: list[Future[None]] = []
+
+    def begin(sent: SentSet, packed: bytes) -> None:
+        write_whole(folder / "slices" / sent.name, packed)
+        if all(excerpts_path(folder, producer).exists() for producer in sent.producers):
+            begun.append(pool.submit(_replay_file, folder, sent))
+
     # Spawned, because a forked child would soon have its own copy of the whole record.
     with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as pool:
-        list(pool.map(partial(_replay_file, folder), own))
+        yield begin
+        for replay in begun:
+            replay.result()
 
 
 @uncollected()
