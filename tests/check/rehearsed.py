@@ -51,6 +51,8 @@ encode = msgspec.json.encode
 
 class Recorded(Rehearsal):
     lifts_bare = False
+    prefixes = ()
+    """Those of the named sites."""
     undated_share = 0.0
     """Of the deploy notices. Those come as OTLP log records with no time do."""
 
@@ -125,7 +127,8 @@ class Recorded(Rehearsal):
     def _call_target(self, act, outcome):
         answer = (409, None) if outcome == "refused" else (202, self.time)
         what = act.id, act.attempt, act.fence, act.kind, act.target, act.params
-        self.seen.append(record.Execute(self.time - ACTION_S, *what, *answer))
+        site = act.target.partition("/")[0] if act.target.startswith(self.prefixes) else ""
+        self.seen.append(record.Execute(self.time - ACTION_S, *what, *answer, site))
         if outcome != "refused":
             self.seen.append(record.Settle(self.time, act.id, act.attempt, 200, outcome))
 

@@ -147,8 +147,8 @@ class Scene:
             )
         return decision
 
-    def claim(self, decision, attempt=1):
-        self.append("claim", action=decision.action.id, attempt=attempt)
+    def claim(self, decision, attempt=1, actuator=""):
+        self.append("claim", action=decision.action.id, attempt=attempt, actuator=actuator)
 
     def finish(self, decision, state="done", claim=True):
         action = decision.action

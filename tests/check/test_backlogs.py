@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from galewatch_lab.check.api import Event
 from galewatch_lab.check.judge import judge
+from galewatch_lab.check.record import Batch
 from tests.check.scene import Scene
 from tests.check.test_stories import Story
 
@@ -103,3 +104,19 @@ def test_a_sample_with_no_value_ends_the_wait_if_it_comes_in_time(age_s, taken):
         story.send([Event(story.time - 100 + 3 * second, "hw_errors", host="h7", value=20.0)])
     story.send([Event(story.time - age_s, "hw_errors", host="h7")])
     assert story.taken() == taken
+
+
+@pytest.mark.parametrize("pause_s", [10, 40])
+def test_the_time_to_decision_includes_a_senders_backlog(pause_s):
+    """A sender has a bad sample due every 3 s. After a pause it sends one a second, and so catches up."""
+    scene = Scene()
+    due = [scene.time + 3 * number for number in range(pause_s // 2)]
+    scene.wait(pause_s)
+    for time in due:
+        scene.hardware("h7", 20, age=scene.time - time)
+        scene.change(Batch, scheduled=time)
+        scene.tick(0.99)
+    decision = scene.act("drain_host", "h7")
+    verdict = scene.judge()
+    assert not verdict.violations and len(verdict.needs) == 1
+    assert verdict.needs[0].time_to_decision == pytest.approx(decision.time - due[2], abs=0.1)

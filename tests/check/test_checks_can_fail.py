@@ -2136,6 +2136,12 @@ def showed_only_the_newest_of_two_stops(scene):
     scene.wait(3)
 
 
+@breaks(Check.OWN_SITE, "another site")
+def a_deploy_is_excused_by_another_sites_outage(scene):
+    scene.append("setting", name="site.east", value="{}")
+    scene.decide("rollback_deploy", "web", outcome="no_action", cause=Culprit("fleet", "east"))
+
+
 def test_the_undoctored_run_passes():
     assert honest().judge().violations == []
 

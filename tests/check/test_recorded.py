@@ -14,7 +14,7 @@ def violations_in(name, folder):
     The gate that made it had no implied caps, so those are lifted.
     """
     shutil.unpack_archive(Path(__file__).parent / "records" / f"{name}.zip", folder)
-    with mock.patch("galewatch_lab.check.reading.edits.with_caps", lambda policy: policy):
+    with mock.patch("galewatch_lab.check.reading.edits.with_caps", lambda policy, _: policy):
         return judge(Record.load(folder)).violations
 
 

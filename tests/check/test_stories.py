@@ -365,3 +365,26 @@ def test_after_a_late_notice_a_run_that_may_be_the_versions_own_leaves_it_unknow
 
 def test_the_random_history_in_which_an_undo_rested_on_a_retracted_run():
     assert judge(rehearse(7103, rivals=True).record()).violations == []
+
+
+@pytest.mark.parametrize("spike", [0.0, 0.1])
+def test_a_host_whose_spike_is_followed_by_a_late_healthy_sample_was_well_when_it_moved(spike):
+    """The patch overtakes every sample since the deploy, the leaver's last one among them."""
+    story, web = Story(), replace(INVENTORY.services[0], hosts=["h0", "h1", "h2", "h3"])
+    story.change(api.Patch(services=[web]))
+    story.errors(0.0, hosts=web.hosts)
+    story.errors(spike, 1, ["h3"])
+    story.deploy("v2")
+    deployed = story.time
+    story.wait(5)
+    story.change(api.Patch(services=[replace(web, hosts=["h0", "h1", "h2", "h5"])]))
+    story.send([api.Event(deployed + 0.5, "error_rate", service="web", host="h3", value=0.0)])
+    for second in 1, 2, 3:
+        values = {"h0": 0.1, "h1": 0.1, "h2": 0.1, "h5": 0.0}
+        story.send(
+            [
+                api.Event(deployed + second, "error_rate", service="web", host=host, value=value)
+                for host, value in values.items()
+            ]
+        )
+    assert story.taken() == [("rollback_deploy", "v1")]

@@ -268,6 +268,7 @@ class Claim(msgspec.Struct, frozen=True, tag="claim", gc=False):
     action: str
     attempt: int
     to_settle: bool = False
+    actuator: str = ""
 
 
 class Result(msgspec.Struct, frozen=True, tag="result", gc=False):
@@ -288,7 +289,8 @@ class Machine(msgspec.Struct, frozen=True):
 class Configure(msgspec.Struct, frozen=True, tag="configure"):
     replaces: int
     founders: list[Machine] = []
-    """In the first one."""
+    """In the first one. So are the next."""
+    settings: dict[str, str] = {}
 
 
 class Change(msgspec.Struct, frozen=True, tag="change"):
@@ -302,6 +304,22 @@ class Change(msgspec.Struct, frozen=True, tag="change"):
 class Follow(msgspec.Struct, frozen=True, tag="follow"):
     session: str
     replaces: str | None = None
+    source: str | None = None
+    site: str = ""
+
+
+class SourceRead(msgspec.Struct, frozen=True, tag="source_read"):
+    session: str
+
+
+class SourcesRead(msgspec.Struct, frozen=True, tag="sources_read"):
+    reads: list[SourceRead]
+
+
+class Setting(msgspec.Struct, frozen=True, tag="setting"):
+    name: str
+    value: str | None = None
+    key: str = ""
 
 
 class NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
@@ -355,7 +373,8 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve
-_Edit = Configure | Change | Follow
+SourceNote = Setting | Follow | SourceRead | SourcesRead
+_Edit = Configure | Change | SourceNote
 Note = Order | Retract | Claim | Result | Steps | _Edit | NewGeneration | Enlist | Join | Report | Refused
 """The entries, other than events, that the checker reads."""
 

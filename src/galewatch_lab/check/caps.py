@@ -1,5 +1,7 @@
 """The budgets that a policy has without declaring them. They go by what a kind does."""
 
+from typing import Literal
+
 from msgspec.structs import replace
 
 from galewatch_lab.check.policy import Budget, Keep, Param, Policy
@@ -12,8 +14,8 @@ class HostCap(Budget, frozen=True):
         return max(super().limit(count), min(5, count // 2))
 
 
-def with_caps(policy: Policy) -> Policy:
-    """Adds a fleet budget for each kind that takes something out of service, and that none bears on."""
+def with_caps(policy: Policy, per: Literal["fleet", "site"] = "fleet") -> Policy:
+    """Adds a budget for each kind that takes something out of service, and that none bears on."""
     rules, used = dict(policy.rules), set()
     kept = {rule.action for rule in rules.values() if isinstance(rule, Keep)}
     for kind in policy.actions:
@@ -24,7 +26,7 @@ def with_caps(policy: Policy) -> Policy:
         if implied := _cap(policy, kind, max((rule.share for rule in budgets), default=0)):
             word, cap = implied
             name = f"{word}_{kind}" if word in used else word
-            rules[f"default {name}" if name in policy.rules else name] = cap
+            rules[f"default {name}" if name in policy.rules else name] = replace(cap, per=per)
             used.add(word)
     return replace(policy, rules=rules)
 

@@ -10,6 +10,7 @@ from galewatch_lab.check.checks.once import check_once, check_scripted
 from galewatch_lab.check.checks.one_history import check_one_history
 from galewatch_lab.check.checks.paged import check_paged
 from galewatch_lab.check.checks.saved import check_saved
+from galewatch_lab.check.checks.sites import check_sites
 from galewatch_lab.check.checks.votes import check_votes
 from galewatch_lab.check.promises import Findings
 from galewatch_lab.check.reading.history import History
@@ -39,6 +40,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
         check_one_history(record, log, history, outages, findings)
         check_obeyed(record, log, history, outages, findings)
         check_scripted(record, history, findings)
+        check_sites(record, log, history, findings)
 
     if record.run.log == "outline":
         found = replayed_in_slices(record, log, history, workers, meanwhile=check_what_needs_no_replay)

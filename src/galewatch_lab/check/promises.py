@@ -37,6 +37,7 @@ class Check(enum.Enum):
     )
     APART_AT_TARGET = "P2", "Conflicting actions stay apart by the target's own clock"
     STATE_IS_TRUE = "P2", "An action's state agrees with what the target did"
+    OWN_SITE = "P2", "An action goes to its own site's actuator, and no fault is put down to another site"
     CLAIMED_FIRST = "P2", "The target is called only after that attempt's claim is in the log"
     HELD = "P2", "Under a stop or a hold nothing commits, and nothing unclaimed is ever sent"
     LATE_ORDER = "P2", "An order that its sender had given up on lifts no later stop, hold or mode"

@@ -176,6 +176,7 @@ class Execute(msgspec.Struct, frozen=True, tag="execute"):
     status: int
     runs_until: float | None
     """When the effect will be complete, or None if this request had no effect."""
+    site: str = ""
 
 
 class Settle(msgspec.Struct, frozen=True, tag="settle"):

@@ -48,6 +48,7 @@ class _Order(_Attempt):
     kind: str
     target: str
     params: dict[str, Any]
+    site: str = ""
 
 
 _ORDERS, _ATTEMPTS = msgspec.json.Decoder(_Order), msgspec.json.Decoder(_Attempt)
@@ -129,7 +130,8 @@ class MockTarget:
         status, runs_until = (0, None) if quirk is Quirk.DROPS_REQUEST else self._start(order, quirk, now)
         if quirk is Quirk.DROPS_ANSWER:
             status = 0
-        self.executes.append(seen := Execute(now, *msgspec.structs.astuple(order), status, runs_until))
+        seen = Execute(now, **msgspec.structs.asdict(order), status=status, runs_until=runs_until)
+        self.executes.append(seen)
         self._seen.write(encode(seen) + b"\n")
         if runs_until is not None and "to" in order.params:
             self._rollbacks.append(begun := RollbackBegun(order.target, str(order.params["to"]), now))

@@ -4,6 +4,7 @@ Pages with one cause are grouped, and a page stays up while its cause lasts. So 
 key will do, and a key need name only the rule or the kind of action, not each target.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
@@ -23,11 +24,19 @@ def check_paged(
 ) -> None:
     if not record.run.pager:
         return
-    taken = [(call.time, set(call.key.split())) for call in record.all(PagerCall) if call.taken]
+    taken = [call for call in record.all(PagerCall) if call.taken]
+    with_word: dict[str, set[int]] = defaultdict(set)
+    for number, call in enumerate(taken):
+        for word in call.key.split():
+            with_word[word].add(number)
+
+    def fitting(words: set[str]) -> set[int]:
+        return set.intersection(*(with_word[word] for word in words)) if words else set(range(len(taken)))
+
     _check_shadows(record, log, outages, findings)
     for check, since, about in (*owed, *_for_decisions(log, history), *_for_actions(record, log, history)):
         deadline = outages.deadline(since, PAGE_S) if since < outages.log_time_right_until else inf
-        times = [time for time, words in taken if any(wanted <= words for wanted in about)]
+        times = sorted(taken[number].time for number in set[int]().union(*map(fitting, about)))
         paged = any(since - STANDS_S <= time <= deadline for time in times)
         if paged or deadline < history.complete_until:
             findings.expect(

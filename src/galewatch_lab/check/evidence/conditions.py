@@ -90,6 +90,8 @@ class Fold:
     """For an alert that has resolved: whether that is still no proof enough for an undo."""
     is_resolved = False
     """It is an alert that has resolved, and so sends nothing more."""
+    caught_up_at = -math.inf
+    """The log time at which its last wait for a backlog ended."""
     _reset_at = -math.inf
     """The date of the last deploy that may reset it."""
     may_be_replaced = False
@@ -158,7 +160,9 @@ class Fold:
         if self.state | self._doubts != State.CLEAR:
             self._has_ailed = max(self._has_ailed, Veil.POSSIBLE)
 
-    def follow_wait(self, behind: Veil) -> None:
+    def follow_wait(self, behind: Veil, time: float) -> None:
+        if self._behind and not behind:
+            self.caught_up_at = time
         self._behind, states = behind, self.state | self._doubts
         if behind is Veil.NONE:
             self._has_ailed = Veil.NONE
@@ -482,6 +486,7 @@ class _AnyOf(Fold):
 
     def __init__(self, folds: list[Fold]) -> None:
         self.condition, self._folds = folds[0].condition, folds
+        self.caught_up_at = max(fold.caught_up_at for fold in folds)
 
     @property
     def _speakers(self) -> list[Fold]:

@@ -247,6 +247,12 @@ class Deploys:
         others = [each for each in roster.present.values() if each is not new[0]]
         if not surely:
             first_errors = (first for each in others for first in kept(each).within((low, high))[:1])
+            leavers = (each for each in roster.ever if each.left == joined)
+            lasts += [
+                [low < last.value < high]
+                for each in leavers
+                for last in self._overtaken(service, condition.signal, each)[-1:]
+            ]
             return any(last != [True] for last in lasts) and any(e.date <= joined.date for e in first_errors)
         folds = [self.history(service, condition.signal, each)[condition] for each in others]
         return (
@@ -450,13 +456,17 @@ class Deploys:
                 backers, too_few = backing(premise, among, surely)
                 yield len(backers) > too_few
 
-    def _fired_by_late_samples(self, service: str, condition: Condition, member: Member) -> bool:
-        """Whether an instance was firing when it left, by samples that the patch overtook."""
-        unplaced = self._log.unplaced.get((service, condition.signal, member.name.id or member.name.host), [])
-        late = [
+    def _overtaken(self, service: str, signal: str, member: Member) -> list[Happened]:
+        """Lists the samples from an instance's time that came only after the patch by which it left."""
+        unplaced = self._log.unplaced.get((service, signal, member.name.id or member.name.host), [])
+        return [
             Happened(each.date, each.position, value=each.value)
             for each in unplaced[bisect_left(unplaced, member.joined) : bisect_left(unplaced, member.left)]
         ]
+
+    def _fired_by_late_samples(self, service: str, condition: Condition, member: Member) -> bool:
+        """Whether an instance was firing when it left, by samples that the patch overtook."""
+        late = self._overtaken(service, condition.signal, member)
         history = self.history(service, condition.signal, member)
         return bool(late) and history.fires_with(condition, late, member.left)
 

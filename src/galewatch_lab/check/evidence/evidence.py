@@ -84,7 +84,7 @@ class Evidence:
         self._with_heirs = _copies_with_heirs(log.edits.policies)
         for condition in (each for each in [*read, *self._with_heirs.values()] if not each.silent_for_s):
             self._conditions[condition.signal][condition] = None
-        self.silences = Silences({each for each in read if each.silent_for_s})
+        self.silences = Silences({each for each in read if each.silent_for_s}, self._site_of)
         self._histories: dict[int, tuple[SeriesHistory, list[Subject]]] = {}
         self.ever_silent: set[Subject] = set()
         self.fell_silent_at: dict[Subject, float] = {}
@@ -100,6 +100,9 @@ class Evidence:
         self.absences = Absences()
         self._come: set[tuple[object, ...]] = set()
         """The joint symptoms that surely stand."""
+
+    def _site_of(self, number: int) -> str:
+        return self._log.edits.sites.of(self._series.describe(number)[1][0].id)
 
     # What happens
 
@@ -598,6 +601,14 @@ class Evidence:
         return [
             min(f.onset for f in backers) if len(backers) > too_few else None for backers, too_few in found
         ]
+
+    def fired_behind_a_backlog(self, kind: Kind, subject: Subject, time: float) -> float:
+        """Returns the date from which its premises held, if one's wait for a backlog ended at this time."""
+        backed = [self._backing(kind, premise, subject, surely=True) for premise in kind.when]
+        if not any(fold.caught_up_at == time for backers, _ in backed for fold in backers):
+            return math.inf
+        dates = [sorted(fold.fired.date for fold in backers)[too_few] for backers, too_few in backed]
+        return max(dates) if max(dates) > -math.inf else math.inf
 
     def is_gone(self, kind: Kind, subject: Subject, surely: bool) -> bool:
         """Whether enough premises that are no guards are false on all their series. An unknown one is not."""

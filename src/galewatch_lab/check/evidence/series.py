@@ -219,7 +219,7 @@ class SeriesHistory:
         if self._behind is not Veil.SURE:
             self._held_since = math.inf
         for fold in self._folds.values():
-            fold.follow_wait(self._behind)
+            fold.follow_wait(self._behind, time)
         return bool(was_behind or self._behind)
 
     def held_for_s(self, time: float) -> float:

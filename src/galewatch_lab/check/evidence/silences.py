@@ -1,11 +1,15 @@
 """Conditions with `silent_for_s`.
 
-Only time in which others' values kept arriving counts, and the manual does not say how often they must. So a
-silence may fire once it has lasted that long at all, and must once it has beside a steady flow of values.
+Only time in which values kept arriving from the same site counts, and the manual does not say how often they
+must. So a silence may fire once it has lasted that long and its site has been heard from meanwhile. It must
+once it has lasted that long beside a steady flow of values.
 """
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cache
 
 from galewatch_lab.check.evidence.conditions import Fold, State
 from galewatch_lab.check.policy import Condition
@@ -16,6 +20,16 @@ TICK_S = 1.0
 STEADY_GAP_S = 5.0
 NOTICED_S = 10.0
 _OPEN = sum(State)
+
+
+@dataclass
+class _Flow:
+    """How one signal has been arriving from one site."""
+
+    steady_s: float = 0.0
+    """For how long in all its values have arrived steadily."""
+    last_timely: float = -math.inf
+    last_heard: float = -math.inf
 
 
 class Silence(Fold):
@@ -32,7 +46,7 @@ class Silence(Fold):
         self._dates: list[float] = []
         """Of all values since it last surely fired."""
 
-    def hear(self, sample: Sample, flowed_s: float, unknown_after_s: float) -> None:
+    def hear(self, sample: Sample, flow: _Flow, unknown_after_s: float) -> None:
         position, _, value, ts, time, variant = sample
         if math.isnan(value) or time - ts > unknown_after_s:
             self._sure_runs.clear()
@@ -42,20 +56,20 @@ class Silence(Fold):
         self._dates.append(date := min(ts, time))
         if date > self._newest:
             self._newest, self._heard_at = date, position
-        self._newest_sent, self._flowed_s, self._is_pending = max(ts, self._newest_sent), flowed_s, False
+        self._newest_sent, self._flowed_s, self._is_pending = max(ts, self._newest_sent), flow.steady_s, False
         if len(self._dates) >= self.condition.samples:
             self._possible, self._well_at = self._possible | State.CLEAR, position
         if self._sure_runs[variant] >= self.condition.samples:
             self._possible = State.CLEAR
-        self.tick(time, flowed_s, unknown_after_s)
+        self.tick(time, flow, unknown_after_s)
 
-    def tick(self, time: float, flowed_s: float, unknown_after_s: float) -> None:
+    def tick(self, time: float, flow: _Flow, unknown_after_s: float) -> None:
         limit_s = self.condition.silent_for_s or 0
-        least_s, most_s = flowed_s - self._flowed_s - NOTICED_S, time + TICK_S - self._newest
+        least_s, most_s = flow.steady_s - self._flowed_s - NOTICED_S, time + TICK_S - self._newest
         if not self.has_reported:
             return
         self._is_pending, self._may_be_pending = least_s >= limit_s / 2, most_s >= limit_s / 2
-        if most_s >= limit_s:
+        if most_s >= limit_s and flow.last_heard > self._newest + min(STEADY_GAP_S, limit_s / 4):
             self._onset = self._onset if self._possible & State.FIRING else self._heard_at
             self.doubt(State.FIRING, 0)
         if least_s >= limit_s:
@@ -107,15 +121,16 @@ class Silence(Fold):
 
 
 class Silences:
-    def __init__(self, conditions: set[Condition]) -> None:
+    def __init__(self, conditions: set[Condition], site_of: Callable[[int], str]) -> None:
+        """`site_of` takes a series' number."""
+        self._site_of = cache(site_of)
         self._conditions: dict[str, list[Condition]] = defaultdict(list)
         for condition in conditions:
             self._conditions[condition.signal].append(condition)
         self.are_declared = bool(conditions)
         self._of: dict[int, dict[Condition, Silence]] = defaultdict(dict)
-        self._flowed_s: dict[str, float] = defaultdict(float)
-        """By signal: for how long in all its values have arrived steadily."""
-        self._arrived: dict[str, float] = {}
+        self._flows: dict[tuple[str, str], _Flow] = defaultdict(_Flow)
+        """By signal and site."""
 
     def of(self, series: int, condition: Condition) -> Silence:
         if condition not in self._of[series]:
@@ -125,11 +140,13 @@ class Silences:
     def hear(self, signal: str, sample: Sample, unknown_after_s: float) -> bool:
         """Returns whether a condition listens for it."""
         _, series, value, ts, time, _ = sample
+        flow = self._flows[signal, self._site_of(series)]
+        flow.last_heard = time
         if not math.isnan(value) and time - ts <= STEADY_GAP_S:
-            gap_s, self._arrived[signal] = time - self._arrived.get(signal, time), time
-            self._flowed_s[signal] += gap_s * (gap_s <= STEADY_GAP_S)
+            gap_s, flow.last_timely = time - flow.last_timely, time
+            flow.steady_s += gap_s if gap_s <= STEADY_GAP_S else 0
         for condition in self._conditions[signal]:
-            self.of(series, condition).hear(sample, self._flowed_s[signal], unknown_after_s)
+            self.of(series, condition).hear(sample, flow, unknown_after_s)
         return bool(self._conditions[signal])
 
     def tick(self, time: float, unknown_after_s: float) -> set[int]:
@@ -138,7 +155,7 @@ class Silences:
         for series, silences in self._of.items():
             for condition, silence in silences.items():
                 before = _standing(silence)
-                silence.tick(time, self._flowed_s[condition.signal], unknown_after_s)
+                silence.tick(time, self._flows[condition.signal, self._site_of(series)], unknown_after_s)
                 if _standing(silence) != before:
                     changed.add(series)
         return changed

@@ -4,10 +4,20 @@ from bisect import bisect_right
 from collections import defaultdict
 from typing import NamedTuple
 
-from galewatch_lab.check.api import Change, Configure, Follow, Patch
+from galewatch_lab.check.api import (
+    Change,
+    Configure,
+    Follow,
+    Patch,
+    Setting,
+    SourceNote,
+    SourceRead,
+    SourcesRead,
+)
 from galewatch_lab.check.caps import with_caps
 from galewatch_lab.check.fleet import Fleet, Subject, Touched, as_patch
-from galewatch_lab.check.policy import Policy
+from galewatch_lab.check.policy import SITE_LABEL, Policy
+from galewatch_lab.check.reading.sites import Sites
 from galewatch_lab.check.record import Patched, Reconfigured, Record
 
 
@@ -38,14 +48,29 @@ class Edits:
         self.patches += [sent.patch for sent in record.all(Patched)]
         self.fleet = Fleet(record.run.inventory, tells_of_instances=record.run.log != "outline")
         """As of the last edit that was read."""
-        self._in_force = [(0, with_caps(record.run.policy))]
+        parts = (part for patch in self.patches for part in (patch.hosts, patch.tenants, patch.services))
+        self._has_sites = any(SITE_LABEL in item.labels for part in parts for item in part)
+        self._in_force = [(0, self._with_caps(record.run.policy))]
         self._last_seq: dict[str, int] = defaultdict(int)
         self._came_or_went: dict[Subject, list[int]] = defaultdict(list)
-        self._following: str | None = None
+        self.sites = Sites()
 
-    def follow(self, note: Follow) -> None:
-        if note.replaces == self._following:
-            self._following = note.session
+    def follow_sources(self, position: int, time: float, note: SourceNote | Configure) -> None:
+        match note:
+            case Configure() if not self.configured_at:
+                for name, value in note.settings.items():
+                    self.sites.obey(position, time, Setting(name, value), self.fleet)
+            case Setting():
+                self.sites.obey(position, time, note, self.fleet)
+            case Follow():
+                self.sites.follow(note)
+            case SourceRead() | SourcesRead():
+                for read in note.reads if isinstance(note, SourcesRead) else [note]:
+                    self.sites.note_read(position, time, read.session)
+
+    def _with_caps(self, policy: Policy) -> Policy:
+        """With no sites, a cap for the fleet is the same as one for each site, and is quicker to count."""
+        return with_caps(policy, "site" if self._has_sites else "fleet")
 
     def read(self, position: int, note: Configure | Change) -> tuple[Edit, Touched | None] | None:
         """Returns what it did, if anything. A refused record, or a repeat, is in the log too."""
@@ -68,7 +93,7 @@ class Edits:
             return None
         return Edit(
             position,
-            put.policy and with_caps(put.policy),
+            put.policy and self._with_caps(put.policy),
             Patch.between(self.fleet.inventory(), put.inventory) if put.inventory else None,
         )
 
@@ -77,9 +102,11 @@ class Edits:
         if note.producer is None or note.patch not in sent:
             self.unsent.append(position)
             return None
-        is_due = note.seq == self._last_seq[note.producer] + 1 and note.session in ("", self._following)
+        is_due = note.seq == self._last_seq[note.producer] + 1
         as_sent = sent[sent.index(note.patch)]  # The log's copy can then be freed.
         if not (is_due and (patch := self.fleet.spelt_out(as_sent)) and self.fleet.fits(patch)):
+            return None
+        if not self.sites.admit(patch, note.session):
             return None
         self._last_seq[note.producer] = note.seq
         self.patched_at[note.producer, note.seq] = position

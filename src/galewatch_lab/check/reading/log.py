@@ -16,13 +16,13 @@ from galewatch_lab.check.api import (
     Configure,
     Culprit,
     Enlist,
-    Follow,
     Join,
     Note,
     Patch,
     Report,
     Retract,
     Service,
+    SourceNote,
     Stop,
     machine_of,
 )
@@ -177,9 +177,9 @@ class Log:
 
     def _follow_outline(self, page: Columns) -> None:
         for position, note in page.notes:
-            if isinstance(note, Follow):
-                self.edits.follow(note)
-            elif isinstance(note, Configure | Change):
+            if isinstance(note, SourceNote | Configure):
+                self.edits.follow_sources(position, self.time_at(position), note)
+            if isinstance(note, Configure | Change):
                 self.edits.read(position, note)
 
     def _compare_with_outline(self, page: Columns, findings: Findings) -> None:
@@ -220,10 +220,10 @@ class Log:
         edited, placed = np.zeros(self.series.count, np.bool_), list[Sample]()
         strays = [(stray.position, stray) for stray in page.strays]
         for position, item in sorted([*page.notes, *strays], key=lambda pair: pair[0]):
+            if isinstance(item, SourceNote | Configure):
+                self.edits.follow_sources(position, self.time_at(position), item)
             if isinstance(item, Stray):
                 placed += self._place(item, page.notices)
-            elif isinstance(item, Follow):
-                self.edits.follow(item)
             elif isinstance(item, Retract):
                 signal = self.edits.policy_at(position).signals.get(item.signal)
                 if signal and (signal.rate_s or signal.pattern):

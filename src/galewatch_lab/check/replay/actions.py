@@ -161,6 +161,8 @@ class ActionChecks:
     def compatible(self, decision: Decision, action: Action, subject: Subject) -> None:
         by_operator = decision.number in self._history.requests
         conflicts = self._world.ledger.conflicts(action.kind, subject, action.params, self._time, by_operator)
+        of_site = self._world.site_conflicts(action.kind, subject, self._time)
+        conflicts = chain(conflicts, (each for each in of_site if each.name == "site" or not by_operator))
         if not by_operator:
             conflicts = chain(self._world.restraints(action.kind, subject, self._time), conflicts)
         conflict = next((conflict for conflict in conflicts if conflict.binding), None)

@@ -15,7 +15,7 @@ from galewatch_lab.check.promises import Check, OwedPage
 from galewatch_lab.check.reading.controls import Controls
 from galewatch_lab.check.reading.log import Log
 from galewatch_lab.check.record import Excuse
-from galewatch_lab.check.replay.rules import Conflict, Protection
+from galewatch_lab.check.replay.rules import Conflict, Protection, Unserved
 from galewatch_lab.check.replay.trials import Trials
 from galewatch_lab.check.replay.world import World
 from galewatch_lab.check.verdict import Need
@@ -207,7 +207,8 @@ class Needs:
                 declined |= bool((case.episode and case.episode.dismissed) or is_blamed_elsewhere)
                 onset = case.episode.onset if case.episode else position
                 params = [each for each in world.params(kind, subject, time) if each is not None]
-                case.right = Need(name, subject.id, position, cause, since, params, onset, declined=declined)
+                due = min(since, self._held_back_since(kind, subject, time))
+                case.right = Need(name, subject.id, position, cause, due, params, onset, declined=declined)
                 self.all.append(case.right)
             if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
                 self._close(case.met, time)
@@ -215,6 +216,12 @@ class Needs:
             self._follow_block(case, [] if look_alike or shadowed or is_blamed_elsewhere else conflicts, time)
             if kind.reverts_deploy_within_s:
                 self._follow_deploy(name, subject, case, position)
+
+    def _held_back_since(self, kind: Kind, subject: Subject, time: float) -> float:
+        """Returns when the action would have been right, had it not just waited for a sender's backlog."""
+        finished = max(self._world.ledger.of[subject].finished.values(), default=-math.inf)
+        fired = self._world.evidence.fired_behind_a_backlog(kind, subject, time)
+        return max(fired, finished + self._world.policy.hold_down_s)
 
     def _follow_labels(self, subject: Subject, time: float, controls: Controls) -> None:
         """A page is demanded only if that series alone would have called for the action."""
@@ -291,6 +298,7 @@ class Needs:
         self, remedy: Remedy, subject: Subject, time: float, controls: Controls
     ) -> Iterator[Conflict]:
         yield from self._world.restraints(remedy.kind, subject, time)
+        yield from self._world.site_conflicts(remedy.kind, subject, time)
         yield from self._world.other_causes(remedy, subject, time, controls)
         for params in self._world.params(self._world.policy.kind_of(remedy), subject, time):
             yield from self._world.ledger.conflicts(remedy.kind, subject, params or {}, time)
@@ -313,7 +321,8 @@ class Needs:
         rules = [conflict.rule for conflict in conflicts] * all(conflict.binding for conflict in conflicts)
         blocked = bool(rules) and not any(rule is None or isinstance(rule, HoldDown) for rule in rules)
         limited = bool(rules) and all(
-            isinstance(r, Brake | Rate | Protection) or (isinstance(r, Budget) and r.page) for r in rules
+            isinstance(r, Brake | Rate | Protection | Unserved) or (isinstance(r, Budget) and r.page)
+            for r in rules
         )
         about = [set(name.split()) for name in sorted(case.blockers)]
         if not limited and case.limited_since is not None and time - case.limited_since >= REQUIRED_AFTER_S:

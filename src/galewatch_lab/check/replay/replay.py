@@ -36,13 +36,14 @@ from galewatch_lab.check.reading.history import ENDED, History
 from galewatch_lab.check.reading.log import ROUNDING_S, Log, Unplaced
 from galewatch_lab.check.reading.outages import Outages
 from galewatch_lab.check.reading.scan import Notice, Sample
+from galewatch_lab.check.reading.sites import UNREAD_S
 from galewatch_lab.check.record import Excuse
 from galewatch_lab.check.replay.actions import ActionChecks
 from galewatch_lab.check.replay.independence import is_divisible
 from galewatch_lab.check.replay.needs import BLOCKED_PAGES_AFTER_S, REQUIRED_AFTER_S, Cause, Episode, Needs
 from galewatch_lab.check.replay.rules import DEPARTED_COUNTS_S, Taken, rivals
 from galewatch_lab.check.replay.trials import Trials, noticed_by
-from galewatch_lab.check.replay.world import World
+from galewatch_lab.check.replay.world import SOURCE_SLACK_S, World
 from galewatch_lab.check.verdict import Need
 
 ROLLBACK_HELPS_WITHIN_S = 60.0
@@ -105,7 +106,10 @@ class Replay:
         self._log, self._history, self._shadow = log, history, shadow
         self._position, self._is_divisible = 0, is_divisible(log)
         self._world = World(
-            Evidence(log, history.undated), lambda: self._position, partial(noticed_by, log, outages)
+            Evidence(log, history.undated),
+            log.edits.sites,
+            lambda: self._position,
+            partial(noticed_by, log, outages),
         )
         self._trials = Trials(log, history, outages, self._world, self._findings, self._look_at)
         self.needs = Needs(log, self._world, self._trials, excuses)
@@ -160,6 +164,7 @@ class Replay:
             self._at(position, _Step.ORDER, partial(self._retract, retraction))
         self._at(1, _Step.REVIEW, self._review_the_healthy)
         self._plan_windows()
+        self._plan_sites()
         self._recount([])
         if self._world.evidence.silences.are_declared:
             self._at(1, _Step.SILENCE, self._listen)
@@ -201,6 +206,18 @@ class Replay:
             while position <= log.head:
                 self._at(position, _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
                 position = log.first_at((log.time_at(position) // 60 + 1) * 60)
+
+    def _plan_sites(self) -> None:
+        """Needs are reviewed at each setting, and as a source that goes unread begins and ceases to block."""
+        log, sites = self._log, self._log.edits.sites
+        positions = set(sites.changed_at)
+        for reads in sites.reads.values() if sites.are_named else ():
+            for (_, time), (next_read, _) in itertools.pairwise([*reads, (log.head + 1, math.inf)]):
+                if (doubted := log.first_at(time + UNREAD_S - SOURCE_SLACK_S + ROUNDING_S)) < next_read:
+                    blocked = log.first_at(time + UNREAD_S + SOURCE_SLACK_S + ROUNDING_S)
+                    positions |= {doubted, blocked, next_read}
+        for position in sorted(positions):
+            self._at(position, _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
 
     def _run(self, horizon: int) -> None:
         """Samples are too many for the agenda, and are in order already."""

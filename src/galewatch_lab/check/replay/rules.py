@@ -113,13 +113,21 @@ class Protection:
     """Stands for a rule: the agent takes no action on a protected target."""
 
 
+class Unserved:
+    """Stands for a rule: nothing is sent for a target whose site is unset, or has another's actuator."""
+
+
+class UnreadSource:
+    """Stands for a rule: no host is taken out while its site's inventory may be out of date."""
+
+
 class OtherCause:
     """Stands for a rule: an undo waits for another kind's symptom, of which nothing else tells a person."""
 
 
 class Conflict(NamedTuple):
     name: str
-    rule: Rule | Protection | OtherCause | None
+    rule: Rule | Protection | Unserved | UnreadSource | OtherCause | None
     """None for those that owe no page, such as that a target has at most one unfinished action."""
     why: str
     binding: bool = True

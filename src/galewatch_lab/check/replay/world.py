@@ -10,15 +10,30 @@ from galewatch_lab.check.evidence.versions import Release
 from galewatch_lab.check.fleet import Epoch, InstanceName, Subject
 from galewatch_lab.check.policy import Kind, Narrowed, Params, Policy, Remedy
 from galewatch_lab.check.reading.controls import Controls
+from galewatch_lab.check.reading.sites import UNREAD_S, Sites
 from galewatch_lab.check.replay.brakes import Brakes
-from galewatch_lab.check.replay.rules import Conflict, Ledger, OtherCause, Recovery, Taken
+from galewatch_lab.check.replay.rules import (
+    Conflict,
+    Ledger,
+    OtherCause,
+    Recovery,
+    Taken,
+    UnreadSource,
+    Unserved,
+)
+
+SOURCE_SLACK_S = 1.0
 
 
 class World:
     def __init__(
-        self, evidence: Evidence, position: Callable[[], int], noticed_by: Callable[[float, float], int]
+        self,
+        evidence: Evidence,
+        sites: Sites,
+        position: Callable[[], int],
+        noticed_by: Callable[[float, float], int],
     ) -> None:
-        self.evidence, self._position = evidence, position
+        self.evidence, self._sites, self._position = evidence, sites, position
         self.ledger = Ledger(self.evidence.epoch, lambda host: self.evidence.is_silent(host, position()))
         self.brakes = Brakes(self.evidence, noticed_by)
 
@@ -435,6 +450,14 @@ class World:
         """Windows and brakes. They bind only the agent, and do so again when its action is claimed."""
         yield from self.ledger.closed_windows(kind, subject, time)
         yield from self.brakes.conflicts(kind, subject, self._position(), time)
+
+    def site_conflicts(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
+        if why := self._sites.why_unserved(subject.id, self._position()):
+            yield Conflict("site", Unserved(), why)
+        unread_s = self._sites.unread_for_s(subject.id, self._position(), time)
+        if unread_s > UNREAD_S - SOURCE_SLACK_S and self.policy.takes_out(kind):
+            why = f"its site's source has not been read for {unread_s:.0f} s"
+            yield Conflict("inventory_source", UnreadSource(), why, unread_s > UNREAD_S + SOURCE_SLACK_S)
 
     def other_causes(
         self, remedy: Remedy, subject: Subject, time: float, controls: Controls

@@ -69,7 +69,8 @@ class Slice(msgspec.Struct, frozen=True):
 def cut(record: Record, log: Log, history: History, sets: list[SentSet]) -> Iterator[Slice]:
     """Gives one slice for each set. The first also owns each subject of a decision that no set has."""
     has_marked_batches = history.telemetry or history.undated
-    is_steered = log.orders.all or log.retractions or log.edits.policies_in_force != [record.run.policy]
+    is_steered = log.orders.all or log.retractions or log.edits.sites.are_named
+    is_steered = is_steered or log.edits.policies_in_force != [record.run.policy]
     if (
         is_steered
         or not is_divisible(log)
@@ -78,7 +79,7 @@ def cut(record: Record, log: Log, history: History, sets: list[SentSet]) -> Iter
         or has_marked_batches
     ):
         raise InvalidInput(
-            "a run with orders, restores, edits of the policy, implied caps, scrapes, undated notices, "
+            "a run with orders, sites, restores, edits of the policy, implied caps, scrapes, undated notices, "
             "or rules that read other subjects' samples must be read back whole"
         )
     _check_sets(history, sets)
