@@ -11,7 +11,7 @@ from galewatch_lab.check.policy import REFERENCE
 from galewatch_lab.check.promises import Findings
 from galewatch_lab.check.reading.log import Log
 from galewatch_lab.check.replay import shares
-from galewatch_lab.check.replay.replay import Share
+from galewatch_lab.check.replay.independence import Share
 from galewatch_lab.fleet.random_events import random_events
 from galewatch_lab.fleet.random_policy import random_inventory, random_patch
 from tests.check.rehearsed import START, Recorded, meddle, retract, with_short_windows

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.errors import InvalidInput
-from galewatch_lab.check.api import Follow, Patch, Setting
+from galewatch_lab.check.api import Follow, Host, Patch, Service, Setting, Tenant
 from galewatch_lab.check.fleet import Fleet
 from galewatch_lab.check.policy import SITE_LABEL
 
@@ -88,7 +88,7 @@ class Sites:
             return False
         if not self.are_named:
             return True
-        given = [*patch.hosts, *patch.tenants, *patch.services]
+        given: list[Host | Tenant | Service] = [*patch.hosts, *patch.tenants, *patch.services]
         ids = [
             *(item.id for item in given),
             *patch.remove.hosts,
@@ -97,6 +97,7 @@ class Sites:
         ]
         if session and session == self._followers.get("") and any(map(self.of, ids)):
             return False
+        links: list[tuple[str, str | None]]
         links = [(host.id, name) for host in patch.hosts for name in (host.rack, *host.aliases)]
         links += [
             (service.id, name)
@@ -123,7 +124,7 @@ class Sites:
 
     def actuator_for(self, target: str, position: int) -> str | None:
         site = (sites := self._at(position)).get(self.of(target))
-        return site and (site.actuator or (sites[""] or Site()).actuator)
+        return (site.actuator or (sites[""] or Site()).actuator) if site else None
 
     def why_unserved(self, target: str, position: int) -> str | None:
         """Says why no real action may be sent for this target, if so."""

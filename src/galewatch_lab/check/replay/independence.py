@@ -1,7 +1,26 @@
 """Says whether one subject's samples can bear on another's needs. If not, the replay can be divided."""
 
+from typing import NamedTuple
+from zlib import crc32
+
 from galewatch_lab.check.policy import Budget, Policy
 from galewatch_lab.check.reading.log import Log
+
+
+class Share(NamedTuple):
+    """Some of the subjects: one of so many equal shares, or else those with these `ids`."""
+
+    number: int = 0
+    out_of: int = 1
+    ids: frozenset[str] | None = None
+
+    def has(self, id_: str) -> bool:
+        if self.ids is not None:
+            return id_ in self.ids
+        return self.out_of == 1 or crc32(id_.encode()) % self.out_of == self.number
+
+
+WHOLE = Share(0, 1)
 
 
 def is_divisible(log: Log) -> bool:

@@ -14,8 +14,8 @@ from operator import attrgetter
 
 from galewatch_lab.check.promises import Check, Findings, OwedPage
 from galewatch_lab.check.reading.log import Log
-from galewatch_lab.check.replay.independence import is_divisible
-from galewatch_lab.check.replay.replay import WHOLE, Replayed, Share
+from galewatch_lab.check.replay.independence import WHOLE, Share, is_divisible
+from galewatch_lab.check.replay.replay import Replayed
 
 SHARES_MAX = 8
 """Each repeats about a fifth of the work, so more gain little."""

@@ -79,8 +79,8 @@ def cut(record: Record, log: Log, history: History, sets: list[SentSet]) -> Iter
         or has_marked_batches
     ):
         raise InvalidInput(
-            "a run with orders, sites, restores, edits of the policy, implied caps, scrapes, undated notices, "
-            "or rules that read other subjects' samples must be read back whole"
+            "a run with orders, sites, restores, edits of the policy, implied caps, scrapes, "
+            "undated notices, or rules that read other subjects' samples must be read back whole"
         )
     _check_sets(history, sets)
     owned = [set(each.subjects) for each in sets]

@@ -32,8 +32,9 @@ from galewatch_lab.check.record import (
     uncollected,
     write_whole,
 )
+from galewatch_lab.check.replay.independence import Share
 from galewatch_lab.check.replay.needs import Episode
-from galewatch_lab.check.replay.replay import Replay, Replayed, Share
+from galewatch_lab.check.replay.replay import Replay, Replayed
 from galewatch_lab.check.replay.rules import Taken
 from galewatch_lab.check.replay.shares import joined
 from galewatch_lab.check.sent import SentSet, excerpts_path, read_excerpts, read_sets
