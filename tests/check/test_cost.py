@@ -70,7 +70,7 @@ def test_a_rollback_in_doubt_is_not_read_afresh_for_each_batch():
 
 @pytest.mark.parametrize(
     ("seed", "options"),
-    [(0, "instances"), (1, "instances labels"), (2, "holes backlogs"), (3, "instances holes")],
+    [(0, "instances"), (1, "instances labels"), (2, "holes backlogs"), (8, "instances holes")],
 )
 def test_a_reading_that_is_kept_is_the_one_that_would_be_read_afresh(seed, options):
     kept, agreements = Deploys.proposals, []

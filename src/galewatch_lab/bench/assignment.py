@@ -66,8 +66,8 @@ class Assignment:
             self.owner[idle] = self._paced + rank[idle] % self._flooders
 
     def changers(self, process: Share) -> Iterator[Changer]:
-        for lane in process.of(self._shard.of(list(range(len(self.churn.lanes))))):
-            yield Changer(lane, self.churn.lanes[lane], self.script.workload.end_s)
+        for lane in process.of(self._shard.of(list(range(self.churn.lane_count)))):
+            yield Changer(lane, self.churn.lane(lane), self.script.workload.end_s)
 
     def producers(self, process: Share) -> Iterator[Producer]:
         workload, paced = self.script.workload, self._paced

@@ -14,10 +14,12 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property, lru_cache
+from itertools import filterfalse
 from random import Random
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch_lab.check.api import Host, Instance, Patch, Service, Tenant
 from galewatch_lab.check.fleet import instances_of
@@ -38,11 +40,29 @@ FAILING_HOSTS_PER_INCIDENT = 0.02
 ROLLOUT_LANES = 25
 """For each unit of scale: enough for a storm's."""
 HOST_PERIOD_S = 1.0
+_NEVER_BAD: list[range] = []
 
 
 class Change(NamedTuple):
     time_s: float
     patch: Patch
+
+
+class _Move(NamedTuple):
+    subject: int
+    place: int
+    host: int | None
+    """None if the service already had an instance on the host that was drawn. It is then given unchanged."""
+    instance: str
+
+
+class _Draft(NamedTuple):
+    """A change whose patch is yet to be written."""
+
+    time_s: float
+    moves: tuple[_Move, ...]
+    rest: Patch | None
+    """Those that join or leave."""
 
 
 class Stint(NamedTuple):
@@ -65,7 +85,9 @@ class Stint(NamedTuple):
 
 class Churn:
     def __init__(self, script: Script) -> None:
-        self.lanes: list[list[Change]] = []
+        self._drafts: list[list[_Draft]] = []
+        self._rollout_lanes: list[list[int]] = []
+        """The services of each. They follow the lanes of `_drafts`."""
         self.stints: list[Stint] = []
         self.moved_at: dict[int, float] = {}
         """When each of the script's own series first leaves its place."""
@@ -76,19 +98,17 @@ class Churn:
         if not (workload.changes_per_s or script.rollouts):
             return
         self._random = Random(f"churn {workload.seed}")
-        self._inventory = script.fleet.inventory()
-        self._services = dict(zip(script.fleet.services, self._inventory.services, strict=True))
-        self._rolling = {subject: self._services.pop(subject) for subject in script.rollouts}
+        self._fixed = set(script.rollouts)
+        """The services whose instances stay. In an outage, one that moved would take its errors along."""
         for outage in script.outages.all:
-            for service in outage.exposed if outage.kind in ("hosts", "rack") else ():
-                self._services.pop(
-                    service, None
-                )  # An instance that moved would take its place's errors along.
+            self._fixed.update(outage.exposed if outage.kind in ("hosts", "rack") else ())
+        self._hosts: dict[int, list[int]] = {}
+        """Of each service that has been drawn for a move, as they now are."""
         self._latest: dict[int, int] = {}
         """For each series that has moved, its place among the stints."""
         self._owners: dict[str, int] = {}
         """For each name that has joined, the subject whose producer sends its events whenever it is used."""
-        if workload.changes_per_s and self._services:
+        if workload.changes_per_s and len(self._fixed) < len(script.fleet.services):
             self._add_changes()
         self._add_rollouts()
 
@@ -97,33 +117,61 @@ class Churn:
     def of(script: Script) -> "Churn":
         return Churn(script)
 
+    @property
+    def lane_count(self) -> int:
+        return len(self._drafts) + len(self._rollout_lanes)
+
+    @cached_property
+    def lanes(self) -> list[list[Change]]:
+        return list(map(self.lane, range(self.lane_count)))
+
+    def lane(self, number: int) -> list[Change]:
+        """Writes one lane's patches. Each of several load machines needs only its own."""
+        script, fleet = self._script, self._script.fleet
+        if number >= len(self._drafts):
+            changes = (
+                Change(time_s, Patch(services=[step]))
+                for service in self._rollout_lanes[number - len(self._drafts)]
+                for time_s, step in script.rollouts[service].steps(fleet.service(service))
+                if time_s < script.workload.end_s
+            )
+            return sorted(changes, key=lambda change: change.time_s)
+        services: dict[int, Service] = {}
+
+        def written(draft: _Draft) -> Change:
+            for subject, place, host, id_ in draft.moves:
+                service = services[subject] = services.get(subject) or fleet.service(subject)
+                if host is not None:
+                    instances = list(instances_of(service).values())
+                    instances[place] = Instance(id_, fleet.names[host], service.version)
+                    services[subject] = fleet.running(service, service.version, instances)
+            moved = [services[subject] for subject in dict.fromkeys(move.subject for move in draft.moves)]
+            rest = draft.rest or Patch()
+            return Change(draft.time_s, replace(rest, services=rest.services + moved))
+
+        return list(map(written, self._drafts[number]))
+
     @cached_property
     def stint_owners(self) -> Ints:
         return np.array([stint.owner for stint in self.stints], np.int64)
 
     def rollback(self, service: int, version: str) -> tuple[int, Patch]:
         """The lane and the patch that put a service which has a rollout back on that version."""
-        restored = self._script.rollouts[service].rolled_back(self._rolling[service], version)
+        restored = self._script.rollouts[service].rolled_back(self._script.fleet.service(service), version)
         return self._lane_of[service], Patch(services=[restored])
 
     def _add_rollouts(self) -> None:
-        script, first = self._script, len(self.lanes)
+        script, first = self._script, len(self._drafts)
         count = min(len(script.rollouts), math.ceil(ROLLOUT_LANES * script.workload.scale))
-        self.lanes += [[] for _ in range(count)]
+        rolling = list(script.rollouts)
+        self._rollout_lanes = [rolling[number::count] for number in range(count)]
         for number, (service, rollout) in enumerate(script.rollouts.items()):
-            lane = self._lane_of[service] = first + number % count
-            self.lanes[lane] += [
-                Change(time_s, Patch(services=[step]))
-                for time_s, step in rollout.steps(self._rolling[service])
-                if time_s < script.workload.end_s
-            ]
+            self._lane_of[service] = first + number % count
             for signal in Signal.ERROR_RATE, Signal.LATENCY_MS:
                 numbers = script.series.of(service, signal)
                 self.moved_at.update(zip(numbers, (pod.end_s for pod in rollout.pods), strict=False))
                 new = [pod for pod in rollout.pods[rollout.width :] + rollout.restored if pod.ready]
                 self.stints += [self._stint_of(service, pod, signal, numbers[pod.place]) for pod in new]
-        for changes in self.lanes[first:]:
-            changes.sort(key=lambda change: change.time_s)
 
     def _stint_of(self, service: int, pod: Pod, signal: Signal, like: int) -> Stint:
         series, names = self._script.series, self._script.fleet.names
@@ -138,27 +186,29 @@ class Churn:
     def _add_changes(self) -> None:
         script, workload = self._script, self._script.workload
         count = math.ceil(workload.changes_per_s / workload.changes_per_patch / CHANGES_PER_LANE_S)
-        count = min(count, len(self._services))
+        count = min(count, len(script.fleet.services) - len(self._fixed))
         rollouts: dict[int, list[tuple[float, int, int]]] = defaultdict(list)
         for incident in script.incidents:
             if (
                 incident.story == "bad deploy"
                 and self._random.random() < 0.5
-                and incident.subject in self._services
+                and incident.subject not in self._fixed
             ):
-                instances = range(len(self._services[incident.subject].hosts))
+                instances = range(len(script.fleet.instances(incident.subject)))
                 rollouts[incident.subject % count] += [
                     (incident.start_s + self._random.uniform(0, 20), incident.subject, each)
                     for each in instances
                 ]
         services: list[list[int]] = [[] for _ in range(count)]
-        for service in self._services:
+        for service in filterfalse(self._fixed.__contains__, script.fleet.services):
             services[service % count].append(service)
-        self.lanes = [list(self._lane(own, count, sorted(rollouts[at]))) for at, own in enumerate(services)]
+        self._drafts = [
+            list(self._draft(own, count, sorted(rollouts[at]))) for at, own in enumerate(services)
+        ]
 
-    def _lane(
+    def _draft(
         self, services: list[int], count: int, rollouts: list[tuple[float, int, int]]
-    ) -> Iterator[Change]:
+    ) -> Iterator[_Draft]:
         workload, random = self._script.workload, self._random
         if not services:
             return
@@ -167,7 +217,7 @@ class Churn:
         time_s = 0.0
         patches_per_s = workload.changes_per_s / workload.changes_per_patch / count
         while (time_s := time_s + random.expovariate(patches_per_s)) < workload.end_s:
-            patch, moved = Patch(), dict[int, None]()
+            patch, moves = Patch(), list[_Move]()
             for _ in range(workload.changes_per_patch):
                 if leaving and leaving[0][0] <= time_s:
                     _, of, name = heapq.heappop(leaving)
@@ -181,45 +231,47 @@ class Churn:
                     if rollouts and rollouts[0][0] <= time_s:
                         _, service, instance = rollouts.pop(0)
                     else:
-                        instance = random.randrange(
-                            len(self._services[service := random.choice(services)].hosts)
-                        )
-                    self._move(service, instance, time_s)
-                    moved[service] = None
-            patch.services.extend(self._services[service] for service in moved)
-            for of in JOINING:
+                        instance = random.randrange(len(self._hosts_of(service := random.choice(services))))
+                    moves.append(self._move(service, instance, time_s))
+            only_moves = len(moves) == workload.changes_per_patch
+            for of in () if only_moves else JOINING:
                 unused[of] += patch.remove.of(of)
-            yield Change(time_s, patch)
+            yield _Draft(time_s, tuple(moves), None if only_moves else patch)
 
-    def _move(self, subject: int, instance: int, time_s: float) -> None:
+    def _hosts_of(self, service: int) -> list[int]:
+        if service not in self._hosts:
+            self._hosts[service] = self._script.fleet.hosts_of(service)
+        return self._hosts[service]
+
+    def _move(self, subject: int, instance: int, time_s: float) -> _Move:
         """The instance goes on as it was, in its new place: if it was failing, it still is."""
-        series, service = self._script.series, self._services[subject]
-        if (host := self._random.choice(self._inventory.hosts).id) in service.hosts:
-            return
-        id_ = self._script.fleet.instance_id(subject, f"moved-{len(self.stints)}")
-        instances = list(instances_of(service).values())
-        instances[instance] = Instance(id_, host, service.version)
-        self._services[subject] = self._script.fleet.running(service, service.version, instances)
-        for signal in Signal.ERROR_RATE, Signal.LATENCY_MS:
-            number = series.of(subject, signal)[instance]
+        series, fleet, hosts = self._script.series, self._script.fleet, self._hosts_of(subject)
+        if (host := self._random.choice(fleet.hosts)) in hosts:
+            return _Move(subject, instance, None, "")
+        id_, hosts[instance] = fleet.instance_id(subject, f"moved-{len(self.stints)}"), host
+        first, start_s = series.of(subject)[instance], time_s + FIRST_SAMPLE_AFTER_S
+        place = fleet.names[subject], fleet.names[host]
+        for signal, number in (
+            (Signal.ERROR_RATE, first),
+            (Signal.LATENCY_MS, first + len(fleet.instance_host)),
+        ):
             if (latest := self._latest.get(number)) is None:
                 self.moved_at[number] = time_s
             else:
                 self.stints[latest] = self.stints[latest]._replace(end_s=time_s)
             self._latest[number] = len(self.stints)
-            rhythm, bad = (series.period[number], series.phase[number]), self._script.bad.get(number, [])
-            start_s = time_s + FIRST_SAMPLE_AFTER_S
-            self.stints.append(
-                Stint(subject, signal, service.id, host, *rhythm, start_s, math.inf, bad, id_, number)
-            )
+            rhythm = series.period.item(number), series.phase.item(number)
+            bad = self._script.bad.get(number, _NEVER_BAD)
+            self.stints.append(Stint(subject, signal, *place, *rhythm, start_s, math.inf, bad, id_, number))
+        return _Move(subject, instance, host, id_)
 
     def _join(self, patch: Patch, of: Target, name: str, time_s: float, until_s: float) -> None:
         """A newcomer refers only to subjects that stay, and nothing refers to it."""
-        random, workload = self._random, self._script.workload
+        random, workload, fleet = self._random, self._script.workload, self._script.fleet
         like = random.choice(self._script.fleet.services)
         start_s, period, bad = time_s + FIRST_SAMPLE_AFTER_S, HOST_PERIOD_S, list[range]()
         if of == "host":
-            patch.hosts.append(Host(name, random.choice(self._inventory.hosts).rack))
+            patch.hosts.append(Host(name, fleet.rack_name(random.choice(fleet.hosts))))
             places = [(Signal.HW_ERRORS, "")]
             joining_per_s = workload.changes_per_s * JOINING_SHARE * JOINING[of]
             if random.random() * joining_per_s < FAILING_HOSTS_PER_INCIDENT * workload.incident_rate:
@@ -229,8 +281,8 @@ class Churn:
             patch.tenants.append(Tenant(name))
             places = [(Signal.QUOTA_USED, "")]
         else:
-            model = self._inventory.services[like - self._script.fleet.services.start]
-            hosts = [host.id for host in random.sample(self._inventory.hosts, 2)]
+            model = fleet.service(like)
+            hosts = [fleet.names[host] for host in random.sample(fleet.hosts, 2)]
             patch.services.append(Service(name, model.group, model.tenant, hosts, "v1"))
             places = [(signal, host) for signal in (Signal.ERROR_RATE, Signal.LATENCY_MS) for host in hosts]
             period = QUIET_PERIOD_S

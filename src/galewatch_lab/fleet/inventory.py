@@ -60,6 +60,7 @@ class Fleet:
         self._first_instance = np.searchsorted(placed // hosts, np.arange(services + 1))
         self._rolls_out = random.random(services) < rollouts
         self._named = named
+        self._group_names = [f"g-{group + 1:04}" for group in range(self.groups)]
 
     @classmethod
     def of(cls, workload: Workload) -> "Fleet":
@@ -102,33 +103,36 @@ class Fleet:
         row = service - self.services.start
         return range(self._first_instance[row], self._first_instance[row + 1])
 
+    def hosts_of(self, service: int) -> list[int]:
+        row = service - self.services.start
+        return list(self.instance_host[self._first_instance[row] : self._first_instance[row + 1]].tolist())
+
+    def service(self, subject: int) -> Service:
+        """Returns a service as the run begins with it."""
+        names, row = self.names, subject - self.services.start
+        service = Service(
+            names[subject],
+            group=self._group_names[self.group_of[row]],
+            tenant=names[self.tenant_of[row]],
+            hosts=[names[host] for host in self.hosts_of(subject)],
+            version=f"v{self.version_of[row]}",
+            depends_on=[names[each] for each in self.depends_on.get(subject, ())],
+        )
+        if not self._rolls_out[row]:
+            return service
+        instances = [
+            Instance(self.instance_id(subject, place), host, service.version)
+            for place, host in enumerate(service.hosts)
+        ]
+        return self.running(service, service.version, instances)
+
     def inventory(self) -> Inventory:
         names = self.names
-        hosts = [names[host] for host in self.instance_host.tolist()]
-        first = self._first_instance.tolist()
-        inventory = Inventory(
+        return Inventory(
             hosts=[Host(names[host], self.rack_name(host)) for host in self.hosts],
             tenants=[Tenant(names[tenant]) for tenant in self.tenants],
-            services=[
-                Service(
-                    names[service],
-                    group=f"g-{self.group_of[row] + 1:04}",
-                    tenant=names[self.tenant_of[row]],
-                    hosts=hosts[first[row] : first[row + 1]],
-                    version=f"v{self.version_of[row]}",
-                    depends_on=[names[each] for each in self.depends_on.get(service, ())],
-                )
-                for row, service in enumerate(self.services)
-            ],
+            services=list(map(self.service, self.services)),
         )
-        for row in np.flatnonzero(self._rolls_out).tolist():
-            subject, service = self.services[row], inventory.services[row]
-            instances = [
-                Instance(self.instance_id(subject, place), host, service.version)
-                for place, host in enumerate(service.hosts)
-            ]
-            inventory.services[row] = self.running(service, service.version, instances)
-        return inventory
 
 
 def _share_out(random: np.random.Generator, items: int, bins: int, spread: float) -> Ints:
