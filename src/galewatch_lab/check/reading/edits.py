@@ -4,6 +4,8 @@ from bisect import bisect_right
 from collections import defaultdict
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from galewatch_lab.check.api import (
     Change,
     Configure,
@@ -16,7 +18,7 @@ from galewatch_lab.check.api import (
 )
 from galewatch_lab.check.caps import with_caps
 from galewatch_lab.check.fleet import Fleet, Subject, Touched, as_patch
-from galewatch_lab.check.policy import SITE_LABEL, Policy
+from galewatch_lab.check.policy import SITE_LABEL, Budget, Policy
 from galewatch_lab.check.reading.sites import Sites
 from galewatch_lab.check.record import Patched, Reconfigured, Record
 
@@ -69,8 +71,14 @@ class Edits:
                     self.sites.note_read(position, time, read.session)
 
     def _with_caps(self, policy: Policy) -> Policy:
-        """With no sites, a cap for the fleet is the same as one for each site, and is quicker to count."""
-        return with_caps(policy, "site" if self._has_sites else "fleet")
+        """With no sites, a budget for each site is one for the fleet, which is much quicker to count."""
+        if self._has_sites:
+            return with_caps(policy, "site")
+        rules = {
+            name: replace(rule, per="fleet") if isinstance(rule, Budget) and rule.per == "site" else rule
+            for name, rule in policy.rules.items()
+        }
+        return with_caps(replace(policy, rules=rules), "fleet")
 
     def read(self, position: int, note: Configure | Change) -> tuple[Edit, Touched | None] | None:
         """Returns what it did, if anything. A refused record, or a repeat, is in the log too."""

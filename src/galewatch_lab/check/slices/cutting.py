@@ -70,7 +70,8 @@ def cut(record: Record, log: Log, history: History, sets: list[SentSet]) -> Iter
     """Gives one slice for each set. The first also owns each subject of a decision that no set has."""
     has_marked_batches = history.telemetry or history.undated
     is_steered = log.orders.all or log.retractions or log.edits.sites.are_named
-    is_steered = is_steered or log.edits.policies_in_force != [record.run.policy]
+    first, *later = log.edits.policies_in_force
+    is_steered = is_steered or later or first.rules.keys() != record.run.policy.rules.keys()
     if (
         is_steered
         or not is_divisible(log)
@@ -106,7 +107,7 @@ class _Cutter:
         self._record, self._log, self._history = record, log, history
         self._patches = [(edit.position, edit.patch) for edit in log.edits.all if edit.patch]
         self._places = _Places(record.run.inventory, [patch for _, patch in self._patches])
-        self._policy, self._contested = _with_limits(record.run, self._places, history)
+        self._policy, self._contested = _with_limits(log.edits.policy_at(0), self._places, history)
         self._decisions = _by_key((decision.about, decision) for decision in history.decisions)
         self._calls = _by_key((call.id, call) for call in record.all(Execute))
         self._steps = _by_key(
@@ -233,11 +234,11 @@ class _Places:
         return sorted({number for id_ in ids & self._patches.keys() for number in self._patches[id_]})
 
 
-def _with_limits(run: Run, places: _Places, history: History) -> tuple[Policy, set[Target]]:
+def _with_limits(policy: Policy, places: _Places, history: History) -> tuple[Policy, set[Target]]:
     """Returns the slices' policy, and the types of subject on which a fleet's budget may have run out."""
-    kinds, rules, contested = run.policy.actions, dict(run.policy.rules), set[Target]()
+    kinds, rules, contested = policy.actions, dict(policy.rules), set[Target]()
     taken = Counter(kinds[a.kind].target for _, a in history.acts.values() if not kinds[a.kind].undoes)
-    for name, rule in run.policy.rules.items():
+    for name, rule in policy.rules.items():
         if isinstance(rule, Budget) and rule.per not in ("fleet", "rack"):
             raise InvalidInput(
                 f"a run with a budget for each site or label, as {name} is, must be read back whole"
@@ -248,7 +249,7 @@ def _with_limits(run: Run, places: _Places, history: History) -> tuple[Policy, s
             rules[name] = replace(rule, at_least=limit)
             if taken[target] >= limit:
                 contested.add(target)
-    return replace(run.policy, rules=rules), contested
+    return replace(policy, rules=rules), contested
 
 
 def _narrowed(patch: Patch, listed: set[str], placed: set[str]) -> Patch:
