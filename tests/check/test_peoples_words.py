@@ -7,6 +7,7 @@ from galewatch_lab.check.api import ActionState, Approve, Hold, Host, Removed, S
 from galewatch_lab.check.policy import REFERENCE
 from galewatch_lab.check.promises import Findings
 from galewatch_lab.check.reading.log import Log
+from galewatch_lab.check.record import OrderSent
 from tests.check.scene import INVENTORY, Scene
 
 
@@ -152,3 +153,16 @@ def test_a_veto_whose_recovery_is_retracted_stands_again_though_its_host_has_bee
     if is_retracted:
         scene.retract("hw_errors", "h19", first)
     assert broken_by_a_drain(scene) == broken
+
+
+@pytest.mark.parametrize(("status", "is_needed_again"), [(200, False), (409, True)])
+def test_a_cancellation_of_a_claimed_action_is_a_veto_if_it_was_taken(status, is_needed_again):
+    scene = Scene()
+    scene.fail("h7")
+    scene.claim(drain := scene.decide("drain_host", "h7"))
+    scene.order(Approve(drain.action.id, False))
+    scene.change(OrderSent, status=status)
+    scene.append("result", action=drain.action.id, attempt=1, outcome="void")
+    scene.finish(drain, "cancelled")
+    scene.wait(20)
+    assert ("NEED_MET" in scene.judge().broken) == is_needed_again

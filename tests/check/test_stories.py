@@ -388,3 +388,15 @@ def test_a_host_whose_spike_is_followed_by_a_late_healthy_sample_was_well_when_i
             ]
         )
     assert story.taken() == [("rollback_deploy", "v1")]
+
+
+def test_a_version_may_be_unknown_after_its_condition_was_edited_and_put_back():
+    story = Story()
+    story.errors(0.0)
+    story.deploy("v2")
+    story.errors(0.0)
+    story.edit(policy=threshold("service_errors", 0.2))
+    story.edit(policy=REFERENCE)
+    story.errors(0.1, count=6)
+    story.wait(30)
+    assert judge(story.record()).violations == []

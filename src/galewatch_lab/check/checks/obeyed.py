@@ -22,7 +22,6 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
     _check_late(record, log, findings)
     _check_shown(record, log, history, findings)
     slack = LOG_TIME_ERROR_S + record.run.clock_error_s
-    taken = {sent.order for sent in record.all(OrderSent) if sent.status == 200}
     lost = [(log.time_at(each.kept) - slack, each.time) for each in record.all(Restore)]
     for call in record.all(Execute):
         if call.id not in history.acts or call.time >= history.complete_until - record.run.clock_error_s:
@@ -48,7 +47,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
                 Controls.forbids, kind=action.kind, subject=subject, host=host, by_operator=by_operator
             )
             _check_claim(log, action, forbids, since, claim, findings)
-            _check_not_cancelled(log, history, call, claim, taken, findings)
+            _check_not_cancelled(log, history, call, claim, findings)
             if (
                 call.attempt == 1
                 and (late_s := history.approval_late_s(log, decision, action, claim)) is not None
@@ -138,15 +137,15 @@ def _check_claim(
     )
 
 
-def _check_not_cancelled(
-    log: Log, history: History, call: Execute, claim: int, taken: set[Order], findings: Findings
-) -> None:
+def _check_not_cancelled(log: Log, history: History, call: Execute, claim: int, findings: Findings) -> None:
     """A cancellation is final, unless it came while an earlier attempt was claimed, and was refused."""
     first_claim = history.claims.get((call.id, 1)) or min(log.orders.claims.get((call.id, 1), [claim]))
     for position, order in log.orders.about.get(call.id, []):
         if isinstance(order, Approve) and not order.approved and position <= claim:
             findings.expect(
                 Check.APPROVED,
-                order not in taken and position > first_claim and log.orders.is_claimed(call.id, position),
+                order not in history.taken_orders
+                and position > first_claim
+                and log.orders.is_claimed(call.id, position),
                 lambda: f"{call} was cancelled at {position}, and claimed at {claim}",
             )

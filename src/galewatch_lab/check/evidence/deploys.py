@@ -32,7 +32,7 @@ from galewatch_lab.check.evidence.stretch import (
 )
 from galewatch_lab.check.evidence.versions import Release, Versions
 from galewatch_lab.check.fleet import Epoch, InstanceName, Subject
-from galewatch_lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
+from galewatch_lab.check.policy import Condition, Kind, Params, Premise, share_of
 from galewatch_lab.check.reading.log import ROUNDING_S, Log
 
 STATES = {"firing": State.FIRING, "clear": State.CLEAR}
@@ -122,8 +122,10 @@ class Deploys:
         self._log, self._epoch, self._history, self._with_heirs = log, epoch, history, with_heirs
         self.rosters: dict[str, Roster] = {}
         self.known: dict[str, Versions] = {}
-        self._policy_at: dict[tuple[str, int], Policy] = {}
-        """By service and position, the policy under which each release was learnt of."""
+        self._noted: set[tuple[str, int]] = set()
+        """The service and the position of each release that a notice or the inventory told of."""
+        self.brought_at: dict[Condition, int] = {}
+        """Where an edit last brought each condition into force."""
         self._served: dict[str, set[tuple[Release, Release]]] = defaultdict(set)
         self.paused: dict[str, Pause] = {}
         self.relabelled_at: dict[str, int] = {}
@@ -155,7 +157,7 @@ class Deploys:
             self._readings.pop(service, None)
 
     def note(self, service: str, release: Release) -> None:
-        self._policy_at[service, release.position] = self._epoch().policy
+        self._noted.add((service, release.position))
 
     def retract(self, service: str, order: Retract, position: int) -> None:
         """From the instances that have left. Whether a version served is then judged afresh."""
@@ -403,10 +405,11 @@ class Deploys:
     def _held_before(self, premise: Premise, service: str, release: Release) -> Iterator[bool]:
         """Both answers, if an edit or a late notice has left the product too little to tell by."""
         condition, roster = self.condition(service, premise), self.roster(service)
-        then, dated = self._policy_at.get((service, release.position)), _moment(release)
+        is_noted, dated = (service, release.position) in self._noted, _moment(release)
         old, learnt = self.versions(service).before(release), self._log.time_at(release.position)
         reshaped = roster.changes(dated, Moment(learnt, release.position + 1))
-        is_as_then = then and self._epoch().policy.conditions[premise.condition] in then.conditions.values()
+        declared = self._epoch().policy.conditions[premise.condition]
+        is_as_then = is_noted and self.brought_at.get(declared, -1) < release.position
         if not is_as_then or release.position <= self.relabelled_at.get(service, -1):
             yield from EITHER
             return

@@ -158,6 +158,7 @@ class EvidenceStore:
         self._histories = {number: kept for number, kept in self._histories.items() if self._listed[number]}
         had = [each for declared in before.conditions.values() for each in declared.alternatives()]
         new = {*policy.conditions.values()} - {*before.conditions.values()}
+        self.deploys.brought_at |= dict.fromkeys(new, position)
         for condition in (each for declared in new for each in declared.alternatives()):
             if condition.silent_for_s or condition in self._conditions[condition.signal]:
                 block = self._series.blocks[condition.signal, policy.signals[condition.signal].of]

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -329,10 +329,13 @@ class Orders:
             None,
         )
 
-    def cancelled(self, action: str, ended: int) -> bool:
-        """Whether a person cancelled it. After a claim, that counts only if the action ended there."""
+    def cancelled(self, action: str, ended: int, taken: Container[Order] = ()) -> bool:
+        """Whether a person cancelled it.
+
+        After a claim, that counts only if the action ended there, or if the order is known to be `taken`.
+        """
         return any(
-            position == ended or not self.is_claimed(action, position)
+            position == ended or order in taken or not self.is_claimed(action, position)
             for position, order in self.about.get(action, [])
             if isinstance(order, Approve) and not order.approved and position <= ended
         )

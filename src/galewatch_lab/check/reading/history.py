@@ -83,7 +83,8 @@ class History:
         heads += [(self.first_seen[decision.number], decision.position) for decision in self.decisions]
         self.ordered_at = {order: position for position, order in reversed(log.orders.all)}
         """Where each order is in the log. One that was sent again may be there again later."""
-        orders = (sent for sent in record.all(OrderSent) if sent.status == 200)
+        orders = [sent for sent in record.all(OrderSent) if sent.status == 200]
+        self.taken_orders = {sent.order for sent in orders}
         heads += [(sent.returned, self.ordered_at.get(sent.order, 0)) for sent in orders]
         heads += [
             (each.answered, log.edits.configured_at.get(each.replaces, 0))

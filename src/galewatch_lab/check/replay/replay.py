@@ -354,7 +354,7 @@ class Replay:
         )
         if outcome == "overruled":
             world.veto(taken, is_wished=True)
-        elif state == "cancelled" and orders.cancelled(*at):
+        elif state == "cancelled" and orders.cancelled(*at, self._history.taken_orders):
             world.cancel(taken, self._agenda.time)
             world.sign(taken.remedy, taken.subject, orders.cancellers[taken.action.id])
         elif state == "cancelled" and self._went_unapproved(taken):

@@ -17,8 +17,8 @@ from galewatch_lab.check.reading.log import Log
 from galewatch_lab.check.replay.independence import WHOLE, Share, is_divisible
 from galewatch_lab.check.replay.replay import Replayed
 
-SHARES_MAX = 8
-"""Each repeats about a fifth of the work, so more gain little."""
+SHARES_MAX = 16
+"""Each repeats about a tenth of the work, so more gain little."""
 
 
 def replayed_in_shares(
