@@ -198,8 +198,8 @@ def test_a_healthy_instance_that_leaves_after_a_reboot_holds_up_no_undo(leaves):
 @pytest.mark.parametrize(
     ("rule", "answer", "tell", "how", "check"),
     [
-        ("arbiter.effects.Effects._is_hidden_by", True, after_a_reboot, False, "OTHER_CAUSE"),
-        ("arbiter.effects.Effects._is_hidden_by", False, after_a_reboot, True, "NEED_MET"),
+        ("decider.effects.Effects._is_hidden_by", True, after_a_reboot, False, "OTHER_CAUSE"),
+        ("decider.effects.Effects._is_hidden_by", False, after_a_reboot, True, "NEED_MET"),
     ],
 )
 def test_a_gate_that_acts_too_soon_or_never_is_caught(rule, answer, tell, how, check):

@@ -52,7 +52,7 @@ def firing_after_each(entries, host):
 def without_backlogs():
     """The definition knows nothing of senders that are catching up. `test_backlogs.py` covers those."""
     with ExitStack() as stack:
-        for module in "reading.sieve", "replay.replay", "evidence.series":
+        for module in "reading.sieve", "replay.events", "evidence.series":
             stack.enter_context(mock.patch(f"galewatch_lab.check.{module}.LATE_S", math.inf))
         yield
 
@@ -104,7 +104,9 @@ def test_needs_open_where_the_definition_fires_however_the_log_is_paged(steps, p
 @given(st.lists(STEP, max_size=20), st.integers(1, 40))
 def test_the_sieve_changes_no_need_while_senders_catch_up(steps, page_entries):
     record = played(steps).record(page_entries)
-    with mock.patch.object(Log, "_of_failed_or_vetoed_actions", lambda log, _: log.series.of_id({*HOSTS})):
+    with mock.patch.object(
+        Log, "_of_failed_or_vetoed_actions", lambda log, _: log.series.of_id({*HOSTS}, {"hw_errors"})
+    ):
         unsieved = judge(record).needs
     assert judge(record).needs == unsieved
 

@@ -110,6 +110,6 @@ def test_the_checker_lets_only_a_person_retry_a_failure_in_its_place_in_a_timed_
     right = retried()
     assert [act.state for act in right.actions.values()] == ["failed", "done"]
     assert judge(right.record()).violations == []
-    with replaced("commons.shares.Shares.counted_for_s", None):
+    with replaced("proposing.shares.Shares.counted_for_s", None):
         wrong = retried()
     assert "COMPATIBLE" in judge(wrong.record()).broken
