@@ -41,6 +41,7 @@ from galewatch_lab.fleet.random_policy import (
     random_policy,
     with_redundant_services,
     with_rival_causes,
+    with_second_groups,
 )
 from galewatch_lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
 from tests.check import runbooks
@@ -407,6 +408,7 @@ def rehearse(
     shadows=False,
     undated=False,
     backlogs=False,
+    second_groups=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -419,6 +421,7 @@ def rehearse(
     With `caps`, the implied budgets are not lifted. With `racks`, racks are larger, and each has a brake.
     With `people`, several stop, resume and hold, and their orders come late. With `shadows`, a kind is in
     shadow from the start. With `undated`, some deploy notices come with no time.
+    With `second_groups`, kinds for services have them too.
     The other options each add what `runbooks.py` has under that name.
     """
     random = Random(seed)
@@ -443,6 +446,7 @@ def rehearse(
         (brakes, runbooks.with_brakes),
         (racks, runbooks.with_rack_brakes),
         (pools, runbooks.with_pools),
+        (second_groups, with_second_groups),
         (silences, runbooks.with_silences),
         (windows, partial(runbooks.with_windows, start=START)),
     ):

@@ -58,6 +58,7 @@ honest_verdict_on = cache(verdict_on)
         ("shadows", "QUIET_SHADOW SHADOW"),
         ("undated", "ADMISSIBLE NEED_MET"),
         ("backlogs", "ADMISSIBLE NEED_MET"),
+        ("second_groups", "SUPPORTED MAJORITY NEED_MET"),
     ],
 )
 def test_the_gate_and_the_checker_agree(options, checks):

@@ -124,6 +124,15 @@ def random_policy(random: Random) -> Policy:
     return replace(policy, rules={f"rule{n}": rule for n, rule in enumerate(_rules(random, policy))})
 
 
+def with_second_groups(random: Random, policy: Policy) -> Policy:
+    """Gives most kinds for services a second group. It is drawn apart, so that seeds keep their stories."""
+    actions = {
+        name: replace(kind, second_group=random.random() < 0.7) if kind.target == "service" else kind
+        for name, kind in policy.actions.items()
+    }
+    return replace(policy, actions=actions)
+
+
 def with_rival_causes(random: Random, policy: Policy) -> Policy:
     """Two more kinds that take a host out, each with its undo, which may meet the other's symptom."""
     signal, actions = Signal("host"), dict(policy.actions)
@@ -182,20 +191,16 @@ def _kinds(random: Random, policy: Policy, name: str, target: Target) -> dict[st
     when = [Premise(first, "firing", random.choice([0, 0.3, 0.5, 0.5, 0.7]))]
     when += [Premise(other, random.choice(["firing", "clear"])) for other in others]
     unless = [LookAlike("it is planned", f"{target}_flag", random.choice([1, 2]))] * (random.random() < 0.5)
-    # A service's is drawn apart, so that each seed keeps the events and orders that tests have pinned.
-    service_has_second = Random(repr(when)).random() < 0.4
     if target == "service" and random.random() < 0.7:
         unless += [LookAlike("it was no better", failing_before_deploy=first)] * (random.random() < 0.7)
-        within_s = random.choice([40, 120, 900])
-        rollback = Kind(target, when, unless, reverts_deploy_within_s=within_s)
-        return {name: replace(rollback, second_group=service_has_second)}
+        return {name: Kind(target, when, unless, reverts_deploy_within_s=random.choice([40, 120, 900]))}
     params = {"size": Param(5, tolerance=1), "how": Param("gently")} if random.random() < 0.3 else {}
     kind = Kind(
         target,
         when,
         unless,
         params=params,
-        second_group=service_has_second if target == "service" else random.random() < 0.3,
+        second_group=target != "service" and random.random() < 0.3,
         stays_in_service=target == "host" and random.random() < 0.15,
     )
     if random.random() < 0.4:
