@@ -111,15 +111,16 @@ class MockTarget:
         self._seen.close()
 
     def _answer(self, method: str, path: str, body: bytes) -> Answer:
+        route, _, query = path.partition("?")
         try:
-            match method, path.partition("?after="):
-                case "POST", ("/execute", _, _):
+            match method, route:
+                case "POST", "/execute":
                     return self._execute(_ORDERS.decode(body))
-                case "POST", ("/settle", _, _):
+                case "POST", "/settle":
                     return self._settle(_ATTEMPTS.decode(body))
-                case "GET", ("/rollbacks", _, after) if after.isdecimal():
+                case "GET", "/rollbacks" if (after := query.removeprefix("after=")).isdecimal():
                     return Answer(200, encode(self._rollbacks[int(after) :]))
-                case "GET", (route, _, _) if route.startswith("/rollbacks"):
+                case "GET", "/rollbacks":
                     return Answer(400, encode("give after=N, the number of rollbacks to leave out"))
         except msgspec.DecodeError as error:
             return Answer(400, encode(str(error)))

@@ -69,9 +69,9 @@ class Slice(msgspec.Struct, frozen=True):
 def cut(record: Record, log: Log, history: History, sets: list[SentSet]) -> Iterator[Slice]:
     """Gives one slice for each set. The first also owns each subject of a decision that no set has."""
     has_marked_batches = history.telemetry or history.undated
-    is_steered = log.orders.all or log.retractions or log.edits.sites.are_named
     first, *later = log.edits.policies_in_force
-    is_steered = is_steered or later or first.rules.keys() != record.run.policy.rules.keys()
+    has_caps = first.rules.keys() != record.run.policy.rules.keys()
+    is_steered = any([log.orders.all, log.retractions, log.edits.sites.are_named, later, has_caps])
     if (
         is_steered
         or not is_divisible(log)
