@@ -36,7 +36,25 @@ A worker that has lost that file, or slept through every replacement, copies a n
 
 ## Evidence
 
-The simulator's scope `healing` mixes lost members with partitions, pauses, crashes, wipes and returns.
+[`lose_five_members.py`](../experiments/lose_five_members.py) ran ten machines over TLS on one host, at load averages of 110 to 190, each from a bundle that was never updated.
+The delay was 45 s, and the log had 1.0 GB at the first death and 1.2 GB at the end. The load was about 1,000 events and two failing hosts a second.
+
+| What | Result |
+|---|---|
+| From a member's death to its successor's vote, five times | 48 to 50 s |
+| From the death until the successor was ready | 52 to 55 s |
+| Failing hosts | All 516 were drained, none twice, and the slowest was decided in 0.5 s |
+| Positions read back from the last successor | All 1,555,194, and every acknowledged text was in its place, once |
+| All five successors killed, and one started from its first bundle alone | All became ready, and that one became a member again |
+
+With the default delay, on seven machines, two members died at once. Both paged after 44 s, and they were replaced after 304 and 308 s.
+One chaos run lost three members (dead, frozen and isolated), the last of them itself a successor, and the checker found no broken promise.
+The simulator's scope `healing` mixes lost members with partitions, pauses, crashes, wipes and returns. Its first seed catches the planted bug.
+
+## What went wrong
+
+Some simulated runs took five times as long as others, and a profile showed half of one in the router's timer. A write that had waited in vain for its zone's member came to the router already overdue.
+Behind a fresh write it set its timer in the past, again and again, for up to 0.2 s. So each worker's processes spun whenever their member hung. With that mended, one seed fell from 185 to 34 s of CPU.
 
 ## Limits
 

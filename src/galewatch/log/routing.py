@@ -159,7 +159,8 @@ class Router:
 
     def _on_slow(self, flight: _Flight, deadline: float) -> None:
         loop = asyncio.get_running_loop()
-        if is_in_doubt := self._is_in_doubt():
+        # A flight that has already waited on another way may be overdue while those before it are not.
+        if is_in_doubt := self._is_in_doubt() or self._is_overdue(flight):
             self.ask_everyone()
         if (look_at := (loop.time() if is_in_doubt else self._heard_at(flight)) + _SILENT_S) < deadline:
             flight.timer = loop.call_at(look_at, self._on_slow, flight, deadline)
@@ -172,9 +173,11 @@ class Router:
     def _is_in_doubt(self) -> bool:
         if (oldest := next(iter(self._flights), None)) is None:
             return False
+        return self._route is None or self._is_overdue(oldest)
+
+    def _is_overdue(self, flight: _Flight) -> bool:
         soon = asyncio.get_running_loop().time() + _ASK_GAP_S / 2  # A timer may be a little early.
-        is_silent = soon - self._heard_at(oldest) >= _SILENT_S
-        return self._route is None or is_silent or soon - oldest.started_at >= _LATE_S
+        return soon - self._heard_at(flight) >= _SILENT_S or soon - flight.started_at >= _LATE_S
 
     def _is_route_confirmed_by(self, name: str) -> bool:
         view, route = self._views.get(name), self._route

@@ -95,3 +95,21 @@ def test_a_frozen_leaders_successor_is_found_as_soon_as_it_is_elected(play, elec
         await asyncio.wait_for(write, 0.03)
 
     play(script)
+
+
+def test_a_write_that_has_waited_elsewhere_does_not_spin_behind_a_fresh_one(play):
+    async def script(scene):
+        def on_slow(*arguments):
+            looks.append(arguments)
+            if len(looks) < 100:
+                real_on_slow(*arguments)
+
+        looks, real_on_slow, scene.router._on_slow = [], scene.router._on_slow, on_slow
+        scene.takes_s["n0"], deadline = 0.1, asyncio.get_running_loop().time() + api.PATIENCE_S
+        late = scene.router.call(api.Write(Kind.RECORD, b"y", []), True, deadline, waited_s=0.5)
+        fresh = asyncio.create_task(scene.write())
+        await asyncio.sleep(0.01)
+        await asyncio.gather(fresh, late)
+        assert len(looks) == 1
+
+    play(script)
