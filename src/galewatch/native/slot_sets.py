@@ -5,10 +5,11 @@ from collections.abc import Iterable
 
 
 class SlotSets:
-    """The empty name is for the slots that are in no set."""
+    """The empty name is for the slots that are in no set. A set is forgotten when its last slot leaves."""
 
     def __init__(self) -> None:
         self._names, self._numbers, self._members = [""], {"": 0}, [array("i")]
+        self._free_numbers: list[int] = []
         self._number_of, self._index_of = array("I"), array("I")
         """By slot: its set's number, and its index among that set's members."""
 
@@ -27,15 +28,33 @@ class SlotSets:
 
     def put(self, slot: int, name: str) -> None:
         if (number := self._numbers.get(name)) is None:
-            number = self._numbers[name] = len(self._names)
-            self._names.append(name)
-            self._members.append(array("i"))
+            number = self._add_set(name)
         if number == (former := self._number_of[slot]):
             return
-        if former and (last := self._members[former].pop()) != slot:
-            index = self._index_of[last] = self._index_of[slot]
-            self._members[former][index] = last
+        if former:
+            self._take_out(slot, former)
         self._number_of[slot] = number
         if number:
             self._index_of[slot] = len(self._members[number])
             self._members[number].append(slot)
+
+    def _add_set(self, name: str) -> int:
+        if self._free_numbers:
+            number = self._free_numbers.pop()
+            self._names[number] = name
+        else:
+            number = len(self._names)
+            self._names.append(name)
+            self._members.append(array("i"))
+        self._numbers[name] = number
+        return number
+
+    def _take_out(self, slot: int, number: int) -> None:
+        members = self._members[number]
+        if (last := members.pop()) != slot:
+            index = self._index_of[last] = self._index_of[slot]
+            members[index] = last
+        if not members:
+            del self._numbers[self._names[number]]
+            self._names[number], self._members[number] = "", array("i")
+            self._free_numbers.append(number)
