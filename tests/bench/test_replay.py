@@ -44,6 +44,6 @@ def test_a_recorded_storm_is_tiled_played_through_each_part_and_raced(tmp_path):
     # A variant that decides otherwise is named, and a true copy is not.
     variant = shutil.copytree(ROOT / "src/galewatch", tmp_path / "variant/galewatch")
     with (variant / "gate/decider/decider.py").open("a") as source:
-        source.write("\nArbiter.consider_due = lambda self: None\n")
+        source.write("\nDecider.consider_due = lambda self: None\n")
     said = replay("race", recorded, "gate", ROOT / "src", ROOT / "src", variant.parent).splitlines()
     assert [line.split()[0] for line in said if "DIFFERS in decisions" in line] == [str(variant.parent)]

@@ -48,8 +48,8 @@ BUGS = {
     ),
     "move actuator": Bug(
         "executor/core.py",
-        "Call(verb, attempt, self._actuator_of(act),",
-        "Call(verb, attempt, self._setting_for(act.kind),",
+        "Call(verb, attempt, actuator,",
+        "Call(verb, attempt, self._setting_for(*act.need),",
         "that went to another",
     ),
     "restore": Bug(
