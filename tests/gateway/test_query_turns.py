@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import json
-from itertools import pairwise
+from itertools import cycle, pairwise
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 from yarl import URL
 
+from galewatch.actuators import http
 from galewatch.actuators.http import HttpResponse
 from galewatch.errors import Unavailable
 from galewatch.evidence.answers import ANSWERED, Answered
@@ -19,6 +20,7 @@ from galewatch.gateway.api import promql
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.scrape_dates import NOW, TAG, Measurement, Query
 from galewatch.ingest.series import SeriesReader
+from galewatch.log.ledger.basis import Lack, Outdated
 from tests.runbooks.site import START, policy_of
 
 POLICY = policy_of("signals: {errors: {of: host, query: errors}}\nconditions: {}")
@@ -30,6 +32,8 @@ class Cluster:
     def __init__(self, monkeypatch):
         self.now, self.asked, self.stored, self.pages, self.answers = 0.0, [], [], {}, {}
         self.cut, self.hung, self.refused, self.warnings = set(), set(), set(), []
+        self.declines = iter(())
+        """For each append: whether a site was set just before it."""
         self.result = [{"metric": {"host": "h1"}, "value": [0, "50"]}]
         monkeypatch.setattr(promql, "Caller", lambda **_: AsyncMock(call=self._prometheus))
         monkeypatch.setattr(promql.credentials, "resolve", lambda name, _: URL(f"http://{name}?key={SECRET}"))
@@ -47,6 +51,8 @@ class Cluster:
     async def _store(self, backend, _intake, _sender, collected):
         if backend.local_machine.machine.name in self.refused:
             raise Unavailable("the intake is full")
+        if next(self.declines, False):
+            raise Outdated(Lack.POLICY)
         self.stored.append((self.now, collected.series[-1].text))
         self.pages.update(collected.notices)
         if collected.value[-1] == ANSWERED:
@@ -128,6 +134,41 @@ def test_an_answer_whose_series_have_all_ended_pages_but_is_stored_as_empty_and_
     cluster.run(20)
     assert {text for _, text in cluster.stored} == {"The answer has 0 series"}
     assert "no longer scrapes" in cluster.pages["query errors"]
+
+
+def test_no_answer_is_lost_because_other_sites_are_being_set(cluster):
+    cluster.declines = cycle([True, True, False])
+    cluster.run(140)
+    assert len(cluster.asked) == len(cluster.answered(0)) == 10
+
+
+def test_a_store_that_never_answers_takes_no_connection_from_another(monkeypatch):
+    monkeypatch.setattr(http, "CONNECTIONS_MAX", 2)
+
+    async def run():
+        connections = asyncio.Queue()
+
+        async def answer(reader, writer):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(b"HTTP/1.1 204 No Content\r\n\r\n")
+            writer.close()
+
+        silent = await asyncio.start_server(lambda _, writer: connections.put_nowait(writer), "127.0.0.1", 0)
+        sound = await asyncio.start_server(answer, "127.0.0.1", 0)
+        urls = [URL(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}") for server in (silent, sound)]
+        caller = promql.PromqlPoller(None, None)._caller
+        async with silent, sound:
+            hung = [asyncio.create_task(caller.call("GET", urls[0])) for _ in range(2)]
+            writers = [await connections.get() for _ in hung]
+            try:
+                assert (await caller.call("GET", urls[1])).status == 204
+            finally:
+                for writer in writers:
+                    writer.close()
+                await asyncio.gather(*hung, return_exceptions=True)
+                await caller.close()
+
+    asyncio.run(run())
 
 
 def test_answers_that_nobody_can_store_page(cluster):

@@ -180,8 +180,13 @@ class Caller:
         *,
         path_is_secret: bool = False,
         status_suffices: bool = False,
+        hung_servers_max: int = 1,
     ) -> None:
-        """If the `status_suffices`, an answer whose body breaks off counts as one with no body."""
+        """If the `status_suffices`, an answer whose body breaks off counts as one with no body.
+
+        A server gets `CONNECTIONS_MAX` at most. It takes `hung_servers_max` with so many to hold up the rest.
+        """
+        self._connections_max = hung_servers_max * CONNECTIONS_MAX
         self._status_suffices = status_suffices
         self._tls, self._bytes_max, self._path_is_secret = tls, bytes_max, path_is_secret
         self._total_s = CONNECT_TIMEOUT_S + timeout_s
@@ -257,7 +262,11 @@ class Caller:
 
     def _new_session(self) -> aiohttp.ClientSession:
         connector = aiohttp.TCPConnector(
-            force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls, resolver=HostResolver()
+            force_close=True,
+            limit=self._connections_max,
+            limit_per_host=CONNECTIONS_MAX,
+            ssl=self._tls,
+            resolver=HostResolver(),
         )
         connecting = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S)
         if not self._status_suffices:

@@ -10,8 +10,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from aiohttp.abc import AbstractResolver, ResolveResult
 
-NAMES_AT_ONCE = 256
-"""More than there can be receivers and actuators. Threads start only as they are needed."""
+NAMES_AT_ONCE = 4096
+"""More than there can be receivers, actuators and sites' servers. Threads start only as they are needed."""
 
 _threads = ThreadPoolExecutor(NAMES_AT_ONCE, "lookup")
 _lookups: dict[str, Future[list[str]]] = {}

@@ -28,6 +28,7 @@ from galewatch.gateway.intake.intake import Intake
 from galewatch.ingest.backdated import Backdated
 from galewatch.ingest.queries import ANSWER_BYTES_MAX, decode_answer, elements_of
 from galewatch.ingest.scrape_dates import NOW, STAMP, TAG, WHAT_TIME, AllEnded, Element, Measurement, Query
+from galewatch.log.ledger.basis import Outdated
 from galewatch.policy.sites.names import UNNAMED, at_site, entry_at, in_words, key_at
 
 log = logging.getLogger(__name__)
@@ -39,6 +40,8 @@ SETTLED_S = 5.0
 """Remote write holds a sample back for this long. So pieces, which must agree, ask about a moment as old."""
 ENTRY_S = 20e-6
 """Fetching the latest answers costs about so much for each, so fetches are at least that far apart."""
+HUNG_STORES_MAX = 12
+"""It gives 24 connections to each of 1,000 sites, within the files that a gateway keeps from its clients."""
 SENDER = -1
 """For the intake's shares, in which all queries count as one sender."""
 _NEVER_ANSWERED = Answered()
@@ -125,7 +128,9 @@ class Duty(NamedTuple):
 class PromqlPoller:
     def __init__(self, backend: Backend, intake: Intake) -> None:
         self._backend, self._intake, self._latest = backend, intake, LatestAnswers(backend)
-        self._caller = Caller(timeout_s=PATIENCE_S, bytes_max=ANSWER_BYTES_MAX)
+        self._caller = Caller(
+            timeout_s=PATIENCE_S, bytes_max=ANSWER_BYTES_MAX, hung_servers_max=HUNG_STORES_MAX
+        )
         self._duties: list[Duty] = []
         self._duties_rest_on: object = None
         self._turns: dict[str, tuple[QueryTurn, SlowScrapes]] = {}
@@ -194,7 +199,7 @@ class PromqlPoller:
     ) -> str:
         """Returns why the query failed, or "" if it did not."""
         backend, ts, follows, failure = self._backend, self._backend.log.clock.time(), turn.last_ts, ""
-        asked, notice = backend.settings.controls.site(site), ""
+        asked, notice, redated = backend.settings.controls.site(site), "", list[Measurement]()
         try:
             answered = await ask(backend, self._caller, query, PATIENCE_S, site)
             await backend.catch_up()
@@ -211,22 +216,37 @@ class PromqlPoller:
                 )
         except AllEnded as error:
             collected = decode_answer(name, [], reader_of(backend), ts, "", query, site)
-            notice = f"gives no readings: {error}"
+            notice, redated = f"gives no readings: {error}", []
         except (InvalidInput, NoAnswer, TimeoutError) as error:
-            failure = str(error) or f"Prometheus gave no answer within {PATIENCE_S:g} s"
+            failure, redated = str(error) or f"Prometheus gave no answer within {PATIENCE_S:g} s", []
             slow.gap_s(query, [], ts)  # An outage of Prometheus is no scrape interval.
             collected = decode_answer(name, [], reader_of(backend), ts, failure, query, site)
-        if notice:
-            collected.notices[key_at(f"query {name}", site)] = f"The query of {name}{at_site(site)} {notice}"
-        if (await self._latest.now()).get(entry_at(name, site), _NEVER_ANSWERED).ts != follows:
-            return ""  # Another machine has answered meanwhile.
-        is_moved = backend.settings.controls.site(site).prometheus != asked.prometheus
-        if is_moved or queries_of(backend, site).get(name) != query:
-            return ""
-        if not failure:
-            turn.own_ts = (follows, ts) if follows in turn.own_ts else (ts,)
-        await store(backend, self._intake, SENDER, collected)
-        return failure
+        gives_up_at = asyncio.get_running_loop().time() + PATIENCE_S
+        while await self._is_wanted(name, query, asked, follows):
+            if notice:
+                summary = f"The query of {name}{at_site(site)} {notice}"
+                collected.notices[key_at(f"query {name}", site)] = summary
+            if not failure:
+                turn.own_ts = (follows, ts) if follows in turn.own_ts else (ts,)
+            try:
+                await store(backend, self._intake, SENDER, collected)
+                return failure
+            except Outdated:  # The setting of any other site does that too, so the answer is read again.
+                if asyncio.get_running_loop().time() > gives_up_at:
+                    raise
+            await backend.catch_up()
+            if queries_of(backend, site).get(name) == query:
+                collected = await asyncio.to_thread(
+                    decode_answer, name, redated, reader_of(backend), ts, failure, query, site
+                )
+        return ""
+
+    async def _is_wanted(self, name: str, query: Query, asked: Site, follows: float) -> bool:
+        """An answer is not, once another machine has answered, or the query or the server has changed."""
+        if (await self._latest.now()).get(entry_at(name, asked.name), _NEVER_ANSWERED).ts != follows:
+            return False
+        is_moved = self._backend.settings.controls.site(asked.name).prometheus != asked.prometheus
+        return not is_moved and queries_of(self._backend, asked.name).get(name) == query
 
 
 def queried_sites(settings: ClusterSettings) -> list[Site]:
