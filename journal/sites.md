@@ -53,3 +53,39 @@ A notice or a fact that names `cart` waits in the partition of `cart`. If `shop/
 
 Now every shard keeps a copy. When `shop/cart` joins, a notice of another version than the listed one becomes a hole in its timeline, and a fact that would hold an action back becomes a doubt. Both page if they hold something back. `east/cart` does the same for `east/shop/cart` only.
 The cost is that such events about unlisted services go to every shard. If the room of copies overflows, every service with a namespace that joins in the next 15 minutes is held back in that way.
+
+## What a model-run tester found
+
+A tester that had written none of this used it from the manual, on five real machines with two shards, two deciders and two workers each. The host's load was 90 to 140 throughout.
+
+| Tried | Result |
+|---|---|
+| Four sites with the same names, fed by JSON Lines, OTLP, alerts and one shared real Prometheus. A source that forges both site labels. Whole ids sent to the wrong site, and to none | Held. Each fault was acted on at its own site, by its own webhook. A fact and a deploy notice counted only at theirs. |
+| An unknown, empty or doubled `?site=` | Held, with 400. |
+| A site unset under a fault, the leader killed, and the site set again | Held. The action waited, paged, and ran afterwards. |
+| One site's source broken and the Prometheus killed, then all five machines restarted | Held. The drain there waited, and two other sites' drains ran. |
+| 600 actions on a webhook that never answers | Held. Another site's action took 1.8 s from its samples, against 1.6 s before. |
+| Refusals of a twin, a taken prefix, a shared store with no `match`, and unknown fields | Held, but for 3331. |
+
+| Bug | What happened | Cause, and the fix |
+|---|---|---|
+| 3330 | Under the default policy, one site's faults filled the fleet's budget and held up every other site. Under the starter policy, which has no budget for racks, 15% of the fleet could be the whole of one site. | The budgets were `per: fleet`. They are `per: site` now, as are the cookbook's but for the one that reboots one host at a time. The site with no name is called `the fleet`, so a fleet without sites keeps its pages' keys. The cost is that a site of under seven hosts gets no drain by default, as a fleet of that size never has. An `at_least` would have let 1,000 small sites lose far more than 15%. |
+| 3331 | A site with `cluster=~west\|re` could share a store with one that has `cluster=west`. A query such as `max by (host)` drops the label, so west's heat would count at both. `/etc/./a` also passed for another source than `/etc/a`. | Matchers were compared as texts. Now each is tried on the values that the other site fixes. Two matches that only overlap, such as `cluster=a` and `region=b`, are still allowed, and are told apart only where the answer keeps those labels. |
+| 3332 | While 650 other sites were being set, the healthy site's answers were dropped again and again. | Any site's setting outdates every write on its way, and the poller gave up at once. It now reads the same answer again under the new names, for up to 10 s. |
+| 3333 | One store that hangs could take all 2,048 of a gateway's connections for queries, and 256 names that hang all its lookups. This was found by reading, after the run above. | Each server now has that limit to itself, within 24,576 in all, and 4,096 names may hang. |
+| 3334 | Columns sent with `?site=east` could hold west's series. | They get 400. Reading the names of every batch took 152 ns an event, against 12 with no check, so a gateway remembers each series' site: 14 ns. |
+| 3335 | The inventory given to `init` could put a subject at a site by the hidden label. | The founding strips it, as every later edit does. |
+| 3336 | The page for a notice under a short name said that it "was lost". | The hole keeps the short name, and the page gives it. |
+| 3337 | `why` showed the hidden label, and unsetting a misspelt site said that its actions now wait. | Both say what is so. |
+
+### JSON Lines at a site
+
+Once any site had a name, every line was decoded in Python to be given its whole id. Now one pass in C copies a body of plain lines with the prefix inserted or, for the site with no name, checks that no name begins with a site's. The usual reader then takes the result. A body with any other line, such as one with labels, still goes to Python whole.
+
+| CPU time for an event, in a body of 2,000 | Before | Now |
+|---|---|---|
+| No named site exists | 91 ns | 91 ns |
+| To the site with no name | 587 ns | 153 ns |
+| With `?site=` | 634 ns | 165 ns |
+
+Adding the prefix inside the reader would save the second parse, about 65 ns. It was not tried, since the reader hands some lines back to Python, and those would then need the rule a second time.

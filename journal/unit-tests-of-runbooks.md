@@ -27,4 +27,21 @@ A test now logs a tick every 15 s and at each expectation, at which only the gat
 
 On a host at a load of 16, a simulated day took 7 s for one series given by `signal`, and 19 s for one read by a query every 15 s. The twenty shipped tests took about 12 s together, of which seven start a Prometheus.
 
-A misspelt host in one side of a query's join is not caught, since the answer is then simply empty, as that of a query with a filter rightly is. The test then misses, unless it expects nothing at all.
+A profile of the day is flat. It is 7,300 rounds of the production gate at about 0.6 ms, of which 4,300 are the idle ticks, and no function has 3% to itself. So only fewer ticks would be much faster, and those would notice silence later than a cluster does.
+
+## What a model-run tester found
+
+A tester that had written none of this tried about a hundred small files from the manual alone, and 55 variants of two of them as editors and people save them.
+
+**The same story went to a test and to five real machines** with divided gates. It had two sites, a shared real Prometheus, a ladder of two steps, an undo and a budget for each site. Both took the same eight actions, each within one interval of the other, and the same two pages stood at the end.
+
+Also held: promtool's notation, but for native histograms, which are refused. Durations in both spellings, starts in other zones and centuries, repeated keys, second documents, empty lists, and every refusal of a folder held too. No variant was misread.
+
+| Bug | What happened | The fix |
+|---|---|---|
+| 3340 | A misspelt host on one side of a join gave an empty answer, so a test that expected nothing passed. | A series that names an unlisted subject may be an exporter's, so that alone proves nothing. The queries are asked again without it, and the test is refused if no answer changes. This starts one more Prometheus for each such name. |
+| 3341 | So did a join whose other metric the test never gave. | The query's tree shows which metrics it cannot answer without. Refusing every empty answer was rejected, since that of `a unless b` rightly is. |
+| 3342 | A series that nothing reads was always refused, although real input has many. | It is allowed if its subject has had samples of every signal, since it can then stand for none of them. Guessing at misspellings by their letters was rejected. |
+| 3343 | A test had no sites, so a budget `per: site` was one pool, and the test decided otherwise than the cluster. `policy test` did not know their `match`. | A test takes `sites`, and each site has a Prometheus of its own. `policy test --prometheus` takes `--site`. |
+| 3344 | YAML's `<<` was an unknown field in a test, and a no-break space was not named, although a policy has both. | One loader and one piece of advice serve both. |
+| 3345 | `policy check`, `policy apply`, `init`, `hold` and others had no `--json`. | They have. |

@@ -125,6 +125,8 @@ def test_each_site_is_acted_on_by_itself_while_the_other_is_cut_off(sites, tmp_p
             lambda: {"east/shop/api", "west/shop/api"} <= listed(cluster, "services").keys(), "both sites"
         )
         assert listed(cluster, "hosts")["west/node-1"]["labels"]["site"] == "west"
+        assert "galewatch.io/site" not in cluster.json("GET", "/v1/why?target=west/node-1")["labels"]
+        assert "no site north" in run("settings", "unset", "site.north").stdout
         assert cluster.ask("POST", "/v1/events?site=north", samples("heat", 99, host="node-1"))[0] == 400
 
         west.hot.add("node-1")

@@ -116,4 +116,6 @@ def unset(
     }
     if role_of(name) == sites.ROLE:
         said[name] = "The site keeps its subjects and its match. Their actions wait until it is set again."
+        if sites.name_in(name) not in {site["name"] for site in ask(cluster, token, "GET", "/v1/sites")}:
+            said[name] = f"There is no site {sites.name_in(name)}, so nothing has changed."
     say(said.get(name, f"The cluster has no {name} now."))

@@ -21,6 +21,8 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response
 from galewatch.log.entries import Kind
 from galewatch.policy.schema import Target
+from galewatch.policy.sites.names import UNNAMED
+from galewatch.policy.sites.patches import source_labels
 
 HISTORY_MAX = 20
 WAITS = "cause", "other_cause"
@@ -60,7 +62,7 @@ async def get_why_target(request: web.Request) -> web.Response:
         {
             "target": target,
             "of": portrait.of,
-            "labels": portrait.labels,
+            "labels": source_labels(portrait.labels, UNNAMED),
             "conditions": portrait.conditions,
             "actions": dict(zip(prospects, states, strict=True)),
             "holds": list(map(HoldView.show, found[0].holds)),
