@@ -56,7 +56,7 @@ The cost is that such events about unlisted services go to every shard. If the r
 
 ## What a model-run tester found
 
-A tester that had written none of this used it from the manual, on five real machines with two shards, two deciders and two workers each. The host's load was 90 to 140 throughout.
+A tester that had written none of this used it from the manual, on five real machines with two shards, two deciders and two workers each. The host's load was 70 to 140 throughout.
 
 | Tried | Result |
 |---|---|
@@ -65,12 +65,13 @@ A tester that had written none of this used it from the manual, on five real mac
 | A site unset under a fault, the leader killed, and the site set again | Held. The action waited, paged, and ran afterwards. |
 | One site's source broken and the Prometheus killed, then all five machines restarted | Held. The drain there waited, and two other sites' drains ran. |
 | 600 actions on a webhook that never answers | Held. Another site's action took 1.8 s from its samples, against 1.6 s before. |
+| 500 sites whose sources and Prometheuses accept and never answer, after the fixes below | Held. The healthy site's action took 2.1 s from pushed samples and 5.7 s from a query, against 1.9 s and 5.1 s before, and much the same while they were being set. Just after the leader was killed the query's took 14 s. `status` printed 130 kB. |
 | Refusals of a twin, a taken prefix, a shared store with no `match`, and unknown fields | Held, but for 3331. |
 
 | Bug | What happened | Cause, and the fix |
 |---|---|---|
 | 3330 | Under the default policy, one site's faults filled the fleet's budget and held up every other site. Under the starter policy, which has no budget for racks, 15% of the fleet could be the whole of one site. | The budgets were `per: fleet`. They are `per: site` now, as are the cookbook's but for the one that reboots one host at a time. The site with no name is called `the fleet`, so a fleet without sites keeps its pages' keys. The cost is that a site of under seven hosts gets no drain by default, as a fleet of that size never has. An `at_least` would have let 1,000 small sites lose far more than 15%. |
-| 3331 | A site with `cluster=~west\|re` could share a store with one that has `cluster=west`. A query such as `max by (host)` drops the label, so west's heat would count at both. `/etc/./a` also passed for another source than `/etc/a`. | Matchers were compared as texts. Now each is tried on the values that the other site fixes. Two matches that only overlap, such as `cluster=a` and `region=b`, are still allowed, and are told apart only where the answer keeps those labels. |
+| 3331 | A site with `cluster=~west\|re` could share a store with one that has `cluster=west`. A query such as `max by (host)` drops the label, so west's heat would count at both. `/etc/./a` also passed for another source than `/etc/a`. | Matchers were compared as texts. Now each is tried on the values that the other site fixes. Two matches that only overlap, such as `cluster=a` and `region=b`, are still allowed, and are told apart only where the answer keeps those labels (bug 3338, open). |
 | 3332 | While 650 other sites were being set, the healthy site's answers were dropped again and again. | Any site's setting outdates every write on its way, and the poller gave up at once. It now reads the same answer again under the new names, for up to 10 s. |
 | 3333 | One store that hangs could take all 2,048 of a gateway's connections for queries, and 256 names that hang all its lookups. This was found by reading, after the run above. | Each server now has that limit to itself, within 24,576 in all, and 4,096 names may hang. |
 | 3334 | Columns sent with `?site=east` could hold west's series. | They get 400. Reading the names of every batch took 152 ns an event, against 12 with no check, so a gateway remembers each series' site: 14 ns. |
