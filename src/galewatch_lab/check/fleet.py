@@ -147,11 +147,14 @@ class Fleet:
                 had, has = instances_of(old), instances_of(new)
                 left["instance"] += [name for name in had if name not in has]
                 joined["instance"] += [name for name in has if name not in had]
-            if old:
+            keeps_tenant = (
+                old and new and old.tenant == new.tenant
+            )  # A tenant may have thousands of services.
+            if old and not keeps_tenant:
                 self.services_for[old.tenant].remove(id_)
             if new:
                 self.services[id_] = new
-                self.services_for[new.tenant].append(id_)
+                self.services_for[new.tenant] += [] if keeps_tenant else [id_]
             if old and new:
                 replaced[id_] = old
         for id_ in patch.remove.hosts:

@@ -13,10 +13,13 @@ def matches(matchers: Iterable[str], labels: Mapping[str, str]) -> bool:
     """Whether all of them hold. A missing label is the empty string."""
     for label, operator, wanted in map(_parts, matchers):
         value = labels.get(label, "")
-        fits = re2.fullmatch(wanted, value) is not None if "~" in operator else value == wanted
+        fits = _compiled(wanted).fullmatch(value) is not None if "~" in operator else value == wanted
         if fits == ("!" in operator):
             return False
     return True
+
+
+_compiled = cache(re2.compile)
 
 
 @cache

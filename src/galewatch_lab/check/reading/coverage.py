@@ -30,15 +30,22 @@ class Coverage:
         later = ((edit.position, edit.patch) for edit in edits.all if edit.patch)
         self._unread = deque([(0, edits.patches[0]), *later])
         self._matched: dict[Selector, set[Subject]] = {}
+        self._covered: frozenset[Held] | None = None
+        """What `of` last gave, while that holds. Most orders change no selector."""
 
     def of(self, selectors: set[Selector], position: int) -> frozenset[Held]:
         """What these cover at that position. They are the ones that `follow` then keeps up to date."""
         if selectors:
             self._read_until(position)
+        if self._covered is not None and selectors == self._matched.keys():
+            return self._covered
         self._matched = {one: its for one, its in self._matched.items() if one in selectors}
         for new in selectors - self._matched.keys():
             self._matched[new] = {each for each in self._fleet.subjects(new.of) if self._covers(new, each)}
-        return frozenset(Held(one.kind, each) for one, its in self._matched.items() for each in its)
+        self._covered = frozenset(
+            Held(selector.kind, subject) for selector, matched in self._matched.items() for subject in matched
+        )
+        return self._covered
 
     def follow(self, position: int) -> set[Subject]:
         """Call it at each patch. Returns the subjects that came under a selector, or out from under one."""
@@ -47,6 +54,8 @@ class Coverage:
             changed = {each for each in named if self._covers(selector, each) != (each in matched)}
             matched.symmetric_difference_update(changed)
             moved |= changed
+        if moved:
+            self._covered = None
         return moved
 
     def _read_until(self, position: int) -> set[Subject]:
