@@ -29,6 +29,6 @@ actions:
 rules:
   hold_down: {type: hold_down, seconds: 30}
   rack_budget: {type: budget, action: drain_host, per: rack, share: 0.2, at_least: 1}
-  fleet_budget: {type: budget, action: drain_host, per: fleet, share: 0.15, page: true}
+  fleet_budget: {type: budget, action: drain_host, per: site, share: 0.15, page: true}
   last_host: {type: keep, action: drain_host, hosts: 1}
   attempts: {type: rate, times: 3, per_s: 3600}

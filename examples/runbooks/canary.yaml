@@ -33,4 +33,4 @@ actions:
     when: [{condition: worse_than_peers, is: firing}]
     settles_s: 300
 rules:
-  few_aborts: {type: budget, action: abort_canary, per: fleet, share: 0.1, at_least: 4, within_s: 900, page: true}
+  few_aborts: {type: budget, action: abort_canary, per: site, share: 0.1, at_least: 4, within_s: 900, page: true}

@@ -19,6 +19,6 @@ actions:
   undrain_for_reset:
     {target: host, verb: undrain_host, undoes: drain_for_reset, when: [{condition: deadlocked, is: clear}]}
 rules:
-  reset_budget: {type: budget, action: drain_for_reset, per: fleet, share: 0.1, at_least: 1, page: true}
-  few_cycles: {type: budget, action: power_cycle, per: fleet, share: 0.1, at_least: 1}
+  reset_budget: {type: budget, action: drain_for_reset, per: site, share: 0.1, at_least: 1, page: true}
+  few_cycles: {type: budget, action: power_cycle, per: site, share: 0.1, at_least: 1}
   reset_keep: {type: keep, action: drain_for_reset, hosts: 1}

@@ -16,5 +16,5 @@ actions:
   undrain_for_hardware:
     {target: host, verb: undrain_host, undoes: drain_for_hardware, when: [{condition: hardware_bad, is: clear}]}
 rules:
-  hardware_budget: {type: budget, action: drain_for_hardware, per: fleet, share: 0.1, at_least: 1, page: true}
+  hardware_budget: {type: budget, action: drain_for_hardware, per: site, share: 0.1, at_least: 1, page: true}
   hardware_keep: {type: keep, action: drain_for_hardware, hosts: 1}

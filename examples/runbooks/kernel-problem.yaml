@@ -11,5 +11,5 @@ actions:
   undrain_for_kernel:
     {target: host, verb: undrain_host, undoes: drain_for_kernel, when: [{condition: kernel_broken, is: clear}]}
 rules:
-  kernel_budget: {type: budget, action: drain_for_kernel, per: fleet, share: 0.1, at_least: 1, page: true}
+  kernel_budget: {type: budget, action: drain_for_kernel, per: site, share: 0.1, at_least: 1, page: true}
   kernel_keep: {type: keep, action: drain_for_kernel, hosts: 1}

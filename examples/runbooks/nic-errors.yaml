@@ -12,5 +12,5 @@ actions:
   drain_for_nic: {target: host, verb: drain_host, when: [{condition: nic_bad, is: firing}]}
   undrain_for_nic: {target: host, verb: undrain_host, undoes: drain_for_nic, when: [{condition: nic_bad, is: clear}]}
 rules:
-  nic_budget: {type: budget, action: drain_for_nic, per: fleet, share: 0.1, at_least: 1, page: true}
+  nic_budget: {type: budget, action: drain_for_nic, per: site, share: 0.1, at_least: 1, page: true}
   nic_keep: {type: keep, action: drain_for_nic, hosts: 1}

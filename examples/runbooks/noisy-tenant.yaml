@@ -23,4 +23,4 @@ actions:
     unless: [{fact: launch, equals: 1, because: the surge is planned}]
   unthrottle: {target: tenant, verb: unthrottle_tenant, undoes: throttle, when: [{condition: greedy, is: clear}]}
 rules:
-  few_throttles: {type: budget, action: throttle, per: fleet, share: 0.25, at_least: 2, page: true}
+  few_throttles: {type: budget, action: throttle, per: site, share: 0.25, at_least: 2, page: true}

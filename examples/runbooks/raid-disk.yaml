@@ -19,5 +19,5 @@ actions:
     # Pulling the disk ends the failure, long before its replacement has been rebuilt.
     when: [{condition: raid_disk_failed, is: clear}, {condition: raid_degraded, is: clear}]
 rules:
-  raid_budget: {type: budget, action: drain_for_raid, per: fleet, share: 0.1, at_least: 1, page: true}
+  raid_budget: {type: budget, action: drain_for_raid, per: site, share: 0.1, at_least: 1, page: true}
   raid_keep: {type: keep, action: drain_for_raid, hosts: 1}

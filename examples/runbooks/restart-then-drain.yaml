@@ -24,4 +24,4 @@ actions:
 rules:
   ladder_storm: {type: brake, actions: [restart_kubelet, evacuate], condition: node_down, min_healthy: 0.51}
   ladder_rack_storm: {type: brake, actions: [restart_kubelet, evacuate], condition: node_down, min_healthy: 0.51, per: rack}
-  evacuations: {type: budget, action: evacuate, per: fleet, share: 0.1, at_least: 1, within_s: 86400, page: true}
+  evacuations: {type: budget, action: evacuate, per: site, share: 0.1, at_least: 1, within_s: 86400, page: true}

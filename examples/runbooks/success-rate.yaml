@@ -29,4 +29,4 @@ actions:
     unless: [{failing_before_deploy: unsuccessful, because: the old version is no better}]
     settles_s: 300
 rules:
-  few_rollbacks: {type: budget, action: roll_back, per: fleet, share: 0.1, at_least: 4, within_s: 900, page: true}
+  few_rollbacks: {type: budget, action: roll_back, per: site, share: 0.1, at_least: 4, within_s: 900, page: true}

@@ -31,7 +31,7 @@ def test_a_rollbacks_budget_has_a_window_and_each_replica_one_vote(cluster):
     assert cluster.ended(decision) == "done"
     assert checks(cluster, decision)["rollback_budget"] == (
         True,
-        "rollback_deploy on at most 10% of the fleet (or 4, if that is more) in any 900 s",
+        "rollback_deploy on at most 10% of each site (or 4, if that is more) in any 900 s",
     )
     said = ok(cluster, "why", decision["number"])
     assert f"Action {decision['action']['id']}: done" in said

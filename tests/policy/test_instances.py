@@ -213,7 +213,7 @@ def test_a_world_of_0_5_0_keeps_its_meaning_and_gives_a_doubled_alias_to_its_las
     given["hosts"][9]["aliases"] = ["10.0.0.5", "nine"]
     policy = msgspec.to_builtins(POLICY)
     del policy["follow_exporters"], policy["labels"]["device"]
-    written = load_yaml(default_policy_text())
+    written = load_yaml(default_policy_text().replace(b"per: site", b"per: fleet"))
     policy |= {section: written[section] for section in ("signals", "conditions", "actions", "rules")}
     was = old.World.of(msgspec.convert(policy, old.Policy), msgspec.convert(given, old_schema.Inventory))
     was.apply(old_schema.Patch([old_schema.Host("h3", "r0", ("10.0.0.5",))]))

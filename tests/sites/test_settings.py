@@ -234,3 +234,15 @@ def test_the_first_inventory_cannot_put_a_subject_at_a_site():
     text = json.dumps({"hosts": [forged], "tenants": [], "services": []}).encode()
     (record,) = founding.records_of(text, records.Configure(0, "c", parse_policy(default_policy_text())))
     assert records.unpack_patch(record.patch).hosts[0].labels == {"site": "paris"}
+
+
+def test_under_the_default_policy_a_site_that_has_used_its_budget_holds_up_no_other():
+    rig = SitesRig(default_policy_text(), east={}, west={})
+    hosts = [{"id": f"h{number}", "rack": f"r{number}"} for number in range(6, 20)]
+    for site in "east", "west":
+        assert rig.patch_at(site, hosts=hosts).error is None
+    for host in [*(f"east/h{number}" for number in range(6, 20)), "west/h6"]:
+        rig.fail(host)
+        rig.vote("drain_host", host)
+    assert [act.target for act in rig.acts.values()] == ["east/h6", "east/h7", "east/h8", "west/h6"]
+    assert [key for key in rig.pages if "budget" in key] == ["fleet_budget site east"]

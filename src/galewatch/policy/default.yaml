@@ -50,9 +50,10 @@ rules:
   hold_down: {type: hold_down, seconds: 30}
   rollback_or_drain: {type: exclusive, actions: [rollback_deploy, drain_host]}
   rack_budget: {type: budget, action: drain_host, per: rack, share: 0.2, at_least: 1}
-  fleet_budget: {type: budget, action: drain_host, per: fleet, share: 0.15, page: true}
-  rollback_budget: {type: budget, action: rollback_deploy, per: fleet, share: 0.1, at_least: 4, within_s: 900, page: true}
-  throttle_budget: {type: budget, action: throttle_tenant, per: fleet, share: 0.25, at_least: 2, page: true}
+  # Each site has these three to itself. A fleet with no named sites is one site.
+  fleet_budget: {type: budget, action: drain_host, per: site, share: 0.15, page: true}
+  rollback_budget: {type: budget, action: rollback_deploy, per: site, share: 0.1, at_least: 4, within_s: 900, page: true}
+  throttle_budget: {type: budget, action: throttle_tenant, per: site, share: 0.25, at_least: 2, page: true}
   last_host: {type: keep, action: drain_host, hosts: 1}
   # There is no stricter rule for a version that comes back after its rollback. It may be a person's retry, and
   # holding back would leave it failing. This one ends a fight with another controller after three rounds.

@@ -77,5 +77,5 @@ rules:
   attempts: {type: rate, times: 3, per_s: 3600}
   storm: {type: brake, actions: [restart_kubelet], condition: node_down, min_healthy: 0.51}
   rack_storm: {type: brake, actions: [restart_kubelet], condition: node_down, min_healthy: 0.51, per: rack}
-  fleet_budget: {type: budget, action: drain_host, per: fleet, share: 0.15, at_least: 1, page: true}
+  fleet_budget: {type: budget, action: drain_host, per: site, share: 0.15, at_least: 1, page: true}
   last_host: {type: keep, action: drain_host, hosts: 1}
