@@ -56,11 +56,12 @@ The cost is that such events about unlisted services go to every shard. If the r
 
 ## What a model-run tester found
 
-A tester that had written none of this used it from the manual, on five real machines with two shards, two deciders and two workers each. The host's load was 70 to 140 throughout.
+A tester that had written none of this used it from the manual, on five real machines with two shards, two deciders and two workers each. The host's load was 50 to 140 throughout.
 
 | Tried | Result |
 |---|---|
 | Four sites with the same names, fed by JSON Lines, OTLP, alerts and one shared real Prometheus. A source that forges both site labels. Whole ids sent to the wrong site, and to none | Held. Each fault was acted on at its own site, by its own webhook. A fact and a deploy notice counted only at theirs. |
+| Four real Prometheuses that send by remote write, and name hosts by their aliases: with `?site=`, with an external label, with both in conflict, and with neither | Held. Three hosts were acted on, each at its own site, and the conflict reached none. |
 | An unknown, empty or doubled `?site=` | Held, with 400. |
 | A site unset under a fault, the leader killed, and the site set again | Held. The action waited, paged, and ran afterwards. |
 | One site's source broken and the Prometheus killed, then all five machines restarted | Held. The drain there waited, and two other sites' drains ran. |

@@ -281,6 +281,12 @@ def test_a_folder_needs_a_policy_and_a_test(tmp_path):
             read(tmp_path)
 
 
+def test_a_folders_check_can_be_read_by_a_program(folder):
+    command = [sys.executable, "-m", "galewatch", "policy", "check", folder, "--json"]
+    counts = {"signals": 2, "conditions": 2, "actions": 3, "rules": 2, "implied_caps": {}}
+    assert json.loads(subprocess.run(command, capture_output=True).stdout) == counts
+
+
 def test_the_command_tells_a_pass_from_a_miss_and_from_a_bad_file(folder, with_prometheus):
     def run(**changes):
         written(folder, **changes)
