@@ -22,6 +22,7 @@ FAILED = {
     "damage to the newest sealed segment waited for the next seal": (Scope.SYSTEM, [2410]),
     "a segment's copy raced the clean-up after a restart": (Scope.LOG, [1048206]),
     "the scrub wandered, and missed a rotten segment": (Scope.SYSTEM, [1005468]),
+    # In a later story of this seed, a rollback went to a version that may have been failing.
     "a starting gate waited for a lender without power": (Scope.SYSTEM, [3004884]),
     "frozen peers put off the recomputing of decisions": (Scope.SYSTEM, [11000507]),
     "a graft hid a fact's first statement after a retraction": (Scope.SYSTEM, [11000284]),

@@ -306,6 +306,9 @@ class _Walk:
         """A version that has served before needs no new proof of either, unless it has failed since."""
         self._failed: dict[str, set[str]] = {}
         """By version: the conditions that it was failing on when it was replaced, and not well on since."""
+        self._inherited: set[str] = set()
+        """The conditions that were failing when the inventory alone named the present version. That change
+        has no date, so those errors may be this version's."""
         self._undone: tuple[str, Rollback] | None = None
         """The version that the last rollback undid, until the next deploy is over."""
         self._back_by = -math.inf
@@ -326,6 +329,7 @@ class _Walk:
         self._ready = self._ready - {undone} | {rollback.to}
         self._heard = self._heard - {undone} | {rollback.to}
         self._failed.pop(rollback.to, None)
+        self._inherited = set()
         if undone == old.version:
             self.release = Release(rollback.to, position=old.position, skipped=(*old.skipped, undone))
             self._came, self._undone = rollback.time, (undone, rollback)
@@ -397,6 +401,7 @@ class _Walk:
         old, verdict = self.release, notice.before or Verdict("", 0, 0, heard=None)
         ts, skipped = -math.inf if notice.sent_ts is None else notice.ts, (*old.skipped, old.version)
         new = Release(notice.version, ts, notice.first_known, progress=notice.progress)
+        inherited, self._inherited = self._inherited, set()
         if old.version == UNKNOWN:
             return replace(new, last_good=UNKNOWN, in_doubt=UNKNOWN)
         heard = old.version in self._heard or verdict.heard
@@ -409,6 +414,9 @@ class _Walk:
             name for name in self._failed.get(old.version, ()) if calm_to.get(name, math.inf) < self._came
         }
         self._failed[old.version] = owed.union(failing)
+        inherited = {name for name in inherited if calm_to.get(name, math.inf) < self._came}
+        if notice.sent_ts is None:
+            self._inherited = inherited.union(self._conditions(verdict, _of_any_version(verdict)))
         if failing or has_crashed or may_have_failed:
             self._heard.discard(old.version)
             self._ready.discard(old.version)
@@ -431,7 +439,7 @@ class _Walk:
             return replace(new, last_good=old.version, in_doubt=old.version)
         if not is_fresh:  # Its failure only holds a rollback back, so that need not wait to be sure.
             failing = failing or self._conditions(verdict, verdict.seeming)
-        is_doubted = not (notice.before and heard) or bool(may_have_failed or owed)
+        is_doubted = not (notice.before and heard) or bool(may_have_failed or owed or inherited)
         if self._undone and self._undone[0] == old.version:  # It must have been well since it came again.
             is_unproven = any(ts < self._back_by for ts in calm_to.values())
             # Pods that have been failing since before the rollback may never have left this version.
@@ -447,6 +455,12 @@ class _Walk:
             skipped=old.skipped if old.last_good is None else (),
             in_doubt=old.version if is_doubted and not failing else None,
         )
+
+
+def _of_any_version(verdict: Verdict) -> list[VersionFailure]:
+    """Returns the failures of series that say nothing of their version, such as those of plain `hosts`."""
+    failures = *verdict.failing, *verdict.seeming
+    return [failure for failure in failures if failure.version is None and failure.came_by == math.inf]
 
 
 def enough_for_rollback(share: float, on_version: int, in_all: int) -> int:
