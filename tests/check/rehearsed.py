@@ -80,11 +80,12 @@ class Recorded(Rehearsal):
         self.lines[position] = encode({"position": position, "time": self.time, **fields}) + b"\n"
 
     def send(self, events):
-        first, signals = self.position + 1, self.policy.signals
+        first = self.position + 1
+        deploys = {name for name, signal in self.policy.signals.items() if signal.role == "deploy"}
         undated = [
             row
             for row, event in enumerate(events if self.undated_share else ())
-            if signals[event.signal].role == "deploy" and self.random.random() < self.undated_share
+            if event.signal in deploys and self.random.random() < self.undated_share
         ]
         events = [
             replace(event, ts=self.time) if row in undated else event for row, event in enumerate(events)
