@@ -21,7 +21,10 @@ FLAGS = [
     "-fsanitize=address,undefined",
     "-fno-sanitize-recover",
 ]
-TESTS = ["tests/native", "tests/gate/commons/test_rulings.py"]
+TESTS = [
+    "tests/native",
+    *(f"tests/gate/commons/test_{name}.py" for name in ("rulings", "claims_in_one_round")),
+]
 RUN_ON_LIBRARY = """
 import sys, pytest
 from galewatch.native import sources
