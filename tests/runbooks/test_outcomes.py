@@ -185,3 +185,27 @@ def test_an_outcome_is_read_with_its_action_wherever_each_is_kept(tmp_path):
     found = [json.loads(asyncio.run(reader.finished_action(number))) for number in (1, 2, 3, numbers[-1])]
     assert len(history.outcomes.chunks) == 1
     assert [one.get("outcome") for one in found] == [None, "helped", "helped", "helped"]
+
+
+def replay_a_backlog(rig, value, **labels):
+    """The sender is silent for most of the settling time, and is still catching up at its end."""
+    rig.wait(22)
+    for step in range(8):
+        rig.send("hw_errors", value, host="h1", age_s=21 - step / 2, **labels)
+        rig.wait(2)
+
+
+@pytest.mark.parametrize("more", ["", ", params: {unit: {label: name}}"])
+@pytest.mark.parametrize(("then", "outcome"), [(0, "helped"), (50, "did_not_help"), (None, "unknown")])
+def test_an_outcome_waits_for_a_sender_that_is_catching_up(more, then, outcome):
+    labels = {"labels": {"name": "a"}} if more else {}
+    rig = Rig(f"{FAULTY}  restart: {{{WHEN}, settles_s: 30{more}}}\n".encode())
+    rig.send("hw_errors", 50, 50, 50, host="h1", **labels)
+    rig.do("restart", "h1", params={"unit": "a"} if more else {})
+    replay_a_backlog(rig, 50, **labels)
+    assert rig.judged == []
+    for _ in range(70):
+        if then is not None:
+            rig.send("hw_errors", then, host="h1", **labels)
+        rig.wait(2)
+    assert rig.judged == [(rig.last_act().number, outcome)]

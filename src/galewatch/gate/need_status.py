@@ -99,6 +99,8 @@ class NeedStatus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """For a rollback: since when most instances have answered no scrape or fired, after a deploy."""
     shows: State = CLEAR
     """Its `firing` premises together, by which an action's outcome is judged. Not given for an undo."""
+    may_resume: bool = False
+    """`shows` is unknown for a reason that may soon pass, such as a sender that is catching up."""
     ailed_ts: float = -math.inf
     """While those fire: the `ts` of a recent sample that did not meet `clears`. It may lag."""
     items: "dict[Item, NeedStatus]" = {}

@@ -123,6 +123,7 @@ def _status(found: Premises, was: NeedStatus = QUIET) -> NeedStatus:
         last_heard=symptom_checks.last_heard(found) if is_blind else QUIET.last_heard,
         failing_since=min(fired, default=NEVER),
         shows=shows,
+        may_resume=symptom_checks.may_resume(found, shows),
         ailed_ts=symptom_checks.ailed_ts(found) if shows is FIRING else QUIET.ailed_ts,
         repeats=tuple(redeploys.repeats(found)) if symptoms else (),
         repeats_in_episode=redeploys.repeats_in_episode(found) if symptoms else (),

@@ -38,6 +38,11 @@ def _shown_by(census: Census, found: Premises, has_gone: bool) -> State:
     return UNKNOWN if census.agreeing <= too_few else FIRING
 
 
+def may_resume(found: Premises, shows: State) -> bool:
+    """Tells whether the symptom is unknown, and some series of it may yet be read again."""
+    return shows is UNKNOWN and any(census.unknown > census.dark for census in symptom.censuses(found))
+
+
 def last_heard(found: Premises) -> float:
     """As `Status.last_heard`."""
     if found.action.target != "host" or found.action.undoes:

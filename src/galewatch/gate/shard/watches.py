@@ -239,6 +239,7 @@ class NeedWatch(msgspec.Struct, omit_defaults=True, gc=False):
             is_stalled=is_rollback and found.is_stalled(),
             down_since=self._down_since(found) if is_rollback else NEVER,
             shows=shows,
+            may_resume=not items and symptom_checks.may_resume(found, shows),
             items=items,
             ailed_ts=self._look(found, shows),
         )

@@ -34,7 +34,7 @@ class OutcomeChecks(Component):
         for outcome_check in state.outcome_checks:
             if outcome_check.outcome is None:
                 action = self._actions.get(outcome_check.kind)
-                if action and (left_s := self._clock.left_s(outcome_check.ended, action.settling_s)) > 0:
+                if action and (left_s := self._waits_s(outcome_check, target, action.settling_s)) > 0:
                     wake_at = min(wake_at, self._clock.time + left_s)
                 elif (
                     outcome := self._outcome(outcome_check, target, action.settling_s)
@@ -57,6 +57,14 @@ class OutcomeChecks(Component):
 
     def _status(self, outcome_check: OutcomeCheck, target: str) -> NeedStatus:
         return self._cases[Need(outcome_check.kind, target)].status
+
+    def _waits_s(self, outcome_check: OutcomeCheck, target: str, settling_s: float) -> float:
+        """Returns what is left of the settling time, or else of the wait for series that may resume."""
+        left_s = self._clock.left_s(outcome_check.ended, settling_s)
+        if left_s > 0:
+            return left_s
+        status = self._status(outcome_check, target).after(outcome_check.item, outcome_check.began)
+        return left_s + self._summary.policy.unknown_after_s * status.may_resume
 
     def _outcome(self, outcome_check: OutcomeCheck, target: str, settling_s: float) -> Judgement | None:
         """None while the symptom fires only on samples from before the settling time."""
