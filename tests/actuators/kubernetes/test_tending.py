@@ -14,7 +14,9 @@ from galewatch.log.entries import Head
 from galewatch.policy.source_labels import CLUSTER
 from tests.actuators.kubernetes.scene import abort, action, ask, execute, settle, tend
 from tests.executor.test_permits import tend_once
-from tests.gate.rig import ACTUATOR, Rig
+from tests.gate.rig import Rig
+
+ACTUATOR = "kubernetes:///old"
 
 
 def discover_in(rig, cluster):
@@ -29,10 +31,14 @@ def news_of_a_reopened_node(plane, actuator, is_marked, cluster=None):
         return value
 
     rig, logged = Rig(), []
+    rig.record(records.Setting("actuator", ACTUATOR))
     if cluster:
         discover_in(rig, cluster)
     rig.fail("h5")
-    rig.do("drain_host", "h5")
+    assert rig.vote("drain_host", "h5")[-1] == "act"
+    rig.claim(rig.last_act(), actuator=ACTUATOR)
+    rig.result(rig.last_act(), "done")
+    assert rig.last_act().state == "done"
     plane.try_kubectl("delete", "node", "h5")
     plane.create_node("h5")
     if is_marked:
