@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.discovery.logged import LoggedSite, without_overruled
 from galewatch.discovery.trespassers import Trespassers
@@ -18,7 +19,7 @@ from galewatch.policy.inventory import Host, Patch, Removed, Service, parse_inve
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.sites import replacing
 from galewatch.policy.sites.patches import with_site_labels
-from tests.gate.rig import ACTUATOR, WORKERS
+from tests.gate.rig import ACTUATOR, WORKERS, Rig
 from tests.sites.rig import SitesRig, own_inventory
 
 EAST, WEST = "kubernetes:///etc/east", "kubernetes:///etc/west"
@@ -212,6 +213,22 @@ def test_an_unread_source_blocks_only_its_own_site():
     rig.wait(61)
     rig.record(records.SourcesRead([records.SourceRead("fenced"), records.SourceRead("w")]))
     assert (fail(rig, "east"), fail(rig, "west"), fail(rig, "")) == (["inventory_source"], ["act"], ["act"])
+
+
+def test_the_source_that_a_cluster_is_founded_with_can_be_followed_and_blocks_until_it_is_read():
+    class FoundedWithSource(Rig):
+        def record(self, record):
+            if isinstance(record, records.Configure):
+                record = replace(record, settings={"inventory": EAST})
+            return super().record(record)
+
+    rig = FoundedWithSource()
+    rig.fail("h5")
+    assert rig.vote("drain_host", "h5") == ["inventory_source"]
+    assert rig.record(records.Follow("n1", "session", EAST, None)).error is None
+    rig.record(records.SourceRead("session"))
+    rig.wait(1)
+    assert rig.outcomes("drain_host", "h5") == ["inventory_source", "act"]
 
 
 def test_a_drill_takes_every_sites_actuator_away():

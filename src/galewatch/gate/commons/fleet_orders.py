@@ -137,6 +137,8 @@ class FleetOrders:
         for name, value in order.settings.items():
             controls.settings[name] = records.Setting(name, value, author=order.author)
             controls.founded_with[name] = value
+        if order.settings:
+            self._sites.follow_founding()
         for kind in order.policy.actions if order.shadow and order.policy else ():
             self._start_in_shadow(kind, order.author)
         if order.founders:  # Its targets may remember the fences of a cluster that it replaces.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from galewatch.errors import Refusal
 from galewatch.gate import records
 from galewatch.gate.rulebook.inventory_summary import FleetSummary
-from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.clock import Clock, Moment
 from galewatch.gate.state.controls import Controls, check_tenants
 from galewatch.gate.state.sites import (
     Site,
@@ -66,6 +66,12 @@ class SiteOrders:
             self._start_source(self._controls.site(UNNAMED))
         if name in ("inventory", "actuator"):
             self._assign_kubeconfigs()
+
+    def follow_founding(self) -> None:
+        """Call it once the founding settings are in. Their source counts as unread until it is first read."""
+        if self._controls.setting("inventory"):
+            self._controls.sources[UNNAMED] = SourceState(Moment(0.0, 0.0))
+        self._assign_kubeconfigs()
 
     def follow(self, order: records.Follow) -> None:
         controls = self._controls
