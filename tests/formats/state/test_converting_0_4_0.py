@@ -75,7 +75,7 @@ def test_every_member_has_every_decision_and_action(folder, name, damage):
     done = Converted(folder, name)
     assert done.decisions.startswith(told["decisions"])
     states = {act["id"]: act["state"] for act in map(json.loads, done.actions.splitlines())}
-    states |= {act.id: act.state for act in done.gate.decider.targets.live.values()}
+    states |= {act.id: act.state for act in done.gate.arbiter.targets.live.values()}
     assert {act["id"]: act["state"] for act in told["actions"]} == states
     assert done.gate.memory.controls.stop is None
 
@@ -87,7 +87,7 @@ def test_a_checkpoint_and_the_whole_log_lead_to_the_same_state(folder):
         failing = [observations.notices(service)[-1].failing for service in ("s24", "s25")]
         assert failing == [("service_errors",), ()]
         tracks = msgspec.msgpack.encode(sorted(observations.tracks.by_series.items()))  # They hold NaNs.
-        return gate.memory, gate.decider.state, tracks, observations.save().rows.tobytes()
+        return gate.memory, gate.arbiter.state, tracks, observations.save().rows.tobytes()
 
     assert parts("n1") == parts("n4") == parts("n5")
 
@@ -160,7 +160,7 @@ def test_a_retracted_fact_is_in_doubt_without_the_replicas_checkpoint(folder):
 
 def test_a_claim_by_a_machine_that_was_not_asked_is_settled_nowhere(folder, answers):
     def states():
-        live = Converted(folder, "n1").gate.decider.targets.live.values()
+        live = Converted(folder, "n1").gate.arbiter.targets.live.values()
         return {act.state for act in live if act.claimant}
 
     assert "claimed" in states()

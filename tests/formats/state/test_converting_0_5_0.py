@@ -16,7 +16,7 @@ def check(done, folder):
     assert (done.gate.clock.index, done.gate.digest) == (attested.confirmed, attested.digest)
     assert done.decisions.startswith(told["decisions"])
     states = {act["id"]: act["state"] for act in map(json.loads, done.actions.splitlines())}
-    states |= {act.id: act.state for act in done.gate.decider.targets.live.values()}
+    states |= {act.id: act.state for act in done.gate.arbiter.targets.live.values()}
     assert {act["id"]: act["state"] for act in told["actions"]}.items() <= states.items()
 
 
