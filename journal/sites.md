@@ -72,7 +72,8 @@ A tester that had written none of this used it from the manual, on five real mac
 | Bug | What happened | Cause, and the fix |
 |---|---|---|
 | 3330 | Under the default policy, one site's faults filled the fleet's budget and held up every other site. Under the starter policy, which has no budget for racks, 15% of the fleet could be the whole of one site. | The budgets were `per: fleet`. They are `per: site` now, as are the cookbook's but for the one that reboots one host at a time. The site with no name is called `the fleet`, so a fleet without sites keeps its pages' keys. The cost is that a site of under seven hosts gets no drain by default, as a fleet of that size never has. An `at_least` would have let 1,000 small sites lose far more than 15%. |
-| 3331 | A site with `cluster=~west\|re` could share a store with one that has `cluster=west`. A query such as `max by (host)` drops the label, so west's heat would count at both. `/etc/./a` also passed for another source than `/etc/a`. | Matchers were compared as texts. Now each is tried on the values that the other site fixes. Two matches that only overlap, such as `cluster=a` and `region=b`, are still allowed, and are told apart only where the answer keeps those labels (bug 3338, open). |
+| 3331 | A site with `cluster=~west\|re` could share a store with one that has `cluster=west`. A query such as `max by (host)` drops the label, so west's heat would count at both. `/etc/./a` also passed for another source than `/etc/a`. | Matchers were compared as texts. The first fix tried each on the values that the other site fixes, and left 3338. |
+| 3338 | Matches that only overlap, such as `cluster=a` and `region=b`, could share a store, and a series with both labels counted at both sites. | The check looked for proof of overlap. It now wants proof of the opposite: one label on which the two exclude each other. The cost is that two intricate regexes are refused even if they never meet. |
 | 3332 | While 650 other sites were being set, the healthy site's answers were dropped again and again. | Any site's setting outdates every write on its way, and the poller gave up at once. It now reads the same answer again under the new names, for up to 10 s. |
 | 3333 | One store that hangs could take all 2,048 of a gateway's connections for queries, and 256 names that hang all its lookups. This was found by reading, after the run above. | Each server now has that limit to itself, within 24,576 in all, and 4,096 names may hang. |
 | 3334 | Columns sent with `?site=east` could hold west's series. | They get 400. Reading the names of every batch took 152 ns an event, against 12 with no check, so a gateway remembers each series' site: 14 ns. |

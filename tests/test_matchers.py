@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import random
 
 import pytest
@@ -132,3 +133,34 @@ def test_one_that_is_refused_as_typed_still_reads_if_it_is_stored(text):
 def test_a_list_is_refused_or_spares_what_it_names(typed):
     matcher = Matcher(f"role{typed}")
     assert matcher.doubt or not matcher.match({"role": "db"})
+
+
+def test_matchers_that_exclude_each_other_share_no_value():
+    patterns = (
+        "",
+        "a",
+        "b",
+        "ab",
+        "a|b",
+        "a|",
+        ".*",
+        "a.*",
+        "ab.*",
+        "b.*",
+        "a.*|b",
+        ".*b",
+        "a.",
+        "[ab]",
+        "(?i)A",
+    )
+    values = ["".join(letters) for size in range(4) for letters in itertools.product("ab", repeat=size)]
+    matchers = [Matcher(f'x{sign}"{text}"') for sign in ("=", "!=", "=~", "!~") for text in patterns]
+    exclusive = [pair for pair in itertools.product(matchers, repeat=2) if pair[0].excludes(pair[1])]
+    assert any(first.operator == second.operator == "=~" for first, second in exclusive)
+    for first, second in exclusive:
+        shared = [
+            value
+            for value in [*values, *patterns]
+            if first.match({"x": value}) and second.match({"x": value})
+        ]
+        assert not shared, f"{first} and {second}"

@@ -5,7 +5,7 @@ A regex is RE2, whose time is linear in the text, so no label's value can stall 
 
 import re
 from collections.abc import Iterable, Mapping
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Protocol
 
 import re2  # type: ignore[import-untyped]
@@ -13,6 +13,7 @@ import re2  # type: ignore[import-untyped]
 from galewatch.errors import InvalidInput
 
 _FORM = re.compile(r"""([^\s=!~"'{},<>]+)\s*(=~|!~|!=|=)\s*(.*)""", re.DOTALL)
+_PLAIN_CHOICE = re.compile(r"([A-Za-z0-9_:/-]*)(\.\*)?")
 _QUOTES = '"', "'", "`"
 _NEXT = r"[,;&\s][^\s=!~\"'{},<>()|\\]+\s*(?:=|!=|!~)"
 _TWO = "Give each matcher by itself"
@@ -100,6 +101,36 @@ class Matcher:
         is_found = self._regex.fullmatch(value) is not None if self._regex else value == self.value
         return is_found != self.operator.startswith("!")
 
+    def excludes(self, other: "Matcher") -> bool:
+        """Tells whether no value can satisfy both. Of two regexes, it can tell only as `_choices` allows."""
+        if self.label != other.label:
+            return False
+        if self.value == other.value and {self.operator, other.operator} == {"=~", "!~"}:
+            return True
+        return self._takes_only_what_fails(other) or other._takes_only_what_fails(self)
+
+    def _takes_only_what_fails(self, other: "Matcher") -> bool:
+        return self._choices is not None and all(
+            other._fails_all_after(text) if is_prefix else not other.match({self.label: text})
+            for text, is_prefix in self._choices
+        )
+
+    def _fails_all_after(self, prefix: str) -> bool:
+        return self._choices is not None and not any(
+            text.startswith(prefix) or (is_prefix and prefix.startswith(text))
+            for text, is_prefix in self._choices
+        )
+
+    @cached_property
+    def _choices(self) -> list[tuple[str, bool]] | None:
+        """The values that it takes, if it lists them as `east|west-.*` does. True marks a prefix."""
+        if self.operator == "=":
+            return [(self.value, False)]
+        forms = [_PLAIN_CHOICE.fullmatch(choice) for choice in self.value.split("|")]
+        if self.operator != "=~" or not all(forms):
+            return None
+        return [(form[1], bool(form[2])) for form in forms if form]
+
 
 class Matchers:
     """A list of matchers, all of which must hold. An empty one matches everything."""
@@ -115,6 +146,10 @@ class Matchers:
 
     def match(self, labels: Mapping[str, str]) -> bool:
         return self.first_failing(labels) is None
+
+    def excludes(self, other: "Matchers") -> bool:
+        """Tells whether some label shows that nothing can match both lists."""
+        return any(own.excludes(others) for own in self.each for others in other.each)
 
     def first_failing(self, labels: Mapping[str, str]) -> Matcher | None:
         return next((one for one in self.each if not one.match(labels)), None)

@@ -120,26 +120,18 @@ def same_source(other: str) -> InvalidInput:
 
 def _check_sharing(new: Site, other: Site) -> None:
     shared = f"{in_words(other.name)} has the same `prometheus`"
-    for wider, narrower in (new, other), (other, new):
-        if not wider.match:
+    for site in new, other:
+        if not site.match:
             raise InvalidInput(
-                f"{shared}, and {in_words(wider.name)} would have no `match`. Sites may share a store only"
+                f"{shared}, and {in_words(site.name)} would have no `match`. Sites may share a store only"
                 " if each has one, such as cluster=prod"
             )
-        if _takes_all_of(wider.match, narrower.match):
-            raise InvalidInput(
-                f"{shared}, and the `match` of {in_words(wider.name)} would take every series of"
-                f" {in_words(narrower.name)}"
-            )
-
-
-def _takes_all_of(wider: tuple[str, ...], narrower: tuple[str, ...]) -> bool:
-    """Tells whether each of the wider's matchers is one of the narrower's, or holds for a value it fixes."""
-    fixed = {matcher.label: matcher.value for matcher in compiled(narrower).each if matcher.operator == "="}
-    return all(
-        str(matcher) in narrower or (matcher.label in fixed and matcher.match(fixed))
-        for matcher in compiled(wider).each
-    )
+    # A query may drop the labels that tell sites apart, so its answer cannot show that a series fits both.
+    if not compiled(new.match).excludes(compiled(other.match)):
+        raise InvalidInput(
+            f"{shared}, and one series might fit both sites' `match`. Give both the same label, with values"
+            " that exclude each other, such as cluster=east and cluster=~west|north-.*"
+        )
 
 
 def machines_for(site: str, machines: Iterable[Machine]) -> list[str]:
