@@ -46,6 +46,10 @@ My first version passed records on every 5 ms, and the leader served its own zon
 0.9.0 cannot read a joined entry. A leader appends a mark that allows them once gates have confirmed output under the new rules, and all five members have said that they run the new release. The mark is in the ledger, so a later leader joins even while a member is down.
 Asking the members afresh in each term would have turned joining off at the worst moment, just after a death.
 
+That was not enough. Someone may start 0.9.0 on the folders after the upgrade has finished, and the tests of upgrades do. It took the first joined entry for damage, and **cut the log short there on all five members**, which then needed `recover`.
+A newer format in the record's header would not help, since 0.9.0 takes that for damage too. What it does check before it writes is the cluster's id in the promises. So a member adds a sentence to that id before it stores the mark, or a snapshot that has it.
+Releases 0.6.0 to 0.9.0 then exit and print the sentence. The promises are already the first step of each job, so this needs no new ordering, and costs one more write in a folder's life.
+
 ## Each change by itself
 
 `benchmarks/datapath/log_at_scale.py` ran with TLS and its files in memory. The leader had one core. The four followers and the whole load shared three, on a host with a load average of 7 to 93.

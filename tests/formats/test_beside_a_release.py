@@ -142,6 +142,12 @@ def test_an_older_release_is_upgraded_only_once_it_has_stopped_and_is_then_shut_
 
 
 def check_that_it_decides_nothing(release, cluster, drains):
+    """It would take joined entries for damage, so it must not touch the log either."""
+
+    def logs():
+        return {path: path.read_bytes() for path in cluster.folder.glob("data/*/log/*.open*")}
+
+    before = logs()
     try:
         with released(COMMITS[release]):
             for name in cluster.names:
@@ -150,6 +156,7 @@ def check_that_it_decides_nothing(release, cluster, drains):
         assert cluster.http("GET", "/v1/decisions")[0] in (0, 503)
     finally:
         kill_all(cluster)
+    assert logs() == before
     with started(cluster.folder) as again:
         assert all(one in again.decisions() for one in drains)
 
@@ -176,7 +183,7 @@ def only_two_members(cluster, _monkeypatch):
 def a_converter_that_fails(cluster, monkeypatch):
     broken = cluster.folder.with_name("broken")
     broken.mkdir()
-    (broken / f"{PACKAGE}.py").write_text("raise SystemExit(3)")
+    (broken / "sitecustomize.py").write_text(f"import os, sys\nif {PACKAGE!r} in sys.orig_argv: os._exit(3)")
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(broken))
         for name in cluster.names:

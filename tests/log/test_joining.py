@@ -9,9 +9,9 @@ import signal
 import msgspec
 import pytest
 
-from galewatch.cluster.config import LocalMachine, Port
+from galewatch.cluster.config import LocalMachine, Port, parse_lineage
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.log import api, messages
+from galewatch.log import api, messages, records
 from galewatch.log.entries import Appended, BatchStored, Entry, FrameBatch, Kind
 from galewatch.log.joiner import RecordJoiner
 from galewatch.log.ledger import joined
@@ -21,6 +21,7 @@ from galewatch.log.requests import Declined
 from galewatch.log.segment import Segment, Span, mend
 from galewatch.log.server.zone_writes import ZoneWrites
 from galewatch.log.settings import LogSettings
+from galewatch.log.storage.survey import PROMISES, Promises
 from galewatch.log.storage.tail import Tail
 from galewatch.recovery.remains import Remains
 from galewatch.wire.rpc import Link
@@ -145,6 +146,46 @@ def test_a_new_leader_goes_on_joining_though_a_member_is_down(stage):
     stage.start(*stage.names[:4])
     stage.write()
     assert joins(stage)
+
+
+def stored_promises(stage, name):
+    synced = stage.disks[name].synced_files[PROMISES].synced
+    return records.decode(msgspec.msgpack.Decoder(Promises), synced)[0]
+
+
+def is_barred(stage, name):
+    """Earlier releases exit if the promises name another cluster than theirs."""
+    promises = stored_promises(stage, name)
+    return promises.cluster != promises.lineage
+
+
+def test_earlier_releases_are_barred_from_a_disk_only_once_the_log_may_join():
+    confirm(stage := Stage.running(), joined.FIRST_RULES - 1)
+    assert not any(is_barred(stage, name) for name in stage.names)
+    confirm(stage := Stage.running())
+    assert all(is_barred(stage, name) for name in stage.names)
+
+
+@pytest.mark.parametrize("writes", [0, 60], ids=["from entries", "from a snapshot"])
+@pytest.mark.parametrize("loses_all", [False, True])
+def test_a_disk_that_lost_its_promises_bars_earlier_releases_again(stage, writes, loses_all):
+    for _ in range(writes):
+        stage.write()
+    stage.lose_power(name := stage.cast[-1])
+    disk = stage.disks[name]
+    for file in disk.names() if loses_all else [PROMISES]:
+        disk.remove(file)
+    stage.start(name)
+    stage.converge()
+    assert is_barred(stage, name)
+
+
+@pytest.mark.parametrize("lineage", ["c0ffee", "c0ffee-77"])
+def test_earlier_releases_read_the_bar_as_part_of_the_clusters_id(lineage):
+    barred = Promises(lineage).barring_earlier_releases()
+    cluster_id, generation = parse_lineage(barred.cluster)
+    assert "upgrade this machine" in cluster_id and generation == parse_lineage(lineage)[1]
+    assert barred.lineage == lineage and barred.barring_earlier_releases() is barred
 
 
 def test_an_uncommitted_joined_entry_gives_way_to_entries_that_end_inside_it(stage):

@@ -18,6 +18,7 @@ from galewatch.gate.history import files
 from galewatch.gate.records import Grant, NewGeneration, Purpose, Record, Revoke, pack_record
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import joined
 from galewatch.log.ledger.generation import successor
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, name_a_successor
@@ -138,7 +139,10 @@ def _write_log(
     for start, stop in zip(tail.segment_starts, [*tail.segment_starts[1:], tail.last.index + 1], strict=True):
         if entries := tail.between(start - 1, stop - 1):
             write_file(target / open_name(start), b"".join(map(records.encode, entries)))
-    write_file(target / PROMISES, records.encode(Promises(cluster.lineage, cluster.generation)))
+    promises = Promises(cluster.lineage, cluster.generation)
+    if found.ledger.may_join or any(map(joined.allows_joining, found.tail)):
+        promises = promises.barring_earlier_releases()
+    write_file(target / PROMISES, records.encode(promises))
 
 
 def _copy_derived(target: Path, found: Salvage) -> None:

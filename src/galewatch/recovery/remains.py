@@ -27,7 +27,7 @@ def origin(data: Path) -> tuple[str, int] | None:
         )
     except (OSError, Malformed):
         return None
-    return parse_lineage(promises.cluster)
+    return parse_lineage(promises.lineage)
 
 
 def holds_entries(data: Path) -> bool:

@@ -5,7 +5,8 @@ records as one `Kind.RECORDS` entry. Each record in it still has a position and 
 `LogClient` splits the entry, so readers see the entries that there would have been without joining, and
 can set one of them aside alone.
 
-Release 0.9.0 cannot read such an entry. So a leader joins nothing until the log holds `MAY_JOIN`.
+Release 0.9.0 cannot read such an entry. So a leader joins nothing until the log holds `MAY_JOIN`, and
+a member bars earlier releases from its folder before it stores that mark.
 """
 
 from collections.abc import Iterable
@@ -34,6 +35,10 @@ class _Heading(msgspec.Struct, array_like=True):
 
 
 _records, _headings = msgspec.msgpack.Decoder(Records), msgspec.msgpack.Decoder(_Heading)
+
+
+def allows_joining(entry: Entry) -> bool:
+    return entry.kind == Kind.MARK and entry.payload == MAY_JOIN
 
 
 def unpack(payload: bytes) -> Records:

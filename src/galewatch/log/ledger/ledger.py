@@ -225,7 +225,7 @@ class Ledger:
             self.stop_index = entry.index
         elif entry.kind == Kind.ARCHIVE:
             self.archives = self.archives.after(change_in(entry.payload))
-        elif entry.kind == Kind.MARK and entry.payload == joined.MAY_JOIN:
+        elif joined.allows_joining(entry):
             self.may_join = True
         self.tokens = tokens.after(self.tokens, entry)
         self.retention = retention.after(self.retention, self.attested, entry)

@@ -7,6 +7,7 @@ moment for more.
 Invariants:
 - A job writes the promises first, then the log's changes in the order they were made, then the witness.
   A crash between any two of its steps leaves a state that `survey` accepts.
+- The promises bar earlier releases before the disk holds anything that those cannot read.
 - Entries up to `durable_index` are on disk. Nothing above it is ever acknowledged.
 - The witness never claims more than the disk holds, so it is lowered, durably, before entries are dropped.
 - A segment is sealed only once its last entry has committed. So a majority holds all of it by then, and a
@@ -21,6 +22,7 @@ import msgspec
 
 from galewatch.log import records, segment
 from galewatch.log.entries import Entry
+from galewatch.log.ledger import joined
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.messages import LogEnd
 from galewatch.log.segment import Segment
@@ -163,6 +165,8 @@ class Store:
     def append(self, entry: Entry) -> None:
         start = self.tail.segment_starts[-1]
         self.tail.append(entry)
+        if joined.allows_joining(entry):
+            self.promises = self.promises.barring_earlier_releases()
         size = records.append(self._unwritten, entry)
         offsets = self._offsets.setdefault(start, [0])
         offsets.append(offsets[-1] + size)
@@ -193,6 +197,8 @@ class Store:
 
     def install(self, snapshot: bytes, ledger: Ledger) -> None:
         """Start again from a snapshot whose last entry this log lacks."""
+        if ledger.may_join:
+            self.promises = self.promises.barring_earlier_releases()
         self._retreat_to(self.commit_index)
         # Files past the snapshot would seem to follow it, so they go first. The others may hold acknowledged
         # entries, so they stay until the snapshot is safe.
@@ -302,7 +308,7 @@ class Store:
     def _testify(self, promises: Promises, end: LogEnd) -> None:
         if self._identity is None:
             if IDENTITY not in self._disk.names():
-                self._disk.write(IDENTITY, 0, records.encode(promises.cluster))
+                self._disk.write(IDENTITY, 0, records.encode(promises.lineage))
             self._disk.brand(IDENTITY)
             self._disk.sync(IDENTITY)
             self._disk.sync_folder()

@@ -28,6 +28,7 @@ import msgspec
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records, segment
 from galewatch.log.entries import Horizon
+from galewatch.log.ledger import joined
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.segment import Segment
 from galewatch.log.settings import LogSettings
@@ -43,16 +44,33 @@ DAMAGED = ".damaged"
 _OPEN = re.compile(r"([0-9]{16})\.open")
 OPEN_OR_COPY = re.compile(r"([0-9]{16})\.open(|.*\.damaged|\.unreadable)")
 """It gives an open segment's first index, and the ending that its set of copies shares."""
+_BAR = " (the cluster has moved on to rules 10 or later, so upgrade this machine)"
+"""Releases 0.6.0 to 0.9.0 take a folder with this after its cluster's id for another's, and print it."""
 
 Step = Callable[[], None]
 
 
 class Promises(msgspec.Struct, frozen=True):
     cluster: str
+    """The lineage, perhaps with the bar on earlier releases."""
     term: int = 0
     vote: str | None = None
     doubt: str | None = None
     """Why this disk may lack something that the member once acknowledged. Kept until it has caught up."""
+
+    @property
+    def lineage(self) -> str:
+        return self.cluster.replace(_BAR, "")
+
+    def barring_earlier_releases(self) -> "Promises":
+        """Returns promises on which releases up to 0.9.0 exit before they touch the folder.
+
+        Those releases would take a joined entry for damage, and cut the log short there.
+        """
+        if _BAR in self.cluster:
+            return self
+        cluster_id, dash, generation = self.cluster.partition("-")
+        return msgspec.structs.replace(self, cluster=cluster_id + _BAR + dash + generation)
 
 
 _PROMISES = msgspec.msgpack.Decoder(Promises)
@@ -108,6 +126,9 @@ def survey(
     for first_index, data in contents.items():
         _read_open_segment(disk, first_index, data, found)
     _cross_examine(disk, names, found, witness_record)
+    unsealed = found.tail.between(found.tail.base_index, found.tail.last.index)
+    if found.ledger.may_join or any(map(joined.allows_joining, unsealed)):  # The promises may have been lost.
+        found.promises = found.promises.barring_earlier_releases()
     is_cut = any(offsets[-1] < len(contents[first_index]) for first_index, offsets in found.offsets.items())
     if found.promises.doubt is not None and (is_cut or found.unusable):
         _keep_copies(disk, {open_name(first_index): data for first_index, data in contents.items()}, found)
@@ -168,8 +189,8 @@ def _read_promises(disk: Disk, names: list[str], found: DiskFindings, cluster: s
         found.promises, _ = records.decode(_PROMISES, read_file(disk, PROMISES))
     except Malformed as error:
         found.suspect(f"its {PROMISES} file is damaged: {error}")
-    if found.promises.cluster != cluster:
-        raise InvalidInput(f"the data folder belongs to cluster {found.promises.cluster}, not to {cluster}")
+    if found.promises.lineage != cluster:
+        raise InvalidInput(f"the data folder belongs to cluster {found.promises.lineage}, not to {cluster}")
 
 
 def _read_snapshot(disk: Disk, found: DiskFindings, settings: LogSettings) -> None:
