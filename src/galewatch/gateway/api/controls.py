@@ -11,6 +11,7 @@ import asyncio
 import base64
 import contextlib
 import hmac
+import re
 from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
@@ -137,9 +138,16 @@ class Resolution(Reasoned):
 
 
 class SettingOrder(Reasoned):
-    name: records.SettingName
+    name: Annotated[str, Meta(extra_json_schema={"pattern": records.SETTING_NAME})]
     value: Annotated[str, Meta(max_length=settings.VALUE_MAX)] | None
     """Null unsets it. A URL's user, password and query go to a file on each machine, and are not logged."""
+
+    def __post_init__(self) -> None:
+        if not re.match(records.SETTING_NAME, self.name):  # msgspec's own error would quote the pattern.
+            raise ValueError(
+                f"`name` must be {', '.join(records.SETTINGS)}, actuator.NAME, receiver.NAME, "
+                "site.NAME or calls_per_s.SETTING. A NAME has up to 40 letters, digits, _ and -"
+            )
 
 
 class SettingView(msgspec.Struct):
