@@ -210,8 +210,8 @@ BUGS = [
         "an outcome",
         "gate/decider/aftermath/outcome_checks.py",
         {
-            ("status = self._status(outcome_check, target).after(outcome_check.item, outcome_check.began)"): (
-                "status = self._status(outcome_check, target)"
+            ".after(outcome_check.item, outcome_check.began)\n        if status.shows is CLEAR:": (
+                "\n        if status.shows is CLEAR:"
             )
         },
     ),
