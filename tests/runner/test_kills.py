@@ -29,12 +29,16 @@ has_ended = lambda store, *_: store._db.execute("SELECT 1 FROM attempts WHERE st
 main()
 """
 POINTS = {
-    "before the sync": ("Store.raise_fence = after(Store.raise_fence)", "void", 0),
+    "before the sync": ("AttemptStore.raise_fence = after(AttemptStore.raise_fence)", "void", 0),
     "between the sync and the start": ("Process.start = die", "unknown", 0),
     "between the start and the answer": ("Attempts._watch = die", "unknown", 1),
     "while it runs": ("Process.end = die", "unknown", 1),
-    "between the exit and its sync": ("Store.update = after(Store.update, has_ended)", "unknown", 1),
-    "after that sync": ("Store._commit = after(Store._commit, has_ended)", "done", 1),
+    "between the exit and its sync": (
+        "AttemptStore.update = after(AttemptStore.update, has_ended)",
+        "unknown",
+        1,
+    ),
+    "after that sync": ("AttemptStore._commit = after(AttemptStore._commit, has_ended)", "done", 1),
 }
 
 
