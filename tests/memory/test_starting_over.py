@@ -13,7 +13,7 @@ import gc, os, pathlib, sys, threading, time, weakref
 def keep_counting():
     path, alive, loaded = pathlib.Path(os.environ["FLEETS"]), weakref.WeakSet(), 0
     while True:
-        new = [one for one in gc.get_objects() if type(one).__name__ == "Shares" and one not in alive]
+        new = [one for one in gc.get_objects() if type(one).__name__ == "WorkerShares" and one not in alive]
         alive.update(new)
         loaded += len(new)
         del new
