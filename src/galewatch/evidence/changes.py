@@ -57,9 +57,11 @@ class Changes:
         tables = self._observations.tables
         changed: set[int] = set()
         slots = list(map(tables.slots.item, series))
-        for table in tables.of_series(series[0]).values():
-            if its := table.add_reset(slots, deploy, spares_named, position):
-                changed.update(map(dict(zip(slots, series, strict=True)).__getitem__, its))
+        for name, table in tables.of_series(series[0]).items():
+            if reset := table.add_reset(slots, deploy, spares_named, position):
+                changed.update(map(dict(zip(slots, series, strict=True)).__getitem__, reset))
+            if name in tables.reset_under_undos:
+                changed.update(series)  # One that was clear has lost the run on which an undo may rest.
         if changed:
             self.note_all(changed, position)
 

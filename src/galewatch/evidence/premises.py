@@ -14,6 +14,7 @@ import msgspec
 
 from galewatch.evidence import clusters
 from galewatch.evidence.causes import Excuse
+from galewatch.evidence.conditions.labels import hides_a_variant
 from galewatch.evidence.deploys.census import Census, InstanceState
 from galewatch.evidence.deploys.look_back import error_dates
 from galewatch.evidence.deploys.releases import (
@@ -85,7 +86,11 @@ class Premises:
     def witnesses(self, census: Census) -> list[InstanceState]:
         """The instances that bear a premise out, the longest-standing first."""
         if self.is_recovery(census):
-            return [one for one in census.witnesses if not self.is_unproven(census, one.series)]
+            return [
+                instance
+                for instance in census.witnesses
+                if not (self.is_unproven(census, instance.series) or self._lacks_a_run(census, instance))
+            ]
         return census.witnesses
 
     def symptoms(self) -> Symptoms | None:
@@ -154,9 +159,39 @@ class Premises:
         observations, condition = self.observations, census.premise.condition
         return not census.was_heard(series) or observations.recovery_is_unproven(series, self.time, condition)
 
+    def _lacks_a_run(self, census: Census, instance: InstanceState) -> bool:
+        """Whether a deploy may be all that makes the instance clear. A reset leaves no whole run."""
+        observations, condition = self.observations, census.premise.condition
+        conditions = observations.world.policy.conditions
+        if not conditions[condition].reset_by_deploy:
+            return False
+        own = None if self.variants is None else self.variants[condition]
+        return any(
+            hides_a_variant(
+                [
+                    row
+                    for row in observations.variants(series, member)
+                    if row.reading.counts and row.reading.pod in (0, instance.pod)
+                    if own is None or (row.variant, row.reading.pod) in own
+                ]
+            )
+            for series, member in observations.members(instance.series, condition)
+            if conditions[member].reset_by_deploy
+        )
+
+    def awaits_a_run(self) -> bool:
+        """Whether an undo has enough clear instances for a premise, but too few with a whole run."""
+        return any(
+            self.is_recovery(census)
+            and census.agreeing >= census.enough
+            and any(self._lacks_a_run(census, instance) for instance in census.witnesses)
+            and len(self.witnesses(census)) < census.enough
+            for census in self.censuses
+        )
+
     def awaits_proof(self) -> bool:
         """Whether healthy samples alone could make an undo admissible. The fold announces none of those."""
-        return any(
+        return self.awaits_a_run() or any(
             self.is_recovery(one) and any(self.is_unproven(one, series) for series in one.instances)
             for one in self.censuses
         )

@@ -7,10 +7,7 @@ A symptom of several `firing` premises comes when all of them fire, and goes whe
 one shows nothing: it may say only that the node is up, which a reboot ends whether or not it helps.
 """
 
-import math
-
-from galewatch.evidence.conditions.conditions import CLEAR, FIRING
-from galewatch.evidence.conditions.labels import Variant
+from galewatch.evidence.conditions.labels import hides_a_variant
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.premises import Premises
 from galewatch.policy.schema import Action, Policy, Premise
@@ -68,19 +65,9 @@ def _has_runs(census: Census, found: Premises, since: float) -> bool:
     if found.variants is not None or found.notices or census.premise.state != "firing":
         return True
     return not any(
-        _hides_a_variant(found.observations.variants(one, census.premise.condition))
+        hides_a_variant(found.observations.variants(one, census.premise.condition))
         for one in census.instances
     )
-
-
-def _hides_a_variant(variants: list[Variant]) -> bool:
-    """A series is dated by its healthiest variant, and each starts clear, as when its host returns.
-
-    So one with no healthy run may be the one that fired, unless it is calm and another was seen to recover.
-    """
-    clear = [one.reading for one in variants if one.reading.state is CLEAR]
-    is_explained = any(one.proof[1] for one in clear)
-    return any(one.dated == -math.inf and (one.toward is FIRING or not is_explained) for one in clear)
 
 
 def has_recovered(found: Premises) -> bool:

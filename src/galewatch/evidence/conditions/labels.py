@@ -8,13 +8,14 @@ kind takes parameters from labels, those of a variant that has fired outlast its
 On a signal that is `always_labelled`, those of every variant are kept, and outlast its row in the same way.
 """
 
+import math
 from collections.abc import Iterable
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions.conditions import ConditionReading, readings_of
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, ConditionReading, readings_of
 from galewatch.evidence.frames.variants import family_of, identity_of
 from galewatch.native.layouts import NAMED, OWES, Records
 from galewatch.native.table import ConditionTable
@@ -113,6 +114,16 @@ def variants_of(kept: Kept, table: ConditionTable, slot: int, time: float) -> li
         labels = _shown(packed) if packed else None if variant else {}
         found.append(Variant(variant, reading, labels, family))
     return found
+
+
+def hides_a_variant(variants: list[Variant]) -> bool:
+    """A series is dated by its healthiest variant, and each starts clear, as when its host returns.
+
+    So one with no healthy run may be the one that fired, unless it is calm and another was seen to recover.
+    """
+    clear = [one.reading for one in variants if one.reading.state is CLEAR]
+    is_explained = any(one.proof[1] for one in clear)
+    return any(one.dated == -math.inf and (one.toward is FIRING or not is_explained) for one in clear)
 
 
 def _shown(packed: bytes) -> dict[str, str]:

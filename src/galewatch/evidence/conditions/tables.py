@@ -148,6 +148,15 @@ class Tables:
         self.by_condition = {name: table for its in self.by_signal.values() for name, table in its.items()}
         self.unions = {name for name, condition in world.policy.conditions.items() if condition.any}
         """The conditions with `any`, which have no table."""
+        self.reset_under_undos = {
+            member
+            for action in world.policy.actions.values()
+            for premise in action.when
+            if action.undoes and premise.state == "clear"
+            for member in world.policy.members(premise.condition)
+            if world.policy.conditions[member].reset_by_deploy
+        }
+        """The conditions that a deploy resets, and that some undo needs to be clear."""
         self.without_heirs = conditions_without_heirs(world.policy)
         self._second_tables = second_tables(world.policy)
         for name in NO_CONDITION, METER:

@@ -83,6 +83,8 @@ def item_statuses(
                 status = replace(status, unsettled_since=min(was.unsettled_since, whole.time))
         elif status.has_gone and (not was.has_gone or was.left_at < NEVER):
             status = replace(status, went_at=position)
+        elif whole.action.undoes and not status.symptoms and items.of(item).awaits_a_run():
+            status = replace(status, unsettled_since=min(was.unsettled_since, whole.time))
         if status is not QUIET:
             statuses[item] = status
     return statuses

@@ -209,7 +209,10 @@ class NeedWatch(msgspec.Struct, omit_defaults=True, gc=False):
         elif not (found.action.undoes or (has_gone and len(found.censuses) == 1)):
             shows = State.FIRING if symptoms and not is_rollback else symptom_checks.shown(found, has_gone)
         is_unknown = not (symptoms or has_gone) and found.is_blind()
-        is_unsettled = is_unknown and not is_rollback and _is_only_unsettled(found)
+        if is_unknown:
+            is_unsettled = not is_rollback and _is_only_unsettled(found)
+        else:
+            is_unsettled = not (symptoms or has_gone or items) and found.awaits_a_run()
         is_unproven = found.need.kind not in found.observations.world.lasting and (
             self.absent_since < NEVER or not (symptoms or has_gone)
         )
