@@ -32,7 +32,7 @@ from galewatch_lab.check.evidence.stretch import (
 )
 from galewatch_lab.check.evidence.versions import Release, Versions
 from galewatch_lab.check.fleet import Epoch, InstanceName, Subject
-from galewatch_lab.check.policy import Condition, Kind, Params, Premise, share_of
+from galewatch_lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
 from galewatch_lab.check.reading.log import ROUNDING_S, Log
 
 STATES = {"firing": State.FIRING, "clear": State.CLEAR}
@@ -122,8 +122,8 @@ class Deploys:
         self._log, self._epoch, self._history, self._with_heirs = log, epoch, history, with_heirs
         self.rosters: dict[str, Roster] = {}
         self.known: dict[str, Versions] = {}
-        self._noted: set[tuple[str, int]] = set()
-        """The service and the position of each release that a notice or the inventory told of."""
+        self._policy_at: dict[tuple[str, int], Policy] = {}
+        """By service and position, the policy under which each release was learnt of."""
         self.brought_at: dict[Condition, int] = {}
         """Where an edit last brought each condition into force."""
         self._served: dict[str, set[tuple[Release, Release]]] = defaultdict(set)
@@ -157,7 +157,7 @@ class Deploys:
             self._readings.pop(service, None)
 
     def note(self, service: str, release: Release) -> None:
-        self._noted.add((service, release.position))
+        self._policy_at[service, release.position] = self._epoch().policy
 
     def retract(self, service: str, order: Retract, position: int) -> None:
         """From the instances that have left. Whether a version served is then judged afresh."""
@@ -254,6 +254,7 @@ class Deploys:
                 [low < last.value < high]
                 for each in leavers
                 for last in self._overtaken(service, condition.signal, each)[-1:]
+                if all(last.date >= placed.date for placed in kept(each).all[-1:])
             ]
             return any(last != [True] for last in lasts) and any(e.date <= joined.date for e in first_errors)
         folds = [self.history(service, condition.signal, each)[condition] for each in others]
@@ -402,14 +403,27 @@ class Deploys:
             False
         }
 
+    def _is_as_then(self, premise: Premise, service: str, release: Release) -> bool:
+        """Says whether the premise's condition was in the policy under which the release was learnt of."""
+        then = self._policy_at.get((service, release.position))
+        declared = self._epoch().policy.conditions[premise.condition]
+        return then is not None and declared in then.conditions.values()
+
+    def _was_put_back(self, premise: Premise, service: str, release: Release) -> bool:
+        """Says whether the premise's condition has been edited since the release, and then restored.
+
+        One of those edits was the stricter, so the version that the release replaced may be unknown.
+        """
+        brought_at = self.brought_at.get(self._epoch().policy.conditions[premise.condition], -1)
+        return brought_at > release.position and self._is_as_then(premise, service, release)
+
     def _held_before(self, premise: Premise, service: str, release: Release) -> Iterator[bool]:
         """Both answers, if an edit or a late notice has left the product too little to tell by."""
         condition, roster = self.condition(service, premise), self.roster(service)
-        is_noted, dated = (service, release.position) in self._noted, _moment(release)
+        dated = _moment(release)
         old, learnt = self.versions(service).before(release), self._log.time_at(release.position)
         reshaped = roster.changes(dated, Moment(learnt, release.position + 1))
-        declared = self._epoch().policy.conditions[premise.condition]
-        is_as_then = is_noted and self.brought_at.get(declared, -1) < release.position
+        is_as_then = self._is_as_then(premise, service, release)
         if not is_as_then or release.position <= self.relabelled_at.get(service, -1):
             yield from EITHER
             return
@@ -535,7 +549,11 @@ class Deploys:
     def _may_be_unknown(self, service: str, deploy: Release, successor: Release, time: float) -> bool:
         kinds = (kind for kind in self._epoch().policy.actions.values() if kind.reverts_deploy_within_s)
         premises = (premise for kind in kinds for premise in kind.when if premise.state == "firing")
-        return any(self._open_words(service, premise, deploy, successor, time) for premise in premises)
+        return any(
+            self._was_put_back(premise, service, successor)
+            or self._open_words(service, premise, deploy, successor, time)
+            for premise in premises
+        )
 
     def _open_words(
         self, service: str, premise: Premise, deploy: Release, successor: Release, time: float

@@ -1,0 +1,71 @@
+"""Where the manual leaves the gate a choice, the checker still catches the nearest record that breaks it."""
+
+import pytest
+
+from galewatch_lab.check.api import Approve
+from galewatch_lab.check.policy import REFERENCE
+from galewatch_lab.check.record import OrderSent
+from tests.check.scene import Scene, threshold
+
+WEB = "h0", "h1", "h2"
+
+
+def broken_by_a_rollback(scene, running, to):
+    scene.act("rollback_deploy", "web", {"from": running, "to": to})
+    return {"ADMISSIBLE"} & set(scene.judge().broken)
+
+
+@pytest.mark.parametrize(("status", "broken"), [(200, {"ADMISSIBLE"}), (409, set())])
+def test_a_drain_that_was_cancelled_after_its_claim_may_not_be_taken_again(status, broken):
+    scene = Scene()
+    scene.fail("h7")
+    scene.claim(drain := scene.decide("drain_host", "h7"))
+    scene.order(Approve(drain.action.id, False))
+    scene.change(OrderSent, status=status)
+    scene.append("result", action=drain.action.id, attempt=1, outcome="void")
+    scene.finish(drain, "cancelled")
+    scene.wait(5)
+    scene.act("drain_host", "h7")
+    assert set(scene.judge().broken) == broken
+
+
+@pytest.mark.parametrize("edited_to", [None, 0.02, 0.2])
+@pytest.mark.parametrize(("errors_of_v2", "good"), [(0.0, "v2"), (0.5, "v1")])
+@pytest.mark.parametrize("to", ["v1", "v2"])
+def test_a_condition_that_was_put_back_allows_no_rollback_to_another_version(
+    edited_to, errors_of_v2, good, to
+):
+    """The edits may leave the last good version unknown, but no sample of v2 reads otherwise under them."""
+    scene = Scene()
+    scene.errors(*WEB, value=0)
+    scene.deploy("v2")
+    scene.errors(*WEB, value=errors_of_v2)
+    scene.tick(1)
+    scene.deploy("v3")
+    if edited_to:
+        scene.configure(policy=threshold("service_errors", edited_to))
+        scene.configure(policy=REFERENCE)
+    scene.errors(*WEB)
+    assert broken_by_a_rollback(scene, "v3", to) == (set() if to == good else {"ADMISSIBLE"})
+
+
+@pytest.mark.parametrize(
+    ("late_value", "late_age", "is_allowed"), [(0.0, 4, True), (0.1, 4, False), (0.0, 8, False)]
+)
+def test_a_leavers_late_sample_makes_a_move_ordinary_only_if_it_is_healthy_and_its_last(
+    late_value, late_age, is_allowed
+):
+    """The leaver's spike is six seconds old when its late sample comes. The host in its place is well."""
+    scene = Scene()
+    scene.move(*WEB, "h3")
+    scene.errors(*WEB, "h3", value=0)
+    scene.deploy("v2")
+    scene.wait(3)
+    scene.send({"service": "web", "host": "h3", "signal": "error_rate", "value": 0.1})
+    scene.wait(5)
+    scene.move(*WEB, "h5")
+    scene.wait(1)
+    scene.send({"service": "web", "host": "h3", "signal": "error_rate", "value": late_value}, age=late_age)
+    scene.errors("h5", value=0)
+    scene.errors(*WEB, age=2)
+    assert broken_by_a_rollback(scene, "v2", "v1") == (set() if is_allowed else {"ADMISSIBLE"})
