@@ -77,6 +77,32 @@ Two disagreements with the gate were traced, and the gate is wrong in both. In o
 
 Services' second groups are an option of the rehearsals, and not part of every random policy. Drawing them for all changed the stories of seeds that tests have pinned.
 
+## A review of three leniencies
+
+A model-run reviewer that wrote none of them read each against the manual, and doctored the nearest record that breaks it. Two of the three let that record pass, and have been narrowed. `tests/check/test_nearest_violations.py` has 17 records, of which 9 are violations. The checker caught 4 of those before, and catches all 9 now. It accepts the other 8 both before and after.
+
+| leniency | what the manual promises | the nearest violation | verdict |
+|---|---|---|---|
+| A cancellation that is accepted after the claim is a veto | `cancel` aborts a running action, and vetoes it | The drain is taken again after the 200. That is caught, and so is a drain that is not repeated after a 409 | Right as it was |
+| A condition that was edited and put back may leave a version unknown | One of those edits is the stricter, so the version may be unknown. A rollback then waits | A rollback to a version that was failing, or past one that was well. Both passed, since the version could be read as either | Too wide. The version is now judged by its samples, and the rollback may only be withheld |
+| A leaver's late healthy sample makes a move ordinary | A host that replaced a healthy one does not count, and a late sample counts in its place by date | The late sample is older than the leaver's last, which was bad. The rollback passed | Too wide. The sample must be the leaver's last by date |
+
+The real gate was then run through 32 stories of an edit and its reversal: four levels of errors, a stricter or a looser threshold, and waits under or over five minutes. It rolled back to the right version in 11 and withheld the rollback in 21, and the narrowed checker accepts them all. The twelve-minute record was not judged again.
+
+Two gaps remain. The checker allows the wait even where the samples are under five minutes old, and should settle the version. It also reads a leaver's late sample from the whole log, so one that came after the decision can excuse it.
+
+## Five disagreements from random rehearsals
+
+Each has an expected failure in `tests/known_bugs/test_rehearsed_disagreements.py`. None was mended by loosening the checker, since that would need a review of its own.
+
+| seed | bug | cause | at fault |
+|---|---|---|---|
+| 71076 | 3360 | The gate takes any patch of a failing service for a departure. After a deploy's reset, an undrain then awaits a sample from a minute after the reboot | The gate |
+| 72020 | 3361 | The replicas cast no vote until a neighbour that is seldom sampled has shown enough. The manual allows them 8 s | The replicas |
+| 73033 | 3362 | A notice clears a symptom, and the same batch fires it again. The checker frees the place in between, and the gate looks only at the round's end | The checker, though the manual does not say |
+| 73016 | 3363 | A doubt ends, and the checker takes a need in shadow for a new one, though a budget still blocks it | The checker |
+| 71006 | 3364 | A lagging symptom is unknown for 0.3 s. The checker begins a new run there, and the gate counts the earlier votes | Probably the checker. None of some 200 short stories reproduced it, so its record is kept |
+
 ## Sites
 
 The checker follows each site's setting, follower and reads. From those it has the `site` block, the wait for an unread source, and the actuator that each claim must name. Evidence needs no new check: events are filed under whole ids, and a patch that links two sites must be refused.
