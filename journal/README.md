@@ -26,6 +26,15 @@ Where an entry further down disagrees with one of these, this one describes toda
 | [A gate's parts on any machine of its zone](parts-on-any-machine.md) | Parts are state machines over one transport; supervisors run them, on one shared port | One follower and one router; a zone's idle cores run its shards | 25 bytes an event on the member's link; a small gate's shard still shares the dealer's `World`, since a slice costs 10 to 13% |
 | [Replacing one shard, and leaving a gate that is behind](replacing-one-shard.md) | The dealer keeps what it sent since the seal, and a successor replays it; workers leave a gate that stays behind | 0.5 s of loading in place of 7.6 at four times, and the zone's other parts keep their state | Up to 1 kB a series of the dealer's memory; deciders are not replaced alone |
 | [Sites](sites.md) | A site is a prefix of ids, and today's settings are the site with none | One agent for 1,000 clusters, each judged by itself | A prefix is never freed. Each site's files must be on every machine |
+| [A checker for long and large runs](a-checker-for-long-and-large-runs.md) | Shares apply all orders; readings of old versions are kept; the checker knows sites | Three to five times on long runs, two fifths less memory | An hour and a hundred times are still extrapolated |
+| [Deciders](deciders.md) | Any number of deciders, by partition. Their exchange with the commons repeats within a round until it is quiet | 3,050 to 23,425 decisions a second for 1 to 16, by a model; the same marks and seals for any number | Deciding at ordinary load costs a third more; the gain is linear only up to about four |
+| [One queue for each actuator](one-queue-for-each-actuator.md) | Actions wait unclaimed in a queue in one member's memory, only while there is a limit | 500 of 500 drains in a minute at 10 requests a second, with 14 `settle` calls | A burst's last call leaves about 0.5 s later |
+| [Healing a lost member](healing.md) | The leader's gateway starts the log's own replacement on a majority's word, and the worker takes up its role by itself | Ten machines outlive their five first members | One read of the membership every 3 s for each worker |
+| [Short queues between a vote and its decision](short-queues.md) | The gate folds on a beat, and at once for a vote that may decide | p99 from 2.9 to 2.5 s | None measured |
+| [A second group for rollbacks](a-second-group-for-rollbacks.md) | Another group on the owner's worker votes too | The floor of p99 from 2.16 to 1.88 s | 23% more calls |
+| [Witnesses in a zone of many workers](gathering-witnesses.md) | Past twelve workers the member gathers summaries | One call a fetch, not 44 | One more hop |
+| [What a lagging worker leaves out](workers-that-lag.md) | Reserves wait under lag, and a worker far behind only folds | 20% and 60% of such a worker's time | Slower votes in an overload |
+| [What a prefix must include](what-a-prefix-must-include.md) | A prefix includes any change that made the premises hold, not only a new witness | No action is inadmissible at its prefix after a backlog | Such a decision waits for one more report |
 
 ## The log
 

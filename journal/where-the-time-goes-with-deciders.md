@@ -36,3 +36,8 @@ The limit of p99 is now 1.9 s, since [a second group](a-second-group-for-rollbac
 - The last workers were last because of one machine each time: the one from which the hypervisor took most.
 
 Both runs broke a promise. The checker found 28 and 14 rollbacks that were not admissible at their prefix, and in the first run one that was not admissible at all. Those that I looked at came while senders were over 15 s behind.
+
+## The next questions
+
+1. Does the hard storm hold on 25 machines, now that the dealer and the feeder only route rows on their own threads?
+2. On fifteen, has the redesign made the ordinary day or the plain storm worse? 0.8.0 held both.
