@@ -35,6 +35,8 @@ Where an entry further down disagrees with one of these, this one describes toda
 | [Witnesses in a zone of many workers](gathering-witnesses.md) | Past twelve workers the member gathers summaries | One call a fetch, not 44 | One more hop |
 | [What a lagging worker leaves out](workers-that-lag.md) | Reserves wait under lag, and a worker far behind only folds | 20% and 60% of such a worker's time | Slower votes in an overload |
 | [What a prefix must include](what-a-prefix-must-include.md) | A prefix includes any change that made the premises hold, not only a new witness | No action is inadmissible at its prefix after a backlog | Such a decision waits for one more report |
+| [Errors before a return that only the inventory shows](errors-before-an-undated-return.md) | Such a version is unknown until a healthy sample | No rollback to a version that may have been failing | A page in place of that rollback |
+| [Testing the divided gate](testing-the-divided-gate.md) | A model-run tester's runs on deciders, shards, joined entries, patches and upgrades | Four fixes: claims in one round, outcomes behind a backlog, stray 429s, the overview's cost | More refused calls at a true rate limit (57 settles for 500 drains, from 14) |
 
 ## The log
 
