@@ -37,6 +37,7 @@ Where an entry further down disagrees with one of these, this one describes toda
 | [What a prefix must include](what-a-prefix-must-include.md) | A prefix includes any change that made the premises hold, not only a new witness | No action is inadmissible at its prefix after a backlog | Such a decision waits for one more report |
 | [Errors before a return that only the inventory shows](errors-before-an-undated-return.md) | Such a version is unknown until a healthy sample | No rollback to a version that may have been failing | A page in place of that rollback |
 | [Testing the divided gate](testing-the-divided-gate.md) | A model-run tester's runs on deciders, shards, joined entries, patches and upgrades | Four fixes: claims in one round, outcomes behind a backlog, stray 429s, the overview's cost | More refused calls at a true rate limit (57 settles for 500 drains, from 14) |
+| [An undo never rests on a deploy's reset](undos-after-a-reset.md) | Under `reset_by_deploy`, an undo needs a whole healthy run on each instance that it counts | No action is undone on bad samples, or none, after a deploy | Such an undo comes up to one run later |
 
 ## The log
 
