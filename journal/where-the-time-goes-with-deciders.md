@@ -75,9 +75,9 @@ The rollbacks of the first two runs had [another cause](what-a-prefix-must-inclu
 Moving the packing of rows to other threads took the dealer's main thread from 0.62 to 0.41 of a core, and the storm was no better. So I sampled each part's position once a second, and the stacks of one member's processes.
 
 - All of a gate's parts were as far behind as its dealer, up to nine million events. The shards were only waiting for it.
-- The dealer's main thread was not found idle, though the kernel showed it running only half the time. Its seven senders were each at work in about half of the samples, and they all share one interpreter lock. A thread that waits for that lock looks asleep to the kernel, so "the busiest thread" hid the limit.
+- The dealer's main thread was idle in under a twentieth of the samples, though the kernel showed it running only half the time. Its seven senders were each at work in about half of the samples, and they all share one interpreter lock. A thread that waits for that lock looks asleep to the kernel, so "the busiest thread" hid the limit.
 - The feeder's main thread was idle in half of the samples, and those of a shard and a worker on another machine in two thirds. The leader was not sampled.
-- Over an eighth of the dealer's samples were in putting right the rows of frames whose names had changed since their gateway read them. That work grows with the lag.
+- Over an eighth of the dealer's samples were in its resolver, which puts right the rows whose names have changed since their gateway read them. That work presumably grows with the lag.
 - After the burst, the deciders fell up to two million positions further behind than the dealer, for about five seconds.
 
 ### What stands in the way
