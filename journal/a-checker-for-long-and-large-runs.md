@@ -103,6 +103,11 @@ Each has an expected failure in `tests/known_bugs/test_rehearsed_disagreements.p
 | 73016 | 3363 | A doubt ends, and the checker takes a need in shadow for a new one, though a budget still blocks it | The checker |
 | 71006 | 3364 | A lagging symptom is unknown for 0.3 s. The checker begins a new run there, and the gate counts the earlier votes | Probably the checker. None of some 200 short stories reproduced it, so its record is kept |
 
+## An undo after a reset
+
+The checker follows [the gate's new rule](undos-after-a-reset.md): under `reset_by_deploy`, an undo is neither allowed nor required until a whole healthy run follows the deploy. Of a subject's labelled series, one such run allows the undo, and only a run of each requires it. It also allows the undo on a series that no deploy has reset, which the gate does not.
+Forty rehearsals of 250 s, all with such an undo, broke no check before or after. They had 228 required actions, and now have 220. This change has had no review of its own.
+
 ## Sites
 
 The checker follows each site's setting, follower and reads. From those it has the `site` block, the wait for an unread source, and the actuator that each claim must name. Evidence needs no new check: events are filed under whole ids, and a patch that links two sites must be refused.

@@ -1,9 +1,10 @@
 """Where the manual leaves the gate a choice, the checker still catches the nearest record that breaks it."""
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch_lab.check.api import Approve
-from galewatch_lab.check.policy import REFERENCE
+from galewatch_lab.check.policy import REFERENCE, Kind, Premise
 from galewatch_lab.check.record import OrderSent
 from tests.check.scene import Scene, threshold
 
@@ -69,3 +70,27 @@ def test_a_leavers_late_sample_makes_a_move_ordinary_only_if_it_is_healthy_and_i
     scene.errors("h5", value=0)
     scene.errors(*WEB, age=2)
     assert broken_by_a_rollback(scene, "v2", "v1") == (set() if is_allowed else {"ADMISSIBLE"})
+
+
+@pytest.mark.parametrize("healthy_samples", [0, 2, 3])
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_an_undo_after_a_deploy_is_allowed_and_required_once_a_healthy_run_follows(
+    healthy_samples, is_undone
+):
+    actions = {
+        "shed": Kind("service", [Premise("service_errors", "firing")]),
+        "unshed": Kind("service", [Premise("service_errors", "clear")], undoes="shed"),
+    }
+    scene = Scene(policy=replace(REFERENCE, actions=actions, rules={}))
+    scene.errors(*WEB)
+    scene.act("shed", "web")
+    scene.deploy("v2")
+    for _ in range(healthy_samples):
+        scene.wait(1)
+        scene.send(*({"service": "web", "host": host, "signal": "error_rate", "value": 0} for host in WEB))
+    if is_undone:
+        scene.act("unshed", "web")
+    scene.wait(20)
+    broken, has_a_run = scene.judge().broken, healthy_samples == 3
+    assert ("ADMISSIBLE" in broken) == (is_undone and not has_a_run)
+    assert ("NEED_MET" in broken) == (has_a_run and not is_undone)

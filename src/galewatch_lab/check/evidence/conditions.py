@@ -317,6 +317,14 @@ class Fold:
         """Whether samples show its present state, and not only a deploy."""
         return not self.condition.reset_by_deploy or self.has_run_since(self._reset_at, surely=False)
 
+    def outlasts_a_reset(self, surely: bool) -> bool:
+        """Says whether an undo may rest on it. If deploys reset it, that takes a whole run since the last."""
+        if not self.condition.reset_by_deploy:
+            return True
+        if surely:
+            return self.has_run_since(max(self._reset_at, 0), surely=True)
+        return self.possible != State.CLEAR or self.has_run_since_a_reset()
+
     def succeed(self, predecessor: "Fold") -> None:
         """A new series counts as firing in that one's place, until it has as many samples as a run."""
         self._predecessor = predecessor
@@ -569,6 +577,10 @@ class _AnyOf(Fold):
 
     def has_run_since_a_reset(self) -> bool:
         return all(fold.has_run_since_a_reset() for fold in self._folds)
+
+    def outlasts_a_reset(self, surely: bool) -> bool:
+        """A calm variant with no run need not hold an undo up, once another has recovered."""
+        return (all if surely else any)(fold.outlasts_a_reset(surely) for fold in self._folds)
 
     def replace(self, earlier: Iterable[Fold], position: int) -> None:
         variants = [fold for each in earlier if isinstance(each, _AnyOf) for fold in each._folds]

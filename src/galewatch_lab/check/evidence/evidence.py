@@ -157,9 +157,20 @@ class Evidence(EvidenceStore):
         backers = [fold for fold in folds if _is(fold, wanted, surely) and fold.has_run_since(since, surely)]
         if kind.undoes:
             backers = [fold for fold in backers if fold.supports_an_undo(surely)]
+        if kind.undoes and wanted is State.CLEAR:
+            backers = [fold for fold in backers if fold.outlasts_a_reset(surely)]
         if isinstance(kind, Narrowed) and kind.undoes and not surely:
             folds = [one for one in folds if one in backers or (one.is_heard and not one.may_be_forgotten)]
         return backers, share_of(premise.on_more_than, len(folds))
+
+    def awaits_a_run(self, undo: Kind, subject: Subject) -> bool:
+        """Says whether a series that the undo reads is clear, but has had no whole run since a reset."""
+        return any(
+            fold.possible & State.CLEAR and not fold.outlasts_a_reset(surely=True)
+            for premise in undo.when
+            if premise.state == "clear"
+            for fold in self._folds(undo, premise.condition, subject)
+        )
 
     def lacking(self, kind: Kind, subject: Subject, surely: bool, since: float = -math.inf) -> str | None:
         """The first premise that does not hold, if any. With `since`, it must hold on later samples alone."""

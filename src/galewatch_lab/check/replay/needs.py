@@ -178,6 +178,9 @@ class Needs:
                 self.awaiting_samples.add(subject)
             elif case.episode and kind.reverts_deploy_within_s and world.is_in_doubt(kind, subject, time):
                 self.awaiting_samples.add(subject)
+            is_undoable = kind.undoes and not world.pointless(remedy, subject)
+            if is_undoable and world.evidence.awaits_a_run(kind, subject):
+                self.awaiting_samples.add(subject)  # The sample that completes the run changes no state.
             if kind.reverts_deploy_within_s and any(
                 world.evidence.deploys.spares_newcomers(subject.id, premise) for premise in kind.when
             ):
