@@ -115,3 +115,10 @@ A silence could fire once it had lasted long enough by any clock, so a site that
 
 Its first random lives showed the gate acting at an unset site. That block had been lost in a move of code, and was mended the same hour.
 It does not read `match`, so it refuses to judge sites that share a source. It does not check which site a page names, or that a site with no actuator is in shadow.
+
+## A run across an exporter's move
+
+A change to the gate gave seed 1 of `tests.check.scraped` another story, in which the checker called a second `reroute` inadmissible, as resting on samples from before the first. Its three bad samples were 38 to 58 s later than that action: one at the exporter's old address, and two at its new one.
+The checker already allowed that such samples may make a run. But when it asked whether the run had begun after the last action, it looked only at the new address, and found no run at all. It now keeps the date of that run's first sample.
+
+The test that a late cancellation is no veto still had a cancellation between the claim and the result, which the manual makes a veto. It now cancels after the action has ended.

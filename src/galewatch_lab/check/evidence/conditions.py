@@ -94,6 +94,8 @@ class Fold:
     """The log time at which its last wait for a backlog ended."""
     _reset_at = -math.inf
     """The date of the last deploy that may reset it."""
+    _moved_run_from = -math.inf
+    """The date of the first sample of the last run that may have gone on across its exporter's move."""
     may_be_replaced = False
     """Another exporter's series may have taken its place."""
 
@@ -195,6 +197,7 @@ class Fold:
         needed, span_s = self._runs[State.FIRING]
         if self.state is not State.FIRING and len(dates) >= needed and max(dates) - min(dates) >= span_s:
             self.doubt(State.FIRING, position)
+            self._moved_run_from = min(dates)
 
     def _fired(self, reading: _Reading) -> Fired:
         return Fired(reading.fired, is_sure=not self._doubted_at or self._doubted_at < reading.onset)
@@ -286,6 +289,8 @@ class Fold:
         The product need not keep track of a healthy series beyond its last few samples.
         """
         if date == -math.inf or (self.is_resolved and not surely):
+            return True
+        if not surely and self._doubts & State.FIRING and self._moved_run_from >= date:
             return True
         first, end = bisect_left(self._happened, (date,)), len(self._happened)
         if self._readings[-1].borrowed and self._predecessor:
