@@ -87,3 +87,8 @@ Moving the packing of rows to other threads took the dealer's main thread from 0
 3. **The leader cannot take the Target's storm.** Alone on quiet cores, with random payloads, it took the Target's ordinary load at 0.64 of its thread, with a p99 of 138 ms. Without joining it refused two thirds of that load. With the storm's reports and claims added, it refused most and lost its place, joined or not (`benchmarks/datapath/log_at_scale.py`, at `689ec3f2`, one run each).
 4. **One host of 32 cores is simply full at four times.** `689ec3f2` took 10.1 s at p99, and `b6fe2ab9`, from before the redesign, 11.6 s, in one run each. At the peak the workers took 12 cores, the shards 6.4, and the deciders with the commons 3.6.
 5. **Deciders stop gaining at about eight.** As real processes, 1, 4, 8 and 16 made about 2,900, 6,900, 10,400 and 11,600 decisions a second. The model that gave 23,000 for sixteen left out sockets, and had three times as large rounds.
+
+## The brief's size
+
+With the leader killed at the peak of a hard storm, `7568c880` took 2.6 to 2.8 s at p99 where 0.9.0 took 3.1 to 3.8, in [three alternating runs](../docs/performance.md#the-main-job). It is not cheaper: its processes took 7% more CPU, and made 27% more calls, nearly all for the second group.
+The whole runs, with their load and checker, took a quarter more of the host's CPU, which was not traced. Events' acknowledgements were slower in two of the three runs.
