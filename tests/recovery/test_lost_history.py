@@ -7,7 +7,7 @@ from tests.system.repairs import galewatch
 def test_both_commands_report_a_chunk_of_decisions_that_is_not_whole(tmp_path):
     folder = unpack("0.7.0-archive", tmp_path)
     n1, n2 = folder / "data" / "n1", folder / "data" / "n2"
-    chunk = min(n1.glob("seals/decisions-*"))
+    chunk = min(n1.glob("seals/decisions-*.zst"))
 
     def refusal(*more):
         ran = galewatch("backup", n1, tmp_path / "backup", *more)

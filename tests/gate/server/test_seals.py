@@ -12,7 +12,7 @@ from tests.programs import eventually
 
 
 def files(cluster, name, kind):
-    return sorted((cluster.folder / "data" / name / "seals").glob(f"{kind}-*"))
+    return sorted((cluster.folder / "data" / name / "seals").glob(f"{kind}-*.zst"))
 
 
 def first_folded(cluster, name, upgraded=False):
