@@ -29,6 +29,7 @@ from galewatch.gate.dealer.editor import Editor
 from galewatch.gate.dealer.shard_set import LocalShard
 from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.gate import Gate
+from galewatch.gate.given_order import ROWS_PATH
 from galewatch.gate.history.rows import History, HistoryRow
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.state import ShardState
@@ -154,6 +155,7 @@ class Reopening:
             decision = msgspec.json.decode(line)
             self.history.decisions.recent.append(HistoryRow(decision["number"], decision["time"], line))
         self.history.record_outcomes(rows.judged)
+        self.history.record_orders(rows.put.get(ROWS_PATH, {}).values())
         for act in sorted(rows.ended, key=itemgetter("number")):
             self.history.actions.recent.append(
                 HistoryRow(act["number"], act["finished"], msgspec.json.encode(act))

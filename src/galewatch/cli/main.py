@@ -37,6 +37,7 @@ COMMANDS = {
         "status": ("watch:status", "Show each machine, and whatever waits for a person."),
         "doctor": ("watch:doctor", "Check that the cluster can see, act and page."),
         "decisions": ("decisions:decisions", "List or search decisions."),
+        "orders": ("given_orders:orders", "List who ordered what."),
         "outcomes": ("decisions:outcomes", "Count how often each kind of action ran and helped."),
     },
     "Operate": {
@@ -55,7 +56,7 @@ COMMANDS = {
         "test": ("runbook_tests:run_tests", "Run runbooks' unit tests, with no cluster."),
         "inventory": ("configure:inventory", "Check, compare and apply an inventory."),
         "settings": ("settings:app", "Show and change the settings of a running cluster."),
-        "token": ("orders:tokens", "Create, list and revoke bearer tokens."),
+        "token": ("tokens:app", "Create, list and revoke bearer tokens."),
     },
     BENCHMARKS: {
         "bench": ("lab.bench:bench", "Drive a cluster with a simulated fleet, and time it."),

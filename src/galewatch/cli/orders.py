@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import enum
 from collections.abc import Callable
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Any
 from urllib.parse import quote
@@ -17,7 +16,7 @@ from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOptio
 from galewatch.cli.decisions import say_decision
 from galewatch.cli.durations import duration_option
 from galewatch.cli.local import stop_locally
-from galewatch.cli.output import fate, held_subject, say, say_json, say_table
+from galewatch.cli.output import fate, held_subject, say, say_json
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.matchers import Matchers, as_typed, canonical
@@ -25,15 +24,12 @@ from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
 from galewatch.times import clock
 
-CONFIRM_S = 3.0
-"""How long `token revoke` waits for each machine to show that it knows."""
 LISTING_S = 4.0
 """How long `stop` waits for the open attempts. The stop holds already, even if every gate is down."""
 
 Of = enum.StrEnum("Of", ["host", "tenant", "service"])
 Mode = enum.StrEnum("Mode", ["live", "approve", "shadow"])
 Ending = enum.StrEnum("Ending", ["done", "failed"])
-Role = enum.StrEnum("Role", ["send", "read", "approve", "operate"])
 
 Reason = Annotated[str, Option("--reason", "-m", help="Goes into the log with your token's name.")]
 Kind = Annotated[str, Argument(help="A kind of action, such as drain_host.")]
@@ -48,8 +44,6 @@ SelectOption = Annotated[
 ]
 KindOption = Annotated[str | None, Option(help="Only this kind of action, such as drain_host.")]
 ActionId = Annotated[str, Argument(help="The action's id, from `status` or `decisions`.")]
-
-tokens = typer.Typer(help="Create, list and revoke bearer tokens.", no_args_is_help=True)
 
 
 def ask(cluster: Path, token: str | None, method: str, path: str, json: object = None, **options: Any) -> Any:
@@ -114,7 +108,8 @@ def resume(
         say(f"Lifted the stop by {_signed(lifted)}.")
     if answer["stopped"]:
         whose = "; ".join(map(_signed, answer["stops"]))
-        raise InvalidInput(f"actions are still stopped by {whose}. `galewatch resume --all` lifts every stop")
+        way_out = "`galewatch resume --all` lifts every stop, if your token is not limited to some targets"
+        raise InvalidInput(f"actions are still stopped by {whose}. {way_out}")
     say("Resumed. Whatever still needs an action is decided again.")
 
 
@@ -319,59 +314,3 @@ async def _as_declared(client: Client, kind: str, given: dict[str, str]) -> Para
             except msgspec.DecodeError:
                 raise InvalidInput(f"--param: {name} is a number, and {given[name]!r} is not") from None
     return params
-
-
-@tokens.command("create")
-def create_token(
-    name: Annotated[str, Argument(help="The author of whatever is ordered with it.")],
-    role: Annotated[list[Role], Option(help="Once for each. One that may approve or operate may also read.")],
-    expires: Annotated[float | None, duration_option("How long it works. By default, for good.")] = None,
-    cluster: ClusterOption = HERE,
-    token: TokenOption = None,
-) -> None:
-    """Print a new token. It cannot be shown again."""
-    say(
-        ask(cluster, token, "POST", "/v1/tokens", {"name": name, "roles": role, "expires_s": expires})[
-            "token"
-        ]
-    )
-
-
-@tokens.command("list")
-def list_tokens(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
-    """List the tokens' names and roles."""
-    found = ask(cluster, token, "GET", "/v1/tokens")
-    if json:
-        say_json(found)
-    else:
-        say_table(
-            "Tokens",
-            ["name", "roles", "made by", "expires"],
-            ([t["name"], ", ".join(t["roles"]), t["author"], _when(t["expires"])] for t in found),
-        )
-
-
-def _when(expires: float | None) -> str:
-    return "never" if expires is None else f"{datetime.fromtimestamp(expires, UTC):%Y-%m-%d %H:%M} UTC"
-
-
-@tokens.command("revoke")
-def revoke_token(
-    name: str, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
-) -> None:
-    """Revoke a token on every machine. The one in client.json is named admin."""
-    ask(cluster, token, "POST", "/v1/tokens/revoke", {"name": name, "reason": reason})
-    say(f"The token {name} is revoked.")
-
-    async def unconfirmed() -> list[str]:
-        async with connect(cluster, token, CONFIRM_S) as client:
-            machines = list(client.access.urls)
-            confirmed = await asyncio.gather(*map(client.has_current_tokens, machines))
-            return [machine for machine, has in zip(machines, confirmed, strict=True) if not has]
-
-    if machines := asyncio.run(unconfirmed()):
-        say(
-            f"Not confirmed by {', '.join(machines)}. A machine that is cut off gives that token its metrics"
-            " and status, and nothing else, until it is back.",
-            style="yellow",
-        )

@@ -31,9 +31,14 @@ _JUDGEMENTS = {
 _PIPED_WIDTH = 10_000
 
 
+def printable(text: str) -> str:
+    """Escapes the control characters that would drive a terminal."""
+    return text if text.isprintable() else "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)
+
+
 def plain(value: object, style: str = "") -> Text:
-    """Free of markup, and of the control characters that would drive a terminal."""
-    return Text("".join(c if c.isprintable() else ascii(c)[1:-1] for c in str(value)), style)
+    """Returns printable text that is free of markup."""
+    return Text(printable(str(value)), style)
 
 
 def say(*parts: object, style: str = "") -> None:
@@ -59,7 +64,8 @@ def say_table(title: str, headings: Sequence[str], rows: Iterable[Sequence[objec
 
 def held_subject(hold: dict[str, Any]) -> str:
     if hold.get("select"):
-        return f"{hold['of']}s with {', '.join(hold['select'])}"
+        within = " or ".join(map(", ".join, hold.get("scope") or ()))
+        return f"{hold['of']}s with {', '.join(hold['select'])}" + (f" among {within}" if within else "")
     return f"{hold['of']} {hold['target']}"
 
 

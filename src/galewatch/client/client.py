@@ -27,6 +27,7 @@ HEDGE_AFTER_S = 0.3
 """Silence for this long brings in the next machine. The first request is left running."""
 PAUSE_S, PAUSE_MAX_S = 0.02, 1.0
 FOLLOW_WAIT_S = 2.0
+ORDERS_PER_PAGE, SEARCH_S = 50_000, 5.0
 PAGE_ROWS = 1000
 DOCTOR_S = 6.0
 """A gateway takes up to this long over its checks if something hangs."""
@@ -197,6 +198,14 @@ class Client:
             query["before" if newest_first else "after"], left = page[-1]["number"], left - len(page)
             for decision in page:
                 yield decision
+
+    async def orders(self, filters: Query | None = None) -> AsyncIterator[Json]:
+        """Pages through people's orders, the oldest first. `filters` are `since`, `by` and `target`."""
+        query, read = {"limit": ORDERS_PER_PAGE, **(filters or {})}, as_lines("position")
+        while page := await self.request("GET", "/v1/orders", query=query, expect_s=SEARCH_S, read=read):
+            query["after"] = page[-1]["position"]
+            for order in page:
+                yield order
 
     async def follow(self, after: int | Json = 0, filters: Query | None = None) -> AsyncIterator[Json]:
         """Every later match, once and in order. It waits out any outage, and logs that it does.

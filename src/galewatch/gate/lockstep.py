@@ -23,7 +23,7 @@ from galewatch.gate.state.controls import Controls, EndedVeto, Placed
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.page_keys import Source
 from galewatch.gate.state.sequence import Totals
-from galewatch.policy.items import Item
+from galewatch.policy.items import Item, overlap
 from galewatch.policy.world import Need
 
 FOR_THE_COMMONS = PatchVerdicts, InstancesMoved
@@ -54,6 +54,11 @@ class VetoesOverruled(_Message, frozen=True):
 
     name: str
     item: Item
+    only_of: str | None = None
+    """The person, if their token has a scope. Other people's vetoes are then not theirs to overrule."""
+
+    def covers(self, veto: Hold) -> bool:
+        return overlap(veto.item, self.item) and self.only_of in (None, veto.author)
 
 
 class HoldChanges(msgspec.Struct, frozen=True, array_like=True, gc=False):

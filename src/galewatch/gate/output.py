@@ -90,6 +90,8 @@ class Output:
     acts: dict[str, ActionRecord] = field(default_factory=dict)
     judged: list[tuple[int, str]] = field(default_factory=list)
     """As in `lasting.Rows`."""
+    orders: list[bytes] = field(default_factory=list)
+    """The JSON of each `GivenOrder`."""
     standings: dict[str, Standing] = field(default_factory=dict)
     shadow_standings: dict[str, dict[str, Standing]] = field(default_factory=dict)
     questions: dict[Need, CaseQuestion] = field(default_factory=dict)

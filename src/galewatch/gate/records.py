@@ -17,6 +17,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.orders import FORMAT as FORMAT
 from galewatch.log.ledger.orders import Order as Order
+from galewatch.log.ledger.orders import Scope as Scope
 from galewatch.log.ledger.orders import Tagged as Tagged
 from galewatch.log.ledger.orders import pack_record as pack_record
 from galewatch.log.ledger.tokens import Grant as Grant
@@ -273,6 +274,8 @@ class Configure(Order, frozen=True):
     """In the first one: how many it makes, so that a gate can choose its processes before it folds it."""
     room: Numbering | None = None
     """Given in the record that begins a streamed founding: the slots and groups of the whole inventory."""
+    command: str = ""
+    """`policy` or `inventory`, which one that changes nothing would not show."""
 
 
 class Change(Order, frozen=True):
@@ -397,11 +400,15 @@ class Approve(Order, frozen=True):
     approved: bool
     only_if_awaited: bool = False
     """Its author may rule only on an action that awaits approval."""
+    subject: tuple[Target, str] | None = None
+    """The action's target, which the gateway has looked up. The commons checks the scope against it."""
 
 
 class Resolve(Order, frozen=True):
     action: str
     state: Literal["done", "failed"]
+    subject: tuple[Target, str] | None = None
+    """As in `Approve`."""
 
 
 class Retract(Order, frozen=True):
@@ -471,6 +478,8 @@ class Intent(Order, frozen=True):
     what: str
     outcome: str = ""
     """Empty beforehand. Once it has been carried out, the answer that every later copy is to get."""
+    command: str = ""
+    """The first word of the command that gives such an order."""
 
 
 _Plain = Stop | Hold | SetMode | Approve | Resolve | Setting | Intent

@@ -20,6 +20,7 @@ from galewatch.gateway.api import (
     controls,
     decisions,
     events,
+    given_orders,
     machines,
     metrics,
     neighbours,
@@ -30,6 +31,7 @@ from galewatch.gateway.api import (
     sites,
     status,
     telemetry,
+    tokens,
     why,
     why_target,
 )
@@ -61,6 +63,7 @@ ROUTES = [
     decisions.routes,
     events.routes,
     examination.routes,
+    given_orders.routes,
     identity.routes,
     lists.routes,
     machines.routes,
@@ -73,6 +76,7 @@ ROUTES = [
     sites.routes,
     status.routes,
     telemetry.routes,
+    tokens.routes,
     why.routes,
     why_target.routes,
 ]

@@ -162,3 +162,5 @@ class LogStatus(msgspec.Struct, frozen=True):
     """This member's. It is ahead of the ledger's after a restart or a recovery."""
     disk_days_left: float | None = None
     """None unless its free space is falling."""
+    is_after_0_9: bool = False
+    """No member runs release 0.9.0, or can go back to it."""

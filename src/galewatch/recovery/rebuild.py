@@ -78,7 +78,9 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
         orders += [Revoke(name, author=AUTHOR) for name in table.granted]
     if revokes_all or held is None:
         name = held.name if held else name_a_successor()
-        orders.append(Grant(name, token_digest(token), held.roles if held else EVERY_RIGHT, author=AUTHOR))
+        orders.append(
+            Grant.of(name, token_digest(token), held.rights if held else EVERY_RIGHT, author=AUTHOR)
+        )
     return orders
 
 
@@ -92,15 +94,15 @@ def left_behind(found: Salvage, machines: list[Machine]) -> list[Machine]:
 
 
 def operators_grant(token: str, cluster: Cluster, found: Salvage) -> Grant | None:
-    """The grant under which the recovered log shows that this token may operate, and has no expiry.
+    """The grant under which the recovered log shows that this token is an admin's, and has no expiry.
 
     One that the log does not hold may have been granted after its end, or revoked before. Neither is kept.
     """
     if (table := found.tokens) is None:
         return None
-    first = [Grant(FIRST_TOKEN, cluster.first_token_digest, EVERY_RIGHT)] * (not table.is_first_revoked)
+    first = [Grant.of(FIRST_TOKEN, cluster.first_token_digest, EVERY_RIGHT)] * (not table.is_first_revoked)
     grants = (one for one in (*first, *table.granted.values()) if one.digest == token_digest(token))
-    return next((one for one in grants if one.operates_for_good), None)
+    return next((grant for grant in grants if grant.is_lasting_admin), None)
 
 
 def _write_log(

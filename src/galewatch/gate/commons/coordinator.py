@@ -15,11 +15,13 @@ import xxhash
 from galewatch.gate import messages as commands
 from galewatch.gate import records, state_diff
 from galewatch.gate.commons.brakes import Braking
+from galewatch.gate.commons.order_rows import row_for, with_decision
 from galewatch.gate.commons.outages import Outages, OutageState
 from galewatch.gate.commons.paging.notices import Notices
 from galewatch.gate.commons.paging.routing import PageRouting
 from galewatch.gate.commons.paging.silence import page_for_silence
 from galewatch.gate.decisions import UNNUMBERED, Decided
+from galewatch.gate.given_order import ROWS_PATH, GivenOrder
 from galewatch.gate.news import SilenceNews
 from galewatch.gate.output import ArbiterCounts, BudgetUse, PassOutcome, StateStep
 from galewatch.gate.result import PageChange, Result
@@ -66,6 +68,8 @@ class Coordinator:
         """The shards' news in this round, which waits for the deciders to explain its losses."""
         self._counts = 0, 0
         """How many slots are open, and how many needs are blocked."""
+        self._given: list[GivenOrder] = []
+        """This round's orders."""
         self._unsent = _blank_outcome()
         self._unsent.policy = policy
 
@@ -86,6 +90,12 @@ class Coordinator:
     def answer(self, position: int, answer: OrderAnswer) -> None:
         """Passes on what became of an order or a patch."""
         self._unsent.answers[position] = answer
+
+    def list_order(self, order: records.Order, answer: OrderAnswer) -> None:
+        """Adds an order that is no repeat to the history."""
+        if row := row_for(order, answer, self._clock):
+            self._given.append(row)
+            self.note_order()  # That holds back every answer until marks have confirmed the row.
 
     def note_order(self) -> None:
         """Call it when the controls, the machines or the policy may have changed."""
@@ -118,6 +128,7 @@ class Coordinator:
         if strays := {result.position for result in results} - {self._clock.position}:
             raise AssertionError(f"results of positions {sorted(strays)} came at {self._clock.position}")
         decisions = self._number([decided for result in results for decided in result.decisions])
+        self._note_orders(decisions)
         self._page(results)
         self._pass_on(results)
         judged = sorted(pair for result in results for pair in result.judged)
@@ -148,6 +159,13 @@ class Coordinator:
         totals.decisions += len(lines)
         totals.digest = xxhash.xxh3_64_hexdigest(b"".join([totals.digest.encode(), *lines]))
         return lines
+
+    def _note_orders(self, decisions: list[bytes]) -> None:
+        """Puts the round's orders among its lasting rows. A person's action is the round's first decision."""
+        for row in self._given:
+            whole = with_decision(row, decisions[0]) if row.decision else row
+            self._lasting.note(ROWS_PATH, row.position, msgspec.json.encode(whole))
+        self._given.clear()
 
     def _page(self, results: Sequence[Result]) -> None:
         if silence := self._silence:

@@ -6,6 +6,7 @@ from typing import get_args
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
+from galewatch.gate.commons.scope_check import out_of_scope
 from galewatch.gate.records import Hold
 from galewatch.gate.rulebook.hold_table import HoldTable
 from galewatch.gate.rulebook.inventory_summary import InventorySummary
@@ -29,6 +30,8 @@ class HoldOrders:
         if order.held:
             self._check(order)
         elif not self._controls.released_by(order):
+            if order.scope is not None and order.name in self._controls.holds:
+                raise out_of_scope(order, "it can lift no hold or veto but its own")
             raise InvalidInput(self._why_none_is_lifted(order))
         if order.expires_s:
             order = replace(order, expires=self._clock.time + order.expires_s)

@@ -9,14 +9,13 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from galewatch.gate.lockstep import HoldChanges, VetoEnded
+from galewatch.gate.lockstep import HoldChanges, VetoEnded, VetoesOverruled
 from galewatch.gate.messages import InventorySummaryChange
 from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.rulebook.kinds import reads_instances
 from galewatch.gate.state.controls import Controls, EndedVeto, Placed, for_a_person, is_repeat
 from galewatch.gate.state.memory import remember
-from galewatch.policy.items import Item, overlap
 from galewatch.policy.world import Need
 
 ENDED_MAX = 4096
@@ -41,7 +40,7 @@ class VetoRecords:
             if isinstance(ending, VetoEnded):
                 self._remember(ending.name, ending.ended)
             else:
-                self._forget(ending.name, ending.item)
+                self._forget(ending)
         return bool(rows or endings)
 
     def _remember(self, name: str, ended: EndedVeto) -> None:
@@ -49,8 +48,8 @@ class VetoRecords:
         others = [other for other in table.pop(name, ()) if not is_repeat(other.veto, ended.veto)]
         remember(table, name, (*others[1 - ENDED_MAX :], ended), ENDED_MAX)
 
-    def _forget(self, name: str, item: Item) -> None:
-        self._controls.forget_ended(name, lambda veto: overlap(veto.item, item))
+    def _forget(self, overruled: VetoesOverruled) -> None:
+        self._controls.forget_ended(overruled.name, overruled.covers)
 
     def forget_restored(self, veto: Hold) -> None:
         """Forgets that a veto ended, since its decider is placing it again."""

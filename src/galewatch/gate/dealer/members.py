@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
+from galewatch.gate.state.scopes import in_scope
 from galewatch.gate.view.listings import Listing, ListingRequest, Row, Selector
 from galewatch.matchers import compiled
 from galewatch.policy.topology import Topology
@@ -17,7 +18,8 @@ def matches_in_steps(topology: Topology, selector: Selector) -> Iterator[int]:
     of, matchers = selector.of, compiled(selector.select)
     names = list(topology.targets[of])
     for first in range(0, len(names), TRIED_AT_ONCE):
-        yield sum(matchers.match(topology.labels_of(of, one)) for one in names[first : first + TRIED_AT_ONCE])
+        labelled = (topology.labels_of(of, name) for name in names[first : first + TRIED_AT_ONCE])
+        yield sum(matchers.match(labels) and in_scope(selector.scope, labels) for labels in labelled)
 
 
 def racks(topology: Topology) -> list[str]:

@@ -53,7 +53,7 @@ class Holds(Component):
             self._stir_instances()
 
     def _stir_matching(self, holds: Iterable[Hold]) -> None:
-        whole = [replace(hold, kind=None, held=True) for hold in holds]
+        whole = [replace(hold, kind=None, held=True, scope=None) for hold in holds]
         controls = Controls(holds={hold.name: (Placed(hold, 0, 0),) for hold in whole})
         coverage = Coverage(controls, self.table.labels_of)
         sorts = {kind: of for of in {hold.of for hold in whole} for kind in self._summary.kinds_on[of]}

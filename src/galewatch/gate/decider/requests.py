@@ -71,7 +71,7 @@ class OperatorRequests(Component):
             self._close(request, "blocked", block.reason, rule=block.rule)
             return
         if not ask.is_shadow:
-            self._lift_vetoes(ask.need, ask.item)
+            self._lift_vetoes(ask.need, ask.item, None if request.scope is None else request.author)
         self._veto_what_it_undoes(ask.need, ask.item, request.author)
         action = self._lifecycle.commit(ask.need, planned, request.author, ruling.number, ask.is_shadow)
         reason = (
@@ -85,14 +85,14 @@ class OperatorRequests(Component):
         slot = self._sequence.open_slot("operator", need)
         self._sequence.close(slot, need, outcome, reason, by=request.author, prefix=request.prefix, **fields)
 
-    def _lift_vetoes(self, need: Need, item: Item) -> None:
+    def _lift_vetoes(self, need: Need, item: Item, only_of: str | None) -> None:
         """Lifts the vetoes on the action itself, and on each other undo whose work it does too."""
-        self._vetoes.lift(need, item)
+        self._vetoes.lift(need, item, only_of)
         summary = self._summary
         in_force = self._targets[summary.key_of(need)].in_force
         for name in sorted(lifted_by(summary, in_force, need.kind, item) & in_force.keys()):
             if undo := summary.undos.get(in_force[name].kind(name)):
-                self._vetoes.lift(Need(undo, need.target), in_force[name].item)
+                self._vetoes.lift(Need(undo, need.target), in_force[name].item, only_of)
 
     def _release(self, need: Need) -> Release | None:
         declared = self._actions.get(need.kind)

@@ -136,11 +136,11 @@ class Vetoes(Component):
         if not any(is_repeat(placed.hold, veto) for placed in self._controls.holds.get(veto.name, ())):
             self._place(veto, ended.since)
 
-    def lift(self, need: Need, item: Item = WHOLE) -> None:
-        """A person has taken the action themselves."""
-        self._memory.veto_endings.append(VetoesOverruled(self._name(need), item))
+    def lift(self, need: Need, item: Item = WHOLE, only_of: str | None = None) -> None:
+        """Ends the vetoes on an action that a person has taken, or only those of one author."""
+        self._memory.veto_endings.append(overruled := VetoesOverruled(self._name(need), item, only_of))
         for placed in self._of(need):
-            if overlap(placed.hold.item, item):
+            if overruled.covers(placed.hold):
                 self._end(placed)
 
     def follow(self, change: InventorySummaryChange) -> None:

@@ -16,8 +16,10 @@ import msgspec
 import numpy as np
 
 from galewatch.gate import api
+from galewatch.gate.given_order import FoundOrders, OrderSearch
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.index import Index
+from galewatch.gate.history.order_search import search_orders
 from galewatch.gate.history.rows import CHUNK_ROWS, Chunk, History
 from galewatch.gate.state.actions import ActionRecord
 
@@ -179,6 +181,10 @@ class HistoryReader:
         if action and fate.judgement:
             return msgspec.json.encode(msgspec.json.decode(action) | {"outcome": fate.judgement})
         return action
+
+    async def orders(self, search: OrderSearch) -> FoundOrders:
+        async with self._threads:
+            return await search_orders(self._history.orders, self._content, search)
 
     async def closed_catalog(self, version: int) -> bytes | None:
         """It bypasses the cache, since a catalog is large and the caller keeps it."""

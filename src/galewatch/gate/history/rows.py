@@ -5,6 +5,8 @@
 
 `outcomes` has each action's outcome, in order of judging. That may be long after the action is in a chunk.
 
+`orders` has what people have ordered, and is numbered by position.
+
 `catalogs` has the last catalog of each closed epoch, which names the events of that epoch's frames. Each is
 large, and a chunk by itself.
 
@@ -17,6 +19,7 @@ from operator import attrgetter
 
 import msgspec
 
+from galewatch.gate.given_order import GivenOrder
 from galewatch.gate.history.files import Files
 from galewatch.gate.output import Output
 from galewatch.policy.topology import ClosedEpoch
@@ -24,6 +27,7 @@ from galewatch.policy.topology import ClosedEpoch
 CHUNK_ROWS = 1024
 _LEVEL = 1
 """Level 6 makes files 7% smaller, and takes six times as long."""
+_decode_order = msgspec.json.Decoder(GivenOrder).decode
 
 
 class HistoryRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -78,10 +82,11 @@ class History(msgspec.Struct):
     actions: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("actions"))
     catalogs: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("catalogs"))
     outcomes: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("outcomes"))
+    orders: HistoryRows = msgspec.field(default_factory=lambda: HistoryRows("orders"))
 
     @property
     def sequences(self) -> tuple[HistoryRows, ...]:
-        return self.decisions, self.actions, self.catalogs, self.outcomes
+        return self.decisions, self.actions, self.catalogs, self.outcomes, self.orders
 
     @property
     def chunk_names(self) -> list[str]:
@@ -110,6 +115,12 @@ class History(msgspec.Struct):
         ]
         self.record_catalogs(output.closed_catalogs)
         self.record_outcomes(output.judged)
+        self.record_orders(output.orders)
+
+    def record_orders(self, lines: Iterable[bytes]) -> None:
+        for line in lines:
+            order = _decode_order(line)
+            self.orders.recent.append(HistoryRow(order.position, order.time, line))
 
     def record_outcomes(self, judged: Iterable[tuple[int, str]]) -> None:
         for number, outcome in judged:

@@ -8,6 +8,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from galewatch.capture import Section, Sections
+from galewatch.errors import InvalidInput
 from galewatch.gate import checkpoint, lockstep, records
 from galewatch.gate import messages as commands
 from galewatch.gate.commons.commons import Commons
@@ -15,6 +16,7 @@ from galewatch.gate.commons.coordinator import Coordinator
 from galewatch.gate.commons.fleet_orders import FleetOrders, refusal_of_unknown
 from galewatch.gate.commons.mishaps import Mishaps
 from galewatch.gate.commons.repeats import earlier_answer, keep_answer
+from galewatch.gate.commons.scope_check import check_scope
 from galewatch.gate.commons.veto_records import VetoRecords
 from galewatch.gate.division import decider_of
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, ControlFlags
@@ -23,7 +25,7 @@ from galewatch.gate.parts.lockstep import TARGETED_ORDERS, Barrier, LockstepPart
 from galewatch.gate.records import Hold
 from galewatch.gate.rulebook.hold_table import is_fleet_wide
 from galewatch.gate.rulebook.inventory_summary import FleetSummary, InventorySummary
-from galewatch.gate.state.answers import OrderAnswers
+from galewatch.gate.state.answers import OrderAnswers, refusal
 from galewatch.gate.state.controls import Placed
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.transport import DEALER, HISTORY, Layout, Send
@@ -177,7 +179,9 @@ class CommonsPart(LockstepPart):
 
     def _hear_record(self, record: records.Record) -> None:
         if isinstance(record, records.Control):
-            self._answer(self._answers.once(record, lambda: self._orders.obey(record)))
+            self._obey_once(record, lambda: self._orders.obey(record))
+        elif isinstance(record, records.Grant | records.Revoke):
+            self.coordinator.list_order(record, OrderAnswer(error="invalid" if record.is_refused else None))
         else:
             self.coordinator.hear(record)
 
@@ -248,7 +252,7 @@ class CommonsPart(LockstepPart):
             case records.Order():
                 self._hear_record(barrier)
             case commands.JudgeOrder(order):
-                self._answer(self._answers.once(order, lambda: orders.judge(barrier, objection)))
+                self._obey_once(order, lambda: orders.judge(barrier, objection))
             case commands.StartGeneration(order, ever_named):
                 if controls.inherited_series is None and order.generation > controls.generation:
                     controls.inherited_series = ever_named
@@ -268,8 +272,12 @@ class CommonsPart(LockstepPart):
                 controls.is_halted = controls.stop is not None
 
     def _leave_to_deciders(self, order: records.Request | records.Approve | records.Resolve) -> Task[None]:
-        """The decider that has the order's target obeys it, unless it is a repeat."""
-        answer = earlier_answer(self._answers, order)
+        """The decider that has the order's target obeys it, unless it is a repeat or is out of scope."""
+        if (answer := earlier_answer(self._answers, order)) is None:
+            try:
+                check_scope(order, self.summary)
+            except InvalidInput as error:
+                answer = keep_answer(self._answers, order, refusal(error))
         self._release_deciders(is_accepted=answer is None)
         if answer is None:
             yield from self._exchange(decides=False)
@@ -278,7 +286,7 @@ class CommonsPart(LockstepPart):
             if isinstance(order, records.Request) and not given.error:
                 given = replace(given, decision=self.memory.totals.decisions + 1)  # It is the round's first.
             answer = keep_answer(self._answers, order, given)
-        self._answer(answer)
+        self._answer(order, answer)
 
     def _release_deciders(self, is_accepted: bool, hold_order: Hold | None = None) -> None:
         shared, copies = self._shared(), self._take_copied_holds()
@@ -286,6 +294,15 @@ class CommonsPart(LockstepPart):
             order = hold_order if hold_order and self._concerns(decider.number, hold_order) else None
             self._send(decider, lockstep.PastBarrier(is_accepted, shared, copies[decider.number], order))
 
-    def _answer(self, answer: OrderAnswer) -> None:
+    def _obey_once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> None:
+        def obey_within_scope() -> OrderAnswer | None:
+            check_scope(order, self.summary)
+            return obey()
+
+        self._answer(order, self._answers.once(order, obey_within_scope))
+
+    def _answer(self, order: records.Order, answer: OrderAnswer) -> None:
+        if self._answers.was_new:
+            self.coordinator.list_order(order, answer)
         self.coordinator.answer(self.memory.clock.position, answer)
         self.coordinator.note_order()

@@ -42,10 +42,12 @@ class OrderAnswers:
         self._clock, self._receipts = clock, receipts
         self.has_obeyed = False
         """Whether the last order was new, and was accepted."""
+        self.was_new = False
+        """Whether the last order was judged, and not answered from a receipt."""
 
     def once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
         """Calls `obey` unless this is a repeat. It must change nothing if it raises `InvalidInput`."""
-        self.has_obeyed = False
+        self.has_obeyed = self.was_new = False
         try:
             return self._answer(order.order if isinstance(order, records.Refused) else order, obey)
         except Refusal as error:
@@ -79,6 +81,7 @@ class OrderAnswers:
         return answer
 
     def _obeyed(self, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
+        self.was_new = True
         try:
             answer, position = obey(), self._clock.position
         except InvalidInput as error:
@@ -171,7 +174,9 @@ def _as_sent(order: records.Order) -> object:
         case records.Setting() if order.digest:
             return replace(order, value=None)
         case records.Intent():
-            return replace(order, outcome="")
+            return replace(order, outcome="", command="")
+        case records.Approve() | records.Resolve():
+            return replace(order, subject=None)
         case records.Configure() | records.Retract():
             return type(order).__name__, order.author, order.key  # The key ends in a hash of the request.
     return order

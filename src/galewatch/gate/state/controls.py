@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from galewatch.actuators import kubernetes
 from galewatch.cluster.config import Machine
-from galewatch.errors import InvalidInput, Refusal
+from galewatch.errors import FORBIDDEN, InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.records import (
     Hold,
@@ -48,9 +48,15 @@ def is_unapproved(hold: Hold) -> bool:
 
 
 def is_repeat(old: Hold, new: Hold) -> bool:
-    """For two of one name."""
+    """Tells whether a hold replaces another of the same name."""
     first, second = ((hold.author, hold.until, hold.labels, is_unapproved(hold)) for hold in (old, new))
-    return first == second
+    return first == second and (not new.select or old.scope == new.scope)
+
+
+def _may_lift(release: Hold, hold: Hold) -> bool:
+    """A release with a scope lifts only its author's own. By a selector, that must reach no further."""
+    is_within = hold.scope is not None and set(hold.scope) <= set(release.scope or ())
+    return hold.author == release.author and (is_within or not hold.select)
 
 
 def for_a_person(hold: Hold) -> Hold:
@@ -283,6 +289,9 @@ class Controls(msgspec.Struct):
         meant = self._meant_by(order, self.stops)
         if self.stops and not meant:
             whose = "; ".join(f"{stop.author} ({stop.reason or 'no reason given'})" for stop in self.stops)
+            if order.scope is not None:
+                cause = f"actions are stopped by {whose}, and the token {order.author!r} can lift only"
+                raise Refusal(FORBIDDEN, f"{cause} its own stop, since it is limited to some targets")
             raise Refusal(
                 "conflict",
                 f"your own stop is lifted, and actions are still stopped by {whose}."
@@ -292,12 +301,17 @@ class Controls(msgspec.Struct):
         self.stops = tuple(stop for stop in self.stops if stop not in lifted)
         if self.stops:
             self.resumed_by = tuple(sorted({*self.resumed_by, *(stop.author for stop in lifted)}))
-        else:
+        elif lifted or order.scope is None:
             self.resumed_at, self.resumed_by = position, ()
         return lifted
 
     def _meant_by(self, resume: Stop, stops: Sequence[Stop]) -> list[Stop]:
-        """Picks its sender's own stop, and the gates', which is nobody's. A sender who had none means all."""
+        """Picks its sender's own stop, and the gates', which is nobody's. A sender who had none means all.
+
+        A sender with a scope means only its own, since any other stop also guards other teams' targets.
+        """
+        if resume.scope is not None:
+            return [stop for stop in stops if stop.author == resume.author]
         authors = *self.resumed_by, *(stop.author for stop in stops)
         own = {author for author in authors if speaks_for(resume.author, author)}
         return [stop for stop in stops if not (resume.spares_others and own) or stop.author in (*own, AGENT)]
@@ -338,9 +352,11 @@ class Controls(msgspec.Struct):
         """Those of the author that it names, or else its sender's own. A sender who had none lifts all.
 
         The agent's vetoes are nobody's own, and go with any person's veto. A token that had none has those
-        of the token whose place it took.
+        of the token whose place it took. A sender with a scope lifts nobody's but its own.
         """
         every = self.holds.get(order.name, ())
+        if order.scope is not None:
+            return [placed for placed in every if _may_lift(order, placed.hold)]
         if order.placed_by is not None:
             return [placed for placed in every if placed.hold.author == order.placed_by]
         authors = {name for placed in every for name in (placed.hold.author, *placed.outlasted)}

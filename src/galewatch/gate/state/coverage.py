@@ -1,5 +1,7 @@
 """Which hold covers a target: one that names it, or one whose selector matches its labels.
 
+A hold by selector that has a scope covers only those of the matching targets that are within it now.
+
 No list of the targets that a selector covers is kept, so a hold over the whole fleet costs as little as one
 on a host. The selectors are indexed instead, so that a target is tried against few of them.
 
@@ -12,6 +14,7 @@ from functools import cached_property
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import Hold
 from galewatch.gate.state.controls import Controls, is_unapproved
+from galewatch.gate.state.scopes import in_scope
 from galewatch.matchers import Matcher, Matchers, Regex, compile_regex, compiled
 from galewatch.policy.items import HOST, WHOLE, Item, labels_in, overlap
 from galewatch.policy.schema import Target
@@ -85,9 +88,8 @@ class _Selectors:
                 self._bundles[at : at + 1] = [_Bundle(bundle.label, bundle.patterns)] * bool(bundle.patterns)
                 return
 
-    def first_matching(self, labels: Labels) -> str | None:
-        names = sorted(self._candidates(labels))
-        return next((name for name in names if self.matchers[name].match(labels)), None)
+    def matching(self, labels: Labels) -> Iterator[str]:
+        return (name for name in sorted(self._candidates(labels)) if self.matchers[name].match(labels))
 
     def _candidates(self, labels: Labels) -> Iterator[str]:
         yield from self._unfiled
@@ -136,12 +138,11 @@ class Coverage:
             if not hold.is_veto:
                 return hold
         selectors = self._selectors.get((of, kind))
-        if (
-            selectors
-            and (labels := self._labels_of(of, target))
-            and (name := selectors.first_matching(labels))
-        ):
-            return self._controls.holds[name][0].hold
+        if selectors and (labels := self._labels_of(of, target)):
+            for name in selectors.matching(labels):
+                for placed in self._controls.holds[name]:
+                    if in_scope(placed.hold.scope, labels):
+                        return placed.hold
         return min((one for one in named if overlap(one.item, item)), key=is_unapproved, default=None)
 
     def hold_on_item(self, of: Target, target: str, item: Item) -> Hold | None:

@@ -49,6 +49,7 @@ class Selector(msgspec.Struct, frozen=True):
     index: int
     of: Target
     select: tuple[str, ...]
+    scope: tuple[tuple[str, ...], ...] | None = None
 
 
 COUNT_MATCHES: Method[Selector, int] = Method("count_matches", Selector, int)

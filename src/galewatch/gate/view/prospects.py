@@ -9,6 +9,7 @@ from galewatch.gate.api import Explanation, Prospect
 from galewatch.gate.decider.effects import OTHER_CAUSE, hold_on_other_undo
 from galewatch.gate.records import Hold
 from galewatch.gate.state.coverage import Coverage, Labels
+from galewatch.gate.state.scopes import in_scope
 from galewatch.gate.view.view import GateView
 from galewatch.matchers import compiled
 from galewatch.policy.items import HOST, WHOLE, labels_in
@@ -48,7 +49,9 @@ def explain(view: GateView, target: str, portrait: Portrait, hosts: Sequence[Por
 def covers(hold: Hold, of: Target, target: str, labels: Labels) -> bool:
     if hold.of != of:
         return False
-    return compiled(hold.select).match(labels) if hold.select else hold.target == target
+    if hold.select:
+        return compiled(hold.select).match(labels) and in_scope(hold.scope, labels)
+    return hold.target == target
 
 
 def _taken(view: GateView, need: Need) -> Prospect | None:

@@ -13,6 +13,7 @@ import msgspec
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.decider.standings import Standings
 from galewatch.gate.decider.target_state import TargetState
+from galewatch.gate.given_order import ROWS_PATH
 from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
 from galewatch.gate.state.answers import ANSWERS_KEPT_S, ANSWERS_MAX
 from galewatch.gate.state.clock import Clock
@@ -27,6 +28,7 @@ from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import Need, Needs
 
 _decode_heading = msgspec.json.Decoder(Heading).decode
+_decode_orders = msgspec.msgpack.Decoder(dict[int, bytes]).decode
 
 
 class _Memory(msgspec.Struct):
@@ -133,6 +135,8 @@ class GateView:
             self.live.pop(act.id, None)
             output.acts[act.id] = act
         output.judged += rows.judged
+        if orders := rows.put.get(ROWS_PATH):
+            output.orders += _decode_orders(orders).values()
         if rows.decisions:  # A step's decisions have consecutive numbers, and one time.
             first = _decode_heading(rows.decisions[0])
             numbered = enumerate(rows.decisions, first.number)

@@ -1,4 +1,4 @@
-"""What people may order: the stop switch, holds, modes, approvals, resolutions, settings and tokens.
+"""What people may order: the stop switch, holds, modes, approvals, resolutions and settings.
 
 Each order is a log record whose author is the token's name. It is answered once the gate has applied it,
 except a stop, which is answered from the log and so needs no gate.
@@ -8,7 +8,6 @@ stalled machine until its sender gave up is dropped, since the sender may have o
 """
 
 import asyncio
-import base64
 import contextlib
 import hmac
 import re
@@ -21,15 +20,13 @@ from msgspec.structs import replace
 
 from galewatch.actuators.api import KEEP_CREDENTIALS, CredentialsRequest
 from galewatch.client.client import GENERATION_HEADER
-from galewatch.cluster.config import ZONES, Machine, Port, token_digest
+from galewatch.cluster.config import ZONES, Machine, Port
 from galewatch.errors import FORBIDDEN, NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.view.listings import COUNT_MATCHES, Selector
 from galewatch.gateway.api.decisions import read_action
 from galewatch.gateway.api.orders import (
-    KEY_MAX,
-    check_generation,
     check_sender_waits,
     key_of,
     obey,
@@ -41,14 +38,16 @@ from galewatch.gateway.backend import settings
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import (
     BACKEND,
+    KEY_MAX,
     authorize,
+    grant_of,
     head_of,
     json_response,
     read_json,
+    scope_of,
     while_authorized,
 )
 from galewatch.log.entries import Kind
-from galewatch.log.ledger.orders import content_hash
 from galewatch.matchers import Matchers, as_typed, canonical
 from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Target
@@ -61,6 +60,7 @@ MATCHING_PATIENCE_S = 2.0
 T = TypeVar("T")
 KindName = Annotated[str, Meta(min_length=1, max_length=200)]
 MatcherText = Annotated[str, Meta(max_length=2000)]
+Select = Annotated[list[MatcherText], Meta(min_length=1, max_length=MATCHERS_MAX)]
 
 _WHETHER_IT_RAN = {"done": ": it ran", "claimed": ": it has started", "cancelled": ": it never ran"}
 
@@ -88,7 +88,7 @@ class ResumeOrder(SwitchOrder):
 
 class Covering(SwitchOrder):
     target: Id | None = None
-    select: Annotated[list[MatcherText], Meta(min_length=1, max_length=MATCHERS_MAX)] | None = None
+    select: Select | None = None
     """In place of `target`: matchers on the inventory's labels, in any order."""
     of: Target | None = None
     """With `select`, host by default. With `target`, needed only if several share the id."""
@@ -156,26 +156,6 @@ class SettingView(msgspec.Struct):
     reason: str = ""
 
 
-class TokenName(Reasoned):
-    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}(?!\n)$")]
-
-
-class TokenOrder(TokenName):
-    roles: Annotated[list[records.Role], Meta(min_length=1, max_length=4)]
-    expires_s: Lifetime | None = None
-
-
-class Token(msgspec.Struct, omit_defaults=True):
-    name: str
-    roles: list[records.Role]
-    author: str
-    expires: float | None
-    """A Unix time."""
-    token: str | None = None
-    """Shown once, when it is made. The log holds only its SHA-256."""
-    reason: str = ""
-
-
 class KindMode(msgspec.Struct, omit_defaults=True):
     mode: records.Mode
     expires_s: float | None
@@ -222,19 +202,20 @@ async def settings_at_head(backend: Backend) -> api.ClusterSettings:
     return backend.settings
 
 
-def _signed(request: web.Request, given: Reasoned, role: records.Role = "operate") -> dict[str, Any]:
+def signature(request: web.Request, given: Reasoned, role: records.Role = "operate") -> dict[str, Any]:
     """What every order has."""
     return {
-        "author": authorize(request, role),
+        "author": authorize(request, role, takes_scopes=True),
         "reason": given.reason,
         "key": key_of(request, given.key),
     }
 
 
-async def _read(
+async def read_order(
     request: web.Request, shape: type[T], empty: T | None = None, role: records.Role = "operate"
 ) -> T:
-    authorize(request, role)
+    """Reads the body of an order whose scope the gate checks. `empty` stands for none."""
+    authorize(request, role, takes_scopes=True)
     return empty if empty is not None and not request.body_exists else await read_json(request, shape)
 
 
@@ -260,8 +241,8 @@ async def get_controls(request: web.Request) -> web.Response:
 
 @routes.post("/v1/stop")
 async def post_stop(request: web.Request) -> web.Response:
-    given = await _read(request, SwitchOrder, SwitchOrder())
-    order = records.Stop(True, **_signed(request, given))
+    given = await read_order(request, SwitchOrder, SwitchOrder())
+    order = records.Stop(True, **signature(request, given))
     await check_sender_waits(request)
     log, packed = request.app[BACKEND].log, records.pack_record(order)
     await while_authorized(request, lambda basis: log.append(Kind.STOP, packed, resend=True, basis=basis))
@@ -271,8 +252,8 @@ async def post_stop(request: web.Request) -> web.Response:
 
 @routes.post("/v1/resume")
 async def post_resume(request: web.Request) -> web.Response:
-    given = await _read(request, ResumeOrder, ResumeOrder())
-    order = records.Stop(False, not given.all, **_seen(request, given), **_signed(request, given))
+    given = await read_order(request, ResumeOrder, ResumeOrder())
+    order = records.Stop(False, not given.all, **_seen(request, given), **signature(request, given))
     answer = await obey(request, order)
     return json_response(Resumed(bool(answer.stops), answer.lifted, answer.stops))
 
@@ -281,7 +262,7 @@ async def post_resume(request: web.Request) -> web.Response:
 @routes.post("/v1/release")
 async def post_hold(request: web.Request) -> web.Response:
     held = request.path == "/v1/hold"
-    given = await _read(request, HoldOrder if held else ReleaseOrder)
+    given = await read_order(request, HoldOrder if held else ReleaseOrder)
     if (given.target is None) == (given.select is None):
         raise InvalidInput("give either `target` or `select`")
     read = as_typed if held else Matchers  # An earlier release may have taken an ambiguous selector.
@@ -294,14 +275,14 @@ async def post_hold(request: web.Request) -> web.Response:
         select=canonical(read(given.select, "select")) if given.select else None,
         expires_s=given.expires_s if isinstance(given, HoldOrder) else None,
         placed_by=given.placed_by if isinstance(given, ReleaseOrder) else None,
-        **_signed(request, given) | _seen(request, given),
+        **signature(request, given) | _seen(request, given),
     )
     if held and order.saw == "generation":  # No hold is refused for its generation, so that proves nothing.
         order = replace(order, saw="prefix")
     answer = await obey(request, order)
     shown = {"of": answer.of or order.of, "target": given.target, "held": held}
     if_any = {"select": order.select, "expires": answer.expires, "cut_short": answer.cut_short}
-    reach = await _reach_of(order, request.app[BACKEND])
+    reach = await _reach_of(replace(order, scope=scope_of(request)), request.app[BACKEND])
     return json_response(shown | {name: value for name, value in if_any.items() if value} | reach)
 
 
@@ -311,7 +292,7 @@ async def _reach_of(order: records.Hold, backend: Backend) -> dict[str, object]:
         return {}
     try:
         async with asyncio.timeout(MATCHING_PATIENCE_S):
-            selector = Selector(await backend.head_index(), order.of, order.select)
+            selector = Selector(await backend.head_index(), order.of, order.select, order.scope)
             count = await backend.gates.ask_any(COUNT_MATCHES, selector)
     except (Unavailable, TimeoutError):  # The hold is in force, so its answer must not be an error.
         return {"note": f"no gate said in time whether any {order.of} matches"}
@@ -328,8 +309,8 @@ async def _likely_type(target: str, backend: Backend) -> Target:
 
 @routes.post("/v1/mode")
 async def post_mode(request: web.Request) -> web.Response:
-    given = await _read(request, ModeOrder)
-    signed = _signed(request, given) | ({} if given.mode == "shadow" else _seen(request, given))
+    given = await read_order(request, ModeOrder)
+    signed = signature(request, given) | ({} if given.mode == "shadow" else _seen(request, given))
     order = records.SetMode(given.kind, given.mode, given.expires_s, **signed)
     # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
     controls = (await settings_at_head(request.app[BACKEND])).controls
@@ -347,27 +328,26 @@ async def post_mode(request: web.Request) -> web.Response:
 @routes.post("/v1/actions/{id}/approve")
 @routes.post("/v1/actions/{id}/cancel")
 async def post_approval(request: web.Request) -> web.Response:
-    given, action = await _read(request, Reasoned, Reasoned(), "approve"), request.match_info["id"]
+    given, action = await read_order(request, Reasoned, Reasoned(), "approve"), request.match_info["id"]
     is_approved = request.path.endswith("/approve")
-    order = records.Approve(action, is_approved, **_signed(request, given, "approve"))
-    try:
-        authorize(request, "operate")
-    except web.HTTPForbidden:
+    order = records.Approve(action, is_approved, **signature(request, given, "approve"))
+    if not grant_of(request).may("operate"):
         order = replace(order, only_if_awaited=True)
     return await _obey_on_action(request, order)
 
 
 @routes.post("/v1/actions/{id}/resolve")
 async def post_resolution(request: web.Request) -> web.Response:
-    given, action = await _read(request, Resolution), request.match_info["id"]
-    return await _obey_on_action(request, records.Resolve(action, given.state, **_signed(request, given)))
+    given, action = await read_order(request, Resolution), request.match_info["id"]
+    return await _obey_on_action(request, records.Resolve(action, given.state, **signature(request, given)))
 
 
 async def _obey_on_action(request: web.Request, order: records.Approve | records.Resolve) -> web.Response:
     """Whoever is too late needs to know whether it ran."""
     backend = request.app[BACKEND]
     try:
-        await read_action(backend, order.action)
+        action = await read_action(backend, order.action)
+        order = replace(order, subject=(action.of, action.target))
     except web.HTTPNotFound as error:  # The id may be one that an action is yet to get.
         await refuse(request, order, Refusal(NOT_FOUND, error.text or ""))
     try:
@@ -398,12 +378,12 @@ async def get_settings(request: web.Request) -> web.Response:
 
 @routes.post("/v1/settings")
 async def post_setting(request: web.Request) -> web.Response:
-    given, backend = await _read(request, SettingOrder), request.app[BACKEND]
-    order = records.Setting(given.name, None, **_signed(request, given))
+    given, backend = await read_order(request, SettingOrder, role="admin"), request.app[BACKEND]
+    order = records.Setting(given.name, None, **signature(request, given, "admin"))
     if given.value is not None:
         known = await settings_at_head(backend)
         # The same on every machine that gets this order, and of no use in guessing the password.
-        order = replace(order, digest=_derived(request, order.key, given.value).hex()[:12])
+        order = replace(order, digest=derived(request, order.key, given.value).hex()[:12])
         try:
             value, taken = await asyncio.to_thread(
                 settings.check_any, given.name, given.value, known.policy, order.digest
@@ -432,66 +412,8 @@ async def _hand_out(backend: Backend, machines: list[Machine], taken: Credential
         raise Unavailable(f"only {len(kept)} machines could write the credentials to their folder's secrets/")
 
 
-def _derived(request: web.Request, *parts: str) -> bytes:
+def derived(request: web.Request, *parts: str) -> bytes:
     """Bytes that only the holder of the request's token can work out."""
     return hmac.digest(
         request.headers["Authorization"].encode(errors="replace"), repr(parts).encode(), "sha256"
     )
-
-
-# Tokens
-
-
-@routes.get("/v1/tokens")
-async def get_tokens(request: web.Request) -> web.Response:
-    authorize(request, "operate")
-    return json_response(
-        [
-            Token(t.name, t.roles, t.author, t.expires, reason=t.reason)
-            for t in request.app[BACKEND].tokens.listed()
-        ]
-    )
-
-
-async def _obey_in_log(request: web.Request, order: records.Grant | records.Revoke) -> None:
-    """The log's ledger answers these, and no gate."""
-    backend = request.app[BACKEND]
-    await check_sender_waits(request)
-    await while_authorized(request, lambda basis: backend.gates.append(order, basis=basis))
-    await backend.tokens.reach(await backend.log.barrier())
-    if refusal := backend.tokens.table.receipts.get(content_hash(order)):
-        raise InvalidInput(refusal)
-    report(order)
-
-
-@routes.post("/v1/tokens")
-async def post_token(request: web.Request) -> web.Response:
-    given = await _read(request, TokenOrder)
-    signed, roles = _signed(request, given), sorted(set(given.roles))
-    key, tokens = signed.pop("key"), request.app[BACKEND].tokens
-
-    def made_from(*parts: str) -> tuple[str, records.Grant]:
-        """A repeat must show the same token, so it follows from the key, which is then not logged."""
-        token = base64.urlsafe_b64encode(_derived(request, key, given.name, *parts)).decode().rstrip("=")
-        return token, records.Grant(
-            given.name, token_digest(token), roles, given.expires_s, key=token_digest(key), **signed
-        )
-
-    token, grant = made_from()  # Up to 0.6.0 the key and the name alone made it.
-    if content_hash(grant) not in tokens.table.receipts:
-        # Another request, or the same one after a recovery, must not bring a revoked token back.
-        lifetime = [] if given.expires_s is None else [str(given.expires_s)]
-        token, grant = made_from(
-            str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime
-        )
-    check_generation(request, grant)
-    await _obey_in_log(request, grant)
-    expires = tokens.table.granted.get(given.name, grant).expires
-    return json_response(Token(given.name, roles, signed["author"], expires, token))
-
-
-@routes.post("/v1/tokens/revoke")
-async def post_revocation(request: web.Request) -> web.Response:
-    given = await _read(request, TokenName)
-    await _obey_in_log(request, records.Revoke(given.name, **_signed(request, given)))
-    return json_response({"revoked": given.name})

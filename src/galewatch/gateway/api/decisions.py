@@ -26,7 +26,7 @@ from galewatch.gateway.http.http import (
     query_number,
     read_json,
 )
-from galewatch.policy.schema import Params, inexact
+from galewatch.policy.schema import Params, Target, inexact
 from galewatch.times import duration_s, unix_time
 
 DECISIONS_LIMIT_MAX = 100_000
@@ -96,14 +96,14 @@ def _filter(request: web.Request) -> api.Filter | None:
         query.get("target"),
         query.get("kind"),
         outcome if outcome in OUTCOMES else None,
-        _time(request, "since") if "since" in query else -math.inf,
-        _time(request, "until") if "until" in query else math.inf,
+        query_time(request, "since") if "since" in query else -math.inf,
+        query_time(request, "until") if "until" in query else math.inf,
         outcome if outcome in JUDGEMENTS else None,
     )
     return None if wanted == api.Filter() else wanted
 
 
-def _time(request: web.Request, name: str) -> float:
+def query_time(request: web.Request, name: str) -> float:
     text = request.query[name]
     if text[-1:].isalpha() and (ago_s := duration_s(text)) is not None:
         return request.app[BACKEND].log.clock.time() - ago_s
@@ -179,7 +179,7 @@ class OwnAction(msgspec.Struct, forbid_unknown_fields=True):
 
 @routes.post("/v1/actions")
 async def post_action(request: web.Request) -> web.Response:
-    author, backend = authorize(request, "operate"), request.app[BACKEND]
+    author, backend = authorize(request, "operate", takes_scopes=True), request.app[BACKEND]
     own = await read_json(request, OwnAction)
     answer = await obey(request, records.Request(**msgspec.structs.asdict(own), author=author))
     return json_response(msgspec.Raw(await read_decision(backend, answer.decision or 0)))
@@ -189,6 +189,7 @@ class ActionState(msgspec.Struct):
     id: str
     state: str
     kind: str
+    of: Target
     target: str
     params: Params
     by: str

@@ -75,7 +75,7 @@ async def get_credentials(request: web.Request) -> web.Response:
 
 @routes.post("/v1/machines")
 async def add_machine(request: web.Request) -> web.Response:
-    author, backend = authorize(request, "operate"), request.app[BACKEND]
+    author, backend = authorize(request, "admin"), request.app[BACKEND]
     addition = await read_json(request, Addition)
     new, machines = parse_machine(addition.machine, addition.zone, holds_log=False), await _enlisted(backend)
     order = records.Enlist([new], author=author, key=key_of(request))
@@ -94,7 +94,7 @@ async def add_machine(request: web.Request) -> web.Response:
 
 @routes.delete("/v1/machines/{name}")
 async def remove_machine(request: web.Request) -> web.Response:
-    author, backend, name = authorize(request, "operate"), request.app[BACKEND], request.match_info["name"]
+    author, backend, name = authorize(request, "admin"), request.app[BACKEND], request.match_info["name"]
     order = records.Enlist(without=[name], author=author, key=key_of(request))
     if (machine := (await _enlisted(backend)).get(name)) and machine.holds_log:
         cause = f"{name} holds the log, so it can be replaced but not removed"
@@ -111,7 +111,7 @@ async def remove_machine(request: web.Request) -> web.Response:
 @routes.post("/v1/machines/{name}/successor")
 async def replace_machine(request: web.Request) -> web.Response:
     """Takes the replacement of a log member a step further. Send it until `replaced` is true."""
-    author, name = authorize(request, "operate"), request.match_info["name"]
+    author, name = authorize(request, "admin"), request.match_info["name"]
     address = (await read_json(request, Successor)).machine
     async with carried_out_here(request, author, f"replace {name} by {address}"):
         return await _replace_member(request, author, name, address)

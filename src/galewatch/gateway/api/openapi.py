@@ -18,9 +18,19 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
 from galewatch.gate.decisions import Decision
+from galewatch.gate.given_order import GivenOrder
 from galewatch.gate.records import Role
 from galewatch.gate.view.listings import Listing
-from galewatch.gateway.api import configuration, controls, decisions, events, machines, retractions
+from galewatch.gateway.api import (
+    configuration,
+    controls,
+    decisions,
+    events,
+    given_orders,
+    machines,
+    retractions,
+    tokens,
+)
 from galewatch.gateway.api.browse import identity, lists, samples, search
 from galewatch.gateway.api.doctor.examination import Examination, Signals
 from galewatch.gateway.api.overview import LIST_LIMIT_MAX, OverviewView, PageView
@@ -178,6 +188,16 @@ OPERATIONS = {
     ),
     "GET /v1/signals": _read("When each sample signal was last heard, or null", Signals),
     "GET /v1/doctor": _read("Whether the cluster can see, act and page", Examination),
+    "GET /v1/orders": _read(
+        "Who ordered what, the oldest first",
+        GivenOrder,
+        LINES,
+        since=("string", "Only those from then on: a Unix time, a duration like 7d, or an RFC 3339 time."),
+        by=("string", "Only those of the token with this name."),
+        target=("string", "Only those that name this target."),
+        after=("integer", "Start after this position."),
+        limit=("integer", f"Up to {given_orders.LIMIT_MAX}, which is the default."),
+    ),
     "GET /v1/controls": _read("Stops, holds and modes", controls.ControlsView),
     "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
     "POST /v1/resume": _order("Lift your own stop, or all", controls.ResumeOrder, controls.Resumed),
@@ -197,13 +217,15 @@ OPERATIONS = {
         "Resolve an unknown outcome", controls.Resolution, decisions.ActionState
     ),
     "GET /v1/settings": _read("The cluster's settings", dict[str, controls.SettingView]),
-    "POST /v1/settings": _order("Change or unset one of them", controls.SettingOrder, controls.SettingView),
+    "POST /v1/settings": _order(
+        "Change or unset one of them", controls.SettingOrder, controls.SettingView, "admin"
+    ),
     "POST /v1/retractions": _order("Retract evidence", retractions.Wanted),
     "GET /v1/retractions": _read("Recent retractions", list[dict[str, Any]]),
     "GET /v1/retractions/{position}": _read("A retraction, and the decisions that relied on its evidence"),
-    "GET /v1/tokens": Operation("operate", "Tokens' names and roles", gives=Body(list[controls.Token])),
-    "POST /v1/tokens": _order("Create a token", controls.TokenOrder, controls.Token),
-    "POST /v1/tokens/revoke": _order("Revoke a token", controls.TokenName),
+    "GET /v1/tokens": Operation("admin", "Tokens' names, roles and scopes", gives=Body(list[tokens.Token])),
+    "POST /v1/tokens": _order("Create a token", tokens.TokenOrder, tokens.Token, "admin"),
+    "POST /v1/tokens/revoke": _order("Revoke a token", tokens.TokenName, role="admin"),
     "GET /v1/policy": _read("The policy as it was written, and the version", configuration.PolicyText),
     "PUT /v1/policy": Operation(
         "operate",
@@ -242,10 +264,10 @@ OPERATIONS = {
     "GET /v1/replay/world": _read("The configuration in its stored form", Any, configuration.WORLD),
     "GET /v1/replay/entries": _read("Evidence in its stored form", Any, configuration.ENTRIES, from_=_FROM),
     "GET /v1/machines": _read("The machines", list[machines.Listed]),
-    "POST /v1/machines": _order("Add a machine", machines.Addition, Machine),
-    "DELETE /v1/machines/{name}": Operation("operate", "Remove a machine that holds no log"),
+    "POST /v1/machines": _order("Add a machine", machines.Addition, Machine, "admin"),
+    "DELETE /v1/machines/{name}": Operation("admin", "Remove a machine that holds no log"),
     "POST /v1/machines/{name}/successor": _order(
-        "Replace a log machine; repeat until done", machines.Successor
+        "Replace a log machine; repeat until done", machines.Successor, role="admin"
     ),
     "GET /v1/credentials": _read("Which token and certificates are in use", machines.Credentials),
     "GET /metrics": _read("Metrics for Prometheus", str, "text/plain"),

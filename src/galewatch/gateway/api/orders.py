@@ -9,7 +9,6 @@ be told that it had not.
 import asyncio
 import contextlib
 import logging
-import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
@@ -20,24 +19,23 @@ from galewatch.client.client import GENERATION_HEADER
 from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import records
 from galewatch.gate.state.memory import OrderAnswer
-from galewatch.gateway.http.http import BACKEND, MESSAGE_CHARACTERS_MAX, head_of, while_authorized
+from galewatch.gateway.http.http import (
+    BACKEND,
+    MESSAGE_CHARACTERS_MAX,
+    command_of,
+    head_of,
+    scope_of,
+    while_authorized,
+)
+from galewatch.gateway.http.http import IDEMPOTENCY_KEY as IDEMPOTENCY_KEY
+from galewatch.gateway.http.http import key_of as key_of
 from galewatch.log.ledger.basis import Basis
 
 log = logging.getLogger(__name__)
 
-IDEMPOTENCY_KEY = "Idempotency-Key"
-KEY_MAX = 200
 UNREPORTED = "digest", "patch", "policy", "policy_text"
 HANG_UP_S = 0.005
 """A hang-up that came with a request is read in a later turn of the event loop. This lets that turn pass."""
-
-
-def key_of(request: web.Request, given: str = "") -> str:
-    """An order that comes with no key gets one, so that this machine can send it to the log again."""
-    key = given or request.headers.get(IDEMPOTENCY_KEY) or secrets.token_hex(16)
-    if len(key) > KEY_MAX or not key.isprintable():
-        raise InvalidInput(f"an order's key must be at most {KEY_MAX} printable characters")
-    return key
 
 
 def key_with_content(request: web.Request, body: bytes, given: str = "") -> str:
@@ -55,7 +53,7 @@ async def obey(
         # A new generation may still begin before the record is appended.
         basis = basis or Basis(head_of(request).latest.generation, 0)
     await check_sender_waits(request)
-    answer = await _log(request, order, patience_s, basis)
+    answer = await _log(request, _stamped(request, order), patience_s, basis)
     report(order)
     return answer
 
@@ -63,7 +61,14 @@ async def obey(
 async def refuse(request: web.Request, order: records.GateOrder, error: InvalidInput) -> OrderAnswer:
     """Raises the error, as every later copy will. If a copy came before, it gives that one's answer
     instead."""
-    return await _log(request, refused(order, error))
+    return await _log(request, refused(_stamped(request, order), error))
+
+
+def _stamped(request: web.Request, order: records.GateOrder) -> records.GateOrder:
+    """Adds the token's scope here, where no route can leave it out. A grant never changes while it stands."""
+    if isinstance(order, records.Configure | records.Intent):
+        order = msgspec.structs.replace(order, command=command_of(request))
+    return msgspec.structs.replace(order, scope=scope_of(request))
 
 
 async def _log(
@@ -108,7 +113,7 @@ async def carry_out_once(
         done = msgspec.structs.replace(intent, outcome=await carry_out(intent.key))
     except InvalidInput as error:
         return (await refuse(request, intent, error)).message
-    return (await _log(request, done)).message
+    return (await _log(request, _stamped(request, done))).message
 
 
 def _only_restrains(order: records.GateOrder) -> bool:

@@ -48,7 +48,7 @@ class Wanted(Reasoned):
 
 @routes.post("/v1/retractions")
 async def post_retraction(request: web.Request) -> web.Response:
-    author, backend = authorize(request, "operate"), request.app[BACKEND]
+    author, backend = authorize(request, "operate", takes_scopes=True), request.app[BACKEND]
     wanted, head = await read_json(request, Wanted), await backend.log.barrier()
     last = wanted.last or head.position
     subject = {of: name for of in PARTS if (name := getattr(wanted, of)) is not None}

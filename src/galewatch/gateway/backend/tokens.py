@@ -15,7 +15,8 @@ from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, Grant, Tokens
 class TokenCopy:
     def __init__(self, local_machine: LocalMachine, log: LogClient) -> None:
         self._local_machine, self._log = local_machine, log
-        self._first = Grant(FIRST_TOKEN, local_machine.cluster.first_token_digest, EVERY_RIGHT, author="init")
+        digest = local_machine.cluster.first_token_digest
+        self._first = Grant.of(FIRST_TOKEN, digest, EVERY_RIGHT, author="init")
         self._tokens: Tokens | None = None
         self._by_digest: dict[str, Grant] = {}
         self.basis = Basis(generation=-1, tokens_index=0)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import secrets
 import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -14,13 +15,15 @@ from aiohttp import web
 from galewatch.client.client import GENERATION_HEADER
 from galewatch.cluster.config import token_digest
 from galewatch.errors import FORBIDDEN, NOT_FOUND, Expired, InvalidInput, Refusal, Unavailable
-from galewatch.gate.records import Role
+from galewatch.gate.records import Intent, Refused, Role, Scope
+from galewatch.gate.state.scopes import scope_in_words
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
 from galewatch.gateway.intake.intake import Intake
 from galewatch.json_text import decode_written
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Lack, Outdated, OutdatedCopy
+from galewatch.log.ledger.tokens import Grant
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -29,6 +32,8 @@ BACKEND = web.AppKey("backend", Backend)
 INTAKE = web.AppKey("intake", Intake)
 RECONNECT = web.RequestKey("reconnect", bool)
 
+IDEMPOTENCY_KEY = "Idempotency-Key"
+KEY_MAX = 200
 JSON_BYTES_MAX = 64 << 10
 PRODUCER_CHARACTERS_MAX = 200
 MESSAGE_CHARACTERS_MAX = 2000
@@ -48,7 +53,14 @@ _HEAD = web.RequestKey[Head | str]("head")
 _DIGEST = web.RequestKey("digest", str)
 _ROLE = web.RequestKey[Role]("role")
 
+_COMMANDS = {"tokens": "token", "machines": "machine", "retractions": "retract", "actions": "act"}
+"""Every other route begins with the first word of its command."""
+
 log = logging.getLogger(__name__)
+
+
+class _BeyondItsRights(web.HTTPForbidden):
+    """An operator has asked for what only an admin, or a token with no scope, may do."""
 
 
 @web.middleware
@@ -56,7 +68,33 @@ async def with_current_tokens(request: web.Request, handler: Handler) -> web.Str
     """Brings the gateway's copy of the tokens up to the head of the log, for `authorize`."""
     if f"{request.method} {request.path}" not in _CHECK_FOR_THEMSELVES and _bearer(request) is not None:
         await check_tokens(request)
-    return await handler(request)
+    try:
+        return await handler(request)
+    except _BeyondItsRights as error:
+        if request.method not in ("GET", "HEAD"):
+            await _log_refusal(request, error.text or "")
+        raise
+
+
+async def _log_refusal(request: web.Request, message: str) -> None:
+    """Has an order listed as refused. Its body is not read, since that may hold a secret."""
+    author, what = grant_of(request).name, f"{request.method} {request.path}"[:KEY_MAX]
+    order = Intent(what, command=command_of(request), author=author, key=key_of(request))
+    await request.app[BACKEND].gates.append(Refused(order, FORBIDDEN, message, author=author))
+
+
+def command_of(request: web.Request) -> str:
+    """Returns the first word of the command that calls the request's route."""
+    word = request.path.split("/")[2]
+    return _COMMANDS.get(word, word)
+
+
+def key_of(request: web.Request, given: str = "") -> str:
+    """An order that comes with no key gets one, so that this machine can send it to the log again."""
+    key = given or request.headers.get(IDEMPOTENCY_KEY) or secrets.token_hex(16)
+    if len(key) > KEY_MAX or not key.isprintable():
+        raise InvalidInput(f"an order's key must be at most {KEY_MAX} printable characters")
+    return key
 
 
 async def check_tokens(request: web.Request) -> None:
@@ -94,8 +132,8 @@ def _bearer(request: web.Request) -> str | None:
     return token.strip() if scheme.lower() == "bearer" else None
 
 
-def authorize(request: web.Request, role: Role) -> str:
-    """The name of the request's token, which must have this role."""
+def grant_of(request: web.Request) -> Grant:
+    """Returns the grant of the request's token, which must be in force."""
     if (digest := request.get(_DIGEST)) is None:
         if (token := _bearer(request)) is None:
             raise web.HTTPUnauthorized(text="send the header `Authorization: Bearer TOKEN`")
@@ -107,13 +145,32 @@ def authorize(request: web.Request, role: Role) -> str:
         raise web.HTTPUnauthorized(text="the token is wrong, or has been revoked")
     if grant.expires is not None and max(time.time(), request.app[BACKEND].log.clock.time()) >= grant.expires:
         raise web.HTTPUnauthorized(text=f"the token {grant.name!r} has expired")
+    return grant
+
+
+def authorize(request: web.Request, role: Role, *, takes_scopes: bool = False) -> str:
+    """Returns the name of the request's token, which must have this role for the whole fleet.
+
+    A route `takes_scopes` only if all that it does is to give the gate an order, through `orders.obey`. That
+    writes the token's scope into the order, and the gate checks it.
+    """
+    grant = grant_of(request)
     if not grant.may(role):
-        raise web.HTTPForbidden(text=f"the token {grant.name!r} does not have the role {role}")
+        error = _BeyondItsRights if role == "admin" and grant.may("operate") else web.HTTPForbidden
+        raise error(text=f"the token {grant.name!r} does not have the role {role}")
+    if not takes_scopes and (scope := grant.scope_for(role)) is not None:
+        cause = f"the token {grant.name!r} is limited to {scope_in_words(scope)}"
+        raise _BeyondItsRights(text=f"{cause}, so it cannot give an order that binds the whole fleet")
     if request.path not in _NEED_ONLY_THE_LOG:
         request.app[BACKEND].check_configured()
         request.app[BACKEND].check_listed()
     request[_ROLE] = role
     return grant.name
+
+
+def scope_of(request: web.Request) -> Scope | None:
+    """Returns the targets for which the token has the role that the request was authorized with."""
+    return grant_of(request).scope_for(request[_ROLE])
 
 
 async def while_authorized(request: web.Request, append: Callable[[Basis], Awaitable[T]]) -> T:
@@ -124,7 +181,7 @@ async def while_authorized(request: web.Request, append: Callable[[Basis], Await
     backend = request.app[BACKEND]
     deadline = time.monotonic() + TOKENS_PATIENCE_S
     while True:
-        authorize(request, request[_ROLE])
+        authorize(request, request[_ROLE], takes_scopes=True)
         try:
             return await append(basis := backend.tokens.basis)
         except Outdated as error:

@@ -8,6 +8,11 @@ from galewatch.log.entries import Entry
 FORMAT = b"\x01"
 """Comes before the MessagePack of every record."""
 
+Selector = tuple[str, ...]
+"""Matchers on the inventory's labels, all of which must hold, as `matchers.canonical` gives them."""
+Scope = tuple[Selector, ...]
+"""The targets that match any of these selectors."""
+
 
 class Tagged(msgspec.Struct, frozen=True, tag=str.lower, omit_defaults=True):
     pass
@@ -18,6 +23,8 @@ class Order(Tagged, frozen=True, kw_only=True):
     reason: str = ""
     key: str = ""
     """Chosen by the sender. The same order under the same key takes effect once."""
+    scope: Scope | None = None
+    """The targets for which its author's token may give it. None stands for the whole fleet."""
 
 
 def pack_record(record: msgspec.Struct) -> bytes:

@@ -7,16 +7,23 @@ tokens, and nobody is let in on its word.
 
 import re
 import secrets
-from typing import Literal
+from collections.abc import Sequence
+from typing import Any, Literal
 
 import msgspec
 
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.ledger.orders import FORMAT, Order, content_hash, type_of
+from galewatch.log.ledger.orders import FORMAT, Order, Scope, Selector, content_hash, type_of
 
-Role = Literal["send", "read", "approve", "operate"]
-EVERY_RIGHT: list[Role] = ["send", "read", "operate"]
-_ALSO: dict[Role, tuple[Role, ...]] = {"operate": ("approve", "read"), "approve": ("read",)}
+Role = Literal["send", "read", "approve", "operate", "admin"]
+RoleOf09 = Literal["send", "read", "approve", "operate"]
+SCOPED_ROLES = frozenset[Role]({"approve", "operate"})
+"""Only these can be limited to some targets."""
+_ALSO: dict[Role, tuple[Role, ...]] = {
+    "admin": ("operate", "approve", "read"),
+    "operate": ("approve", "read"),
+    "approve": ("read",),
+}
 
 FIRST_TOKEN = "admin"
 TOKENS_MAX = 10_000
@@ -38,24 +45,77 @@ def speaks_for(name: str, author: str) -> bool:
     return name == author or (is_successor(name) and (author == FIRST_TOKEN or is_successor(author)))
 
 
-class Grant(Order, frozen=True):
+class Right(msgspec.Struct, frozen=True, array_like=True):
+    """A role, for the targets that match `select`. With no matchers it holds for the whole fleet."""
+
+    role: Role
+    select: Selector = ()
+
+    def gives(self, role: Role) -> bool:
+        return role == self.role or role in _ALSO.get(self.role, ())
+
+    def __str__(self) -> str:
+        return f"{self.role} for {', '.join(self.select)}" if self.select else self.role
+
+
+class TokenChange(Order, frozen=True, kw_only=True):
+    is_refused: bool = False
+    """The gateway's word that the ledger will refuse it. Gates keep no tokens, and list the order by this."""
+
+
+class Grant(TokenChange, frozen=True):
+    """A token's rights are stored in two fields, so that release 0.9.0 never reads more into them."""
+
     name: str
     digest: str
-    roles: list[Role]
+    roles_of_0_9: list[RoleOf09] = msgspec.field(name="roles")
+    """The rights that 0.9.0 has, by its names for them. Its `operate` is today's `admin`."""
     expires_s: float | None = None
     expires: float | None = None
     """A log time, which the ledger works out. It is not in the order, so that a repeat is the same order."""
+    later_rights: tuple[Right, ...] = ()
 
-    def may(self, role: Role) -> bool:
-        return role in self.roles or any(role in _ALSO.get(own, ()) for own in self.roles)
+    @classmethod
+    def of(cls, name: str, digest: str, rights: Sequence[Right], **fields: Any) -> "Grant":
+        earlier = sorted(old for old, right in _RIGHTS_OF_0_9.items() if right in rights)
+        later = tuple(right for right in rights if right not in _RIGHTS_OF_0_9.values())
+        return cls(name, digest, earlier, later_rights=later, **fields)
 
     @property
-    def operates_for_good(self) -> bool:
-        return "operate" in self.roles and self.expires_s is None
+    def rights(self) -> list[Right]:
+        return [*map(_RIGHTS_OF_0_9.__getitem__, self.roles_of_0_9), *self.later_rights]
+
+    @property
+    def roles(self) -> list[Role]:
+        return list(dict.fromkeys(right.role for right in self.rights))
+
+    def may(self, role: Role) -> bool:
+        """Tells whether the token has the role, for at least some targets."""
+        return any(right.gives(role) for right in self.rights)
+
+    def scope_for(self, role: Role) -> Scope | None:
+        """Returns the targets for which the token has the role, or None if it has it for all."""
+        if role not in SCOPED_ROLES:
+            return None
+        selectors = {right.select for right in self.rights if right.gives(role)}
+        return None if () in selectors else tuple(sorted(selectors))
+
+    @property
+    def is_lasting_admin(self) -> bool:
+        return self.may("admin") and self.expires_s is None
 
 
-class Revoke(Order, frozen=True):
+class Revoke(TokenChange, frozen=True):
     name: str
+
+
+_RIGHTS_OF_0_9: dict[RoleOf09, Right] = {
+    "send": Right("send"),
+    "read": Right("read"),
+    "approve": Right("approve"),
+    "operate": Right("admin"),
+}
+EVERY_RIGHT = Right("admin"), Right("read"), Right("send")
 
 
 class _NewGeneration(Order, frozen=True, tag="generation"):
@@ -70,35 +130,48 @@ class Tokens(msgspec.Struct):
     """By an order's fingerprint, as in `gate/state/answers.py`: why it was refused, or "". Oldest first."""
 
     def obey(self, order: Grant | Revoke, time: float) -> None:
-        if (fingerprint := content_hash(order)) in self.receipts:
+        if self.receipt_for(order) is not None:
             return
-        refusal = self._grant(order, time) if isinstance(order, Grant) else self._revoke(order.name)
+        refusal = self.objection_to(order)
         if order.key:
-            self.receipts[fingerprint] = refusal
+            self.receipts[_fingerprint(order)] = refusal
             if len(self.receipts) > RECEIPTS_MAX:
                 del self.receipts[next(iter(self.receipts))]
+        if refusal:
+            return
+        if isinstance(order, Grant):
+            expires = None if order.expires_s is None else time + order.expires_s
+            self.granted[order.name] = msgspec.structs.replace(order, expires=expires)
+        else:
+            self.is_first_revoked |= order.name == FIRST_TOKEN
+            self.granted.pop(order.name, None)
 
-    def _grant(self, grant: Grant, time: float) -> str:
-        if grant.name in self.granted or grant.name in (FIRST_TOKEN, "agent"):
-            return f"the name {grant.name!r} is taken"
-        if len(self.granted) >= TOKENS_MAX:
-            return f"there are already {TOKENS_MAX} tokens, which is the limit"
-        expires = None if grant.expires_s is None else time + grant.expires_s
-        self.granted[grant.name] = msgspec.structs.replace(grant, expires=expires)
-        return ""
+    def receipt_for(self, order: Grant | Revoke) -> str | None:
+        """Returns None for a new order. For a repeat it returns why that was refused, or nothing."""
+        return self.receipts.get(_fingerprint(order))
 
-    def _revoke(self, name: str) -> str:
-        is_first = name == FIRST_TOKEN
+    def objection_to(self, order: Grant | Revoke) -> str:
+        """Says why a new order would be refused, or nothing if it would be obeyed."""
+        name, is_first = order.name, order.name == FIRST_TOKEN
+        if isinstance(order, Grant):
+            if name in self.granted or name in (FIRST_TOKEN, "agent"):
+                return f"the name {name!r} is taken"
+            is_full = len(self.granted) >= TOKENS_MAX
+            return f"there are already {TOKENS_MAX} tokens, which is the limit" if is_full else ""
         if not is_first and name not in self.granted:
             return f"no token is named {name!r}"
         if is_first and self.is_first_revoked:
             return f"no token is named {name!r} any more: `token list` shows those that took its place"
-        others_operate = any(one.operates_for_good and one.name != name for one in self.granted.values())
-        if not others_operate and (is_first or self.is_first_revoked):
-            return "that is the last token that can operate and has no expiry: create another first"
-        self.is_first_revoked |= is_first
-        self.granted.pop(name, None)
+        has_other_admin = any(
+            grant.is_lasting_admin and grant.name != name for grant in self.granted.values()
+        )
+        if not has_other_admin and (is_first or self.is_first_revoked):
+            return "that is the last token that is an admin and has no expiry: create another first"
         return ""
+
+
+def _fingerprint(order: Grant | Revoke) -> int:
+    return content_hash(msgspec.structs.replace(order, is_refused=False))
 
 
 class _Restatement(msgspec.Struct, array_like=True, tag="tokens"):

@@ -151,6 +151,7 @@ class Member:
             retention=self.store.ledger.retention,
             expired=self.store.expired,
             disk_days_left=self._health.disk_days_left,
+            is_after_0_9=self.store.ledger.may_join,
         )
 
     def has_expired(self, span: Span) -> bool:

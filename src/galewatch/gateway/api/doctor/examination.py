@@ -80,7 +80,7 @@ async def get_doctor(request: web.Request) -> web.Response:
     views = [msgspec.convert(one["unmatched"], UnmatchedView) for one in statuses if "unmatched" in one]
     strays = joined(views or [await backend.siblings.unmatched(True)], 0, with_examples=True)
     sent = (msgspec.convert(status.get("scrapers", {}), ScrapersView) for status in statuses)
-    now, may_operate = time.time(), any(one.name == asker and one.may("operate") for one in grants)
+    now, is_admin = time.time(), any(grant.name == asker and grant.may("admin") for grant in grants)
     found = [
         machines(statuses),
         checks.signals(policy, heard, strays, queried, now, pages, together(sent), undated),
@@ -93,7 +93,7 @@ async def get_doctor(request: web.Request) -> web.Response:
             bool(queried_site.prometheus),
         ),
         checks.paging(values),
-        checks.tokens(grants, now, with_names=may_operate),
+        checks.tokens(grants, now, with_names=is_admin),
     ]
     if named:
         found.append(sites.judge(named, probed_sites, _unserved(backend, named)))

@@ -1,0 +1,123 @@
+"""Creates, lists and revokes tokens. The log's ledger obeys these orders, so they need no gate."""
+
+import base64
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from galewatch.cluster.config import token_digest
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.gateway.api.controls import Lifetime, Reasoned, Select, derived, read_order, signature
+from galewatch.gateway.api.orders import check_generation, check_sender_waits, report
+from galewatch.gateway.http.http import BACKEND, authorize, json_response, while_authorized
+from galewatch.log.ledger.basis import Basis
+from galewatch.log.ledger.tokens import SCOPED_ROLES, Grant, Revoke, Right, Role
+from galewatch.matchers import as_typed, canonical
+
+routes = web.RouteTableDef()
+
+
+class TokenName(Reasoned):
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}(?!\n)$")]
+
+
+class TokenOrder(TokenName):
+    roles: Annotated[list[Role], Meta(min_length=1, max_length=5)]
+    select: Select | None = None
+    """Matchers on the inventory's labels. The token may give orders only for the targets that match all."""
+    expires_s: Lifetime | None = None
+
+
+class Token(msgspec.Struct, omit_defaults=True):
+    name: str
+    roles: list[Role]
+    author: str
+    expires: float | None
+    """A Unix time."""
+    select: tuple[str, ...] = ()
+    token: str | None = None
+    """Shown once, when it is made. The log holds only its SHA-256."""
+    reason: str = ""
+
+    @classmethod
+    def of(cls, grant: Grant, token: str | None = None) -> "Token":
+        select = max((right.select for right in grant.rights), default=())
+        return cls(grant.name, grant.roles, grant.author, grant.expires, select, token, grant.reason)
+
+
+@routes.get("/v1/tokens")
+async def get_tokens(request: web.Request) -> web.Response:
+    authorize(request, "admin")
+    return json_response(list(map(Token.of, request.app[BACKEND].tokens.listed())))
+
+
+@routes.post("/v1/tokens")
+async def post_token(request: web.Request) -> web.Response:
+    given, backend = await read_order(request, TokenOrder, role="admin"), request.app[BACKEND]
+    signed, rights, tokens = signature(request, given, "admin"), _rights_in(given), backend.tokens
+    key = signed.pop("key")
+
+    def made_from(*parts: str) -> tuple[str, Grant]:
+        """A repeat must show the same token, so it follows from the key, which is then not logged."""
+        token = base64.urlsafe_b64encode(derived(request, key, given.name, *parts)).decode().rstrip("=")
+        fields = {"expires_s": given.expires_s, "key": token_digest(key), **signed}
+        return token, Grant.of(given.name, token_digest(token), rights, **fields)
+
+    token, grant = made_from()  # Up to 0.6.0 the key and the name alone made it.
+    if tokens.table.receipt_for(grant) is None:
+        # Another request, or the same one after a recovery, must not bring a revoked token back.
+        lifetime = [] if given.expires_s is None else [str(given.expires_s)]
+        roles = *grant.roles_of_0_9, *map(str, grant.later_rights)
+        token, grant = made_from(
+            str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime
+        )
+    if grant.later_rights and not (await backend.log.status()).is_after_0_9:
+        raise Unavailable(
+            "a token with the role operate, or with `select`, can be made once all five log members have run"
+            " this release: one of 0.9.0 would forget its limits"
+        )
+    check_generation(request, grant)
+    await _obey_in_log(request, grant)
+    expires = tokens.table.granted.get(given.name, grant).expires
+    return json_response(Token.of(msgspec.structs.replace(grant, expires=expires), token))
+
+
+def _rights_in(given: TokenOrder) -> list[Right]:
+    roles = sorted(set(given.roles))
+    if given.select is None:
+        return [Right(role) for role in roles]
+    if "admin" in roles:
+        raise InvalidInput("select: an admin can make any token, so its own cannot be limited")
+    if "send" in roles:
+        raise InvalidInput("select: telemetry may be about any target, so make another token for sending")
+    if not SCOPED_ROLES.intersection(roles):
+        raise InvalidInput("select: it limits only orders, so give the role approve or operate")
+    select = canonical(as_typed(given.select, "select"))
+    return [Right(role, select if role in SCOPED_ROLES else ()) for role in roles]
+
+
+@routes.post("/v1/tokens/revoke")
+async def post_revocation(request: web.Request) -> web.Response:
+    given = await read_order(request, TokenName, role="admin")
+    await _obey_in_log(request, Revoke(given.name, **signature(request, given, "admin")))
+    return json_response({"revoked": given.name})
+
+
+async def _obey_in_log(request: web.Request, order: Grant | Revoke) -> None:
+    backend = request.app[BACKEND]
+
+    async def append(basis: Basis) -> None:
+        """The log takes it only if this table is still its own, so the record can tell gates its outcome."""
+        table = backend.tokens.table
+        if table.receipt_for(order) is None:
+            foretold = msgspec.structs.replace(order, is_refused=bool(table.objection_to(order)))
+            await backend.gates.append(foretold, basis=basis)
+
+    await check_sender_waits(request)
+    await while_authorized(request, append)
+    await backend.tokens.reach(await backend.log.barrier())
+    if refusal := backend.tokens.table.receipt_for(order):
+        raise InvalidInput(refusal)
+    report(order)
