@@ -18,6 +18,7 @@ from galewatch.gateway.api.browse import samples, search
 from galewatch.gateway.backend.names import Names
 from galewatch.gateway.http import http
 from galewatch.log.entries import Kind
+from galewatch.log.ledger.tokens import Grant
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig
 from tests.gate.server.test_names import OneGate
@@ -46,7 +47,7 @@ def backend_of(rig, gates):
     backend.gates.ask_any, backend.settings.policy = ask_any, rig.gate.world.policy
     backend.log = mock.AsyncMock(entries_at=entries_at)
     backend.log.status.return_value.expired.position = 0
-    backend.tokens.find.return_value.expires = None
+    backend.tokens.find.return_value = Grant("reader", "digest", ["read"])
     return backend
 
 

@@ -17,7 +17,7 @@ ORDERS = {
     "POST /v1/mode": {"kind": "drain_host", "mode": "approve"},
     "POST /v1/settings": {"name": "console", "value": "http://console.invalid"},
     "POST /v1/retractions": {"signal": "hw_errors", "host": "h1", "first": 1},
-    "POST /v1/tokens": {"name": "heir", "roles": ["operate"]},
+    "POST /v1/tokens": {"name": "heir", "roles": ["admin"]},
     "POST /v1/machines": {"machine": "n9=127.0.0.1:9000", "zone": 0},
     "POST /v1/machines/n9/successor": {"machine": "n8=127.0.0.1:9000"},
     "POST /v1/inventory/accept": {},
@@ -36,7 +36,7 @@ def status_after(cluster, order, body, revoked):
     """Of an order whose body comes after the revocation of its `own` token, or of an `other`."""
     names = {whose: os.urandom(4).hex() for whose in ("own", "other")}
     made = {
-        whose: cluster.json("POST", "/v1/tokens", {"name": name, "roles": ["operate"]})["token"]
+        whose: cluster.json("POST", "/v1/tokens", {"name": name, "roles": ["admin"]})["token"]
         for whose, name in names.items()
     }
     connection = http.client.HTTPConnection(urlsplit(cluster.access["urls"]["n2"]).netloc, timeout=60)

@@ -61,10 +61,10 @@ def test_the_manual_has_every_route_with_its_role_and_limit():
 
 
 def test_every_route_demands_the_role_that_is_described(cluster):
-    lacking = {"approve": "read", "send": "read", "read": "send", "operate": "read"}
+    lacking = {"approve": "read", "send": "read", "read": "send", "operate": "read", "admin": "operate"}
     tokens = {
         role: ok(cluster, "token", "create", f"only-{role}", "--role", role).strip()
-        for role in ("send", "read")
+        for role in ("send", "read", "operate")
     }
     eventually(lambda: cluster.ask("GET", "/v1/head", token=tokens["read"])[0] == 200, "the tokens to arrive")
     for route, operation in OPERATIONS.items():

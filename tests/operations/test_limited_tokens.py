@@ -51,8 +51,8 @@ def test_an_expired_token_is_let_in_nowhere(cluster):
     eventually(lambda: statuses() == {401}, "the token to expire")
 
 
-def test_a_token_that_expires_does_not_stand_in_for_the_last_operator(cluster):
-    token = create(cluster, "temp", "operate", expires_s=86400)
+def test_a_token_that_expires_does_not_stand_in_for_the_last_admin(cluster):
+    token = create(cluster, "temp", "admin", expires_s=86400)
     listed = {one["name"]: one["expires"] for one in cluster.json("GET", "/v1/tokens", token=token)}
     assert listed["admin"] is None and listed["temp"] > 1e9
     assert cluster.ask("POST", "/v1/tokens/revoke", {"name": "admin"}, token=token)[0] == 400

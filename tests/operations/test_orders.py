@@ -208,7 +208,7 @@ def test_tokens_have_roles_and_can_be_revoked(cluster):
         ok(cluster, "token", "revoke", f"{role}-1")
         for name in cluster.running:
             eventually(lambda token=token, name=name: statuses(token, name) == [401] * 3, "the revocation")
-    assert "the last token that can operate" in galewatch(cluster, "token", "revoke", "admin").err
+    assert "the last token that is an admin" in galewatch(cluster, "token", "revoke", "admin").err
 
 
 @pytest.mark.parametrize(

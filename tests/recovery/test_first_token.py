@@ -6,7 +6,7 @@ from tests.operations.stage import galewatch, ok
 
 def test_the_first_token_alone_is_kept_and_can_be_revoked_once(tmp_path):
     with running_cluster(tmp_path) as cluster:
-        bob = ok(cluster, "token", "create", "bob", "--role", "operate").strip()
+        bob = ok(cluster, "token", "create", "bob", "--role", "admin").strip()
         for name in (names := list(cluster.running)):
             cluster.kill(name)
         sources = [f"--data={cluster.folder}/data/n{number}" for number in range(1, 6)]
@@ -15,7 +15,7 @@ def test_the_first_token_alone_is_kept_and_can_be_revoked_once(tmp_path):
             cluster.start(name)
         cluster.wait_ready()
         assert "admin" not in galewatch(cluster, "token", "list", f"--token={bob}").out
-        ada = ok(cluster, "token", "create", "ada", "--role", "operate").strip()
+        ada = ok(cluster, "token", "create", "ada", "--role", "admin").strip()
         assert "admin-" not in ok(cluster, "token", "list")
         assert "is revoked" in ok(cluster, "token", "revoke", "admin", f"--token={ada}")
         assert "ada" not in galewatch(cluster, "token", "list").out

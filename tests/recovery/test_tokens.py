@@ -58,7 +58,7 @@ def test_a_personal_token_keeps_its_one_name_and_its_roles(tmp_path, revoke_toke
     token, granted = recovered(tmp_path, before, "ana", revoke_tokens)
     assert token == "ana"
     assert [(one.name, one.digest, one.roles) for one in granted.values()] == [
-        ("ana", token_digest("ana"), ["operate"])
+        ("ana", token_digest("ana"), ["admin"])
     ]
 
 
@@ -73,5 +73,5 @@ def test_a_personal_token_keeps_its_one_name_and_its_roles(tmp_path, revoke_toke
 )
 def test_a_token_that_the_log_does_not_let_operate_is_replaced(tmp_path, before, own, revoke_tokens):
     token, granted = recovered(tmp_path, before, own, revoke_tokens)
-    operators = {one.digest for one in granted.values() if "operate" in one.roles}
+    operators = {one.digest for one in granted.values() if "admin" in one.roles}
     assert token_digest(token) in operators and token_digest(own) not in operators

@@ -153,7 +153,7 @@ def test_a_zone_heals_when_a_machine_stays_down_and_it_can_be_removed(cluster, t
     assert listed(cluster)["n6"]["groups"] == 0
     cluster.resume("n6")
     reasons_for_all(cluster, "n6")
-    token = cluster.json("POST", "/v1/tokens", {"name": "ada", "roles": ["send", "operate"]})["token"]
+    token = cluster.json("POST", "/v1/tokens", {"name": "ada", "roles": ["send", "admin"]})["token"]
     eventually(
         lambda: all(
             cluster.ask("GET", "/v1/head", on=name, token=token)[0] == 200 for name in cluster.running

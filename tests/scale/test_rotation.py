@@ -71,7 +71,7 @@ def test_an_old_copy_of_the_folder_opens_nothing_afterwards_and_writes_never_sto
             await cluster.start_all()
             assert (await ask_as_a_peer(kept)).ready
             async with Client(cluster.client) as client:
-                await client.call("POST", "/v1/tokens", {"name": "admin-20270109", "roles": ["operate"]})
+                await client.call("POST", "/v1/tokens", {"name": "admin-20270109", "roles": ["admin"]})
 
             with rotating(cluster) as command:
                 said(command, "Step 1")

@@ -59,13 +59,13 @@ def test_a_token_made_anew_under_an_old_key_is_not_the_revoked_one(tmp_path):
         leaked = create(roles=["read"])
         assert create(roles=["read"]) == leaked
         cluster.json("POST", "/v1/tokens/revoke", {"name": "job"})
-        new = create(roles=["operate"])
+        new = create(roles=["admin"])
         assert [cluster.ask("GET", "/v1/tokens", token=one)[0] for one in (leaked, new)] == [401, 200]
 
         kill_all(cluster)
         succeeds("recover", cluster.folder, "--data", cluster.folder / "data" / "n1", "--yes")
         asyncio.run(cluster.start_all())
-        newest = create(roles=["operate"])
+        newest = create(roles=["admin"])
         assert [cluster.ask("GET", "/v1/tokens", token=one)[0] for one in (new, newest)] == [401, 200]
 
 

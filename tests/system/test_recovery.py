@@ -65,7 +65,7 @@ def test_a_backup_is_recovered_over_newer_disks_and_only_the_operator_keeps_a_to
         asyncio.run(cluster.start_all())
         assert not is_stopped(cluster), "a plain restart needs nobody"
         forgotten, first_token = drain(cluster, "h11"), cluster.access["token"]
-        token = cluster.json("POST", "/v1/tokens", {"name": "later", "roles": ["send", "operate"]})["token"]
+        token = cluster.json("POST", "/v1/tokens", {"name": "later", "roles": ["send", "admin"]})["token"]
         cluster.client.write_text(json.dumps(cluster.access | {"token": token}))
         for name in "leaked", "admin":
             cluster.json("POST", "/v1/tokens/revoke", {"name": name})

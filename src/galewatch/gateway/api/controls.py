@@ -25,7 +25,7 @@ from galewatch.errors import FORBIDDEN, NOT_FOUND, InvalidInput, Refusal, Unavai
 from galewatch.gate import api, records
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.view.listings import COUNT_MATCHES, Selector
-from galewatch.gateway.api.decisions import read_action
+from galewatch.gateway.api.decisions import read_action, subject_of_action
 from galewatch.gateway.api.orders import (
     check_sender_waits,
     key_of,
@@ -346,8 +346,7 @@ async def _obey_on_action(request: web.Request, order: records.Approve | records
     """Whoever is too late needs to know whether it ran."""
     backend = request.app[BACKEND]
     try:
-        action = await read_action(backend, order.action)
-        order = replace(order, subject=(action.of, action.target))
+        order = replace(order, subject=await subject_of_action(backend, order.action))
     except web.HTTPNotFound as error:  # The id may be one that an action is yet to get.
         await refuse(request, order, Refusal(NOT_FOUND, error.text or ""))
     try:

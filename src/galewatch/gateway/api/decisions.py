@@ -189,7 +189,6 @@ class ActionState(msgspec.Struct):
     id: str
     state: str
     kind: str
-    of: Target
     target: str
     params: Params
     by: str
@@ -208,13 +207,27 @@ class ActionState(msgspec.Struct):
 
 async def read_action(backend: Backend, action: str, index: int = 0) -> ActionState:
     """`index` is the log's head, if the caller has just asked for that."""
+    return msgspec.json.decode(await _stored_action(backend, action, index), type=ActionState)
+
+
+class _Heading(msgspec.Struct):
+    id: str
+    of: Target
+    target: str
+
+
+async def subject_of_action(backend: Backend, action: str) -> tuple[Target, str]:
+    heading = msgspec.json.decode(await _stored_action(backend, action), type=_Heading)
+    return heading.of, heading.target
+
+
+async def _stored_action(backend: Backend, action: str, index: int = 0) -> bytes:
     number, index, found = number_of(action), index or await backend.head_index(), None
     if number:
         found = await backend.gates.ask_any(api.ACTION, api.ActionLookup(index, action, number))
-    state = msgspec.json.decode(found, type=ActionState) if found else None
-    if state is None or state.id != action:
+    if not found or msgspec.json.decode(found, type=_Heading).id != action:
         raise web.HTTPNotFound(text=f"there is no action {action!r}")
-    return state
+    return found
 
 
 @routes.get("/v1/actions/{id}")
