@@ -192,7 +192,8 @@ def test_tokens_have_roles_and_can_be_revoked(cluster):
         return [cluster.ask(*request, token=token, on=on)[0] for request in requests]
 
     start = cluster.status()["head"]
-    expected = {"send": [200, 403, 403], "read": [403, 200, 403], "operate": [403, 200, 200]}
+    expected = {"send": [200, 403, 403], "read": [403, 200, 403], "operate": [403, 200, 403]}
+    expected["admin"] = [403, 200, 200]
     made = {role: ok(cluster, "token", "create", f"{role}-1", "--role", role).strip() for role in expected}
     for role, token in made.items():
         eventually(lambda token=token: 401 not in statuses(token, "n4"), "the token to reach n4")
@@ -372,7 +373,7 @@ def test_every_field_of_an_order_is_bounded(cluster, path, body, field):
 
 
 def test_revoke_names_the_machines_that_may_not_know_yet(cluster):
-    own, _ = (ok(cluster, "token", "create", name, "--role", "operate").strip() for name in ("own", "other"))
+    own, _ = (ok(cluster, "token", "create", name, "--role", "admin").strip() for name in ("own", "other"))
     with cluster.paused("gateway", "n5"):
         assert "Not confirmed by n5." in ok(cluster, "token", "revoke", "other")
     cluster.wait_ready()
