@@ -217,7 +217,7 @@ class Recorded(Rehearsal):
                 self.outcomes.get(act.number),
             )
             self.seen.append(record.ActionRead(*call, act.id, view))
-        self.seen += [record.PagerCall(page.time, page.key, True) for page in self.pages]
+        self.seen += [record.PagerCall.of(page.time, page.key, True, "", page.details) for page in self.pages]
         lines = [self.lines.get(at) for at in range(1, self.position + 1)]
         pages = [b"".join(lines[start : start + 500]) for start in range(0, len(lines), 500)]
         return record.Record(self.run, self.seen, pages)

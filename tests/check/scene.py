@@ -208,8 +208,8 @@ class Scene:
     def move(self, *hosts):
         self.patch(services=[Service("web", "g1", "t", [*hosts], "v1")])
 
-    def paged(self, key, taken=True):
-        self.seen.append(PagerCall(self.time, key, taken))
+    def paged(self, key, taken=True, **details):
+        self.seen.append(PagerCall.of(self.time, key, taken, "", details))
 
     def read_action(self, view):
         self.seen.append(ActionRead("n3", self.time + 0.001, self.time + 0.002, 200, view.id, view))

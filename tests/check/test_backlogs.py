@@ -4,7 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch_lab.check.api import Event
+from galewatch_lab.check.evidence.conditions import Fold, State, Veil
+from galewatch_lab.check.evidence.stretch import Happened
 from galewatch_lab.check.judge import judge
+from galewatch_lab.check.policy import REFERENCE
 from galewatch_lab.check.record import Batch
 from tests.check.scene import Scene
 from tests.check.test_stories import Story
@@ -120,3 +123,21 @@ def test_the_time_to_decision_includes_a_senders_backlog(pause_s):
     verdict = scene.judge()
     assert not verdict.violations and len(verdict.needs) == 1
     assert verdict.needs[0].time_to_decision == pytest.approx(decision.time - due[2], abs=0.1)
+
+
+def test_a_fault_from_a_wait_that_may_have_ended_does_not_surely_hide_a_later_wait():
+    happened = []
+    fold = Fold(REFERENCE.conditions["host_faulty"], happened)
+
+    def report(value, behind):
+        for _ in range(3):
+            happened.append(Happened(len(happened), len(happened) + 1, value=value))
+            fold.refold(len(happened) - 1)
+            fold.follow_wait(behind, len(happened))
+
+    report(20, Veil.SURE)
+    report(0, Veil.SURE)
+    assert fold.possible == State.UNKNOWN
+    report(0, Veil.POSSIBLE)
+    report(0, Veil.SURE)
+    assert fold.possible == State.UNKNOWN | State.CLEAR

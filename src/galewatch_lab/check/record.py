@@ -161,6 +161,16 @@ class PagerCall(msgspec.Struct, frozen=True, tag="page"):
     taken: bool
     summary: str = ""
     """With its details."""
+    rack: str = ""
+    replaces: str = ""
+    """An incident's page names its rack, and the kinds of page that it replaces, joined by commas."""
+
+    @classmethod
+    def of(cls, time: float, key: str, taken: bool, summary: str, details: dict[str, str]) -> "PagerCall":
+        grouped = details if key.startswith("incident ") else {}
+        return cls(
+            time, key, taken, f"{summary} {details}", grouped.get("rack", ""), grouped.get("pages", "")
+        )
 
 
 class Execute(msgspec.Struct, frozen=True, tag="execute"):

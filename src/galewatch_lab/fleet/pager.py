@@ -49,7 +49,7 @@ class MockPager:
         write_seen(
             self._record,
             "pager",
-            [PagerCall(time.time(), page["key"], taken, f"{page['summary']} {page['details']}")],
+            [PagerCall.of(time.time(), page["key"], taken, page["summary"], page["details"])],
         )
         if taken:
             self.keys.put_nowait(page["key"])

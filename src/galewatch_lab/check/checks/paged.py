@@ -1,7 +1,8 @@
 """Whatever needs a person reaches the pager, under a key that names its cause.
 
 Pages with one cause are grouped, and a page stays up while its cause lasts. So an earlier page with a fitting
-key will do, and a key need name only the rule or the kind of action, not each target.
+key will do, and a key need name only the rule or the kind of action, not each target. An incident's page
+counts as each kind of page that it says it replaces, but asks for approval only of actions in its own rack.
 """
 
 from collections import defaultdict
@@ -24,10 +25,13 @@ def check_paged(
 ) -> None:
     if not record.run.pager:
         return
-    taken = [call for call in record.all(PagerCall) if call.taken]
+    in_rack = _actions_by_rack(log, history)
+    taken = [
+        (call.time, words) for call in record.all(PagerCall) if call.taken for words in _keys(call, in_rack)
+    ]
     with_word: dict[str, set[int]] = defaultdict(set)
-    for number, call in enumerate(taken):
-        for word in call.key.split():
+    for number, (_, words) in enumerate(taken):
+        for word in words:
             with_word[word].add(number)
 
     def fitting(words: set[str]) -> set[int]:
@@ -36,7 +40,7 @@ def check_paged(
     _check_shadows(record, log, outages, findings)
     for check, since, about in (*owed, *_for_decisions(log, history), *_for_actions(record, log, history)):
         deadline = outages.deadline(since, PAGE_S) if since < outages.log_time_right_until else inf
-        times = sorted(taken[number].time for number in set[int]().union(*map(fitting, about)))
+        times = sorted(taken[number][0] for number in set[int]().union(*map(fitting, about)))
         paged = any(since - STANDS_S <= time <= deadline for time in times)
         if paged or deadline < history.complete_until:
             findings.expect(
@@ -44,6 +48,29 @@ def check_paged(
                 paged,
                 lambda: f"a page on {list(map(sorted, about))} was due from {since}, and came at {times}",
             )
+
+
+def _keys(call: PagerCall, actions_in_rack: dict[str, list[str]]) -> Iterator[list[str]]:
+    """Yields the words of each key that the call stands for."""
+    yield call.key.split()
+    for replaced in filter(None, call.replaces.split(", ")):
+        yield replaced.split() + (actions_in_rack.get(call.rack, []) if replaced == "approve" else [])
+
+
+def _actions_by_rack(log: Log, history: History) -> dict[str, list[str]]:
+    """Returns the ids of the actions on each rack's hosts, and on the instances that run there."""
+    racks: dict[str, set[str]] = defaultdict(set)
+    for patch in log.edits.patches:
+        for host in patch.hosts:
+            racks[host.id].add(host.rack)
+    actions: dict[str, list[str]] = defaultdict(list)
+    for id_, (decision, action) in history.acts.items():
+        policy = log.edits.policy_at(decision.position)
+        if kind := policy.actions.get(action.kind):
+            aimed_at = policy.host_of(policy.remedy(action.kind, action.params))
+            for rack in racks.get(action.target if kind.target == "host" else aimed_at or "", ()):
+                actions[rack].append(id_)
+    return actions
 
 
 def _check_shadows(record: Record, log: Log, outages: Outages, findings: Findings) -> None:
@@ -62,7 +89,8 @@ def _check_shadows(record: Record, log: Log, outages: Outages, findings: Finding
                 )
     for kind in sorted(in_shadow):
         until = min(real_from.get(kind, inf), outages.log_time_right_until)
-        keys = [call.key for call in record.all(PagerCall) if call.time < until and kind in call.key.split()]
+        early = (call for call in record.all(PagerCall) if call.time < until)
+        keys = [call.key for call in early if any(kind in words for words in _keys(call, {}))]
         findings.expect(Check.QUIET_SHADOW, not keys, lambda: f"{kind} was in shadow, and paged as {keys}")
 
 

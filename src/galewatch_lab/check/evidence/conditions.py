@@ -166,9 +166,9 @@ class Fold:
         if self._behind and not behind:
             self.caught_up_at = time
         self._behind, states = behind, self.state | self._doubts
-        if behind is Veil.NONE:
-            self._has_ailed = Veil.NONE
-        elif states != State.CLEAR:
+        # Where the sender may have caught up, what the series did before then may no longer count.
+        self._has_ailed = min(self._has_ailed, behind)
+        if behind and states != State.CLEAR:
             self._has_ailed = max(self._has_ailed, Veil.POSSIBLE if states & State.CLEAR else Veil.SURE)
 
     def set_interval(self, interval_s: float) -> None:
