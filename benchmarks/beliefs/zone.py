@@ -1,6 +1,6 @@
 """What a feeder and each of its workers cost on a recorded log, beside one worker that has the whole fleet.
 
-    python -m benchmarks.beliefs.zone LOG [--workers 8] [--no-whole] [--profile feeder|whole|w0]
+    python -m benchmarks.beliefs.zone LOG [--workers 8] [--no-whole] [--profile feeder|whole|w0|w]
 
 `python -m benchmarks.replay --help` says how to record a log. All take turns in one thread, so a busy host
 slows them alike. Each is charged for the summaries that it offers too. Sockets and event loops are left out,
@@ -10,10 +10,8 @@ first seconds.
 
 import argparse
 import contextlib
-import cProfile
 import gc
 import os
-import pstats
 import time
 from collections import Counter
 from pathlib import Path
@@ -24,6 +22,7 @@ from msgspec.structs import replace
 
 from benchmarks.beliefs.replay import Player
 from benchmarks.replay import logs
+from benchmarks.replay.stopwatch import Profile, Stopwatch
 from galewatch.backtest import zone as zones
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api
@@ -43,15 +42,16 @@ class Bill:
     """Charges the thread's CPU time to whoever has the turn."""
 
     def __init__(self, profiled):
-        self.spent, self.phase, self.profile, self._profiled = Counter(), None, cProfile.Profile(), profiled
-        self._payer, self._since = None, 0.0
+        """`profiled` is a phase, and the start of the names of the payers to profile."""
+        self.spent, self.phase, self._profiled, self._watch = Counter(), None, profiled, Stopwatch()
+        self.profile, self._payer, self._since = Profile(self._watch), None, 0.0
+        self.profile.switch(bool(profiled[1]))
 
     def _switch(self, payer):
-        self.profile.disable()
         self.spent[self.phase, self._payer] += time.thread_time() - self._since
         self._payer, self._since = payer, time.thread_time()
-        if (self.phase, payer) == self._profiled:
-            self.profile.enable()
+        phase, prefix = self._profiled
+        self._watch.is_running = self.phase == phase and bool(payer and payer.startswith(prefix))
 
     @contextlib.contextmanager
     def to(self, payer):
@@ -136,8 +136,8 @@ def play(options):
                     zones.fetch_witnesses(player.stances, list(names))
                 player.end_pass(now)
     if options.profile:
-        stats = pstats.Stats(bill.profile).strip_dirs()
-        stats.sort_stats("cumtime").print_stats(100).sort_stats("tottime").print_stats(30)
+        bill.profile.switch(False)
+        bill.profile.print_tree()
     for name in "feeder", *players:
         costs = (
             f"{phase} {1e3 * bill.spent[phase, name] / len(span):4.0f} ms/s" for phase, span in phases.items()

@@ -17,7 +17,7 @@ from galewatch.log.entries import Kind
 from galewatch.policy import slots
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.world import Need, World
-from galewatch.replica.causes import columns, peer_summaries
+from galewatch.replica.causes import peer_summaries
 from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.reasoner import Seat
 from galewatch.replica.repair.divergence import Fingerprints
@@ -45,7 +45,6 @@ def everything_in(graph):
 @pytest.mark.parametrize("seed", range(4))
 def test_a_graph_that_follows_rewirings_is_the_graph_of_the_inventory(seed, monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 3))
-    monkeypatch.setattr(columns, "REPACKED_AT_LEAST", 40)
     world, editor, edges = World.of(POLICY, Inventory([], [], [])), Editor(seed), 0
     rewirer = Rewirer(world.topology, graph := Graph.of(world.topology))
     for editor.turn in range(600):

@@ -23,7 +23,7 @@ struct witnesses {
     // By slot: the worker's own slot, or the complement of a place among the guests. NULL if all are its own.
     const int32_t *places;
     const struct told *guests;
-    const uint8_t *told_trouble;  // By slot: the `trouble` of other workers' series, as their bulletins have it.
+    const uint8_t *told_trouble;  // By the marks of `find_trouble`: whether other workers' bulletins have each.
     const struct summary *rows;  // By own slot, as is the next.
     const int64_t *series;
     bool *may_be_rising;  // By own slot. False only if the newest sample is not elevated.
@@ -153,11 +153,16 @@ static inline enum trouble own_trouble(const struct witnesses *w, int64_t own) {
     return fires || (row->elevated & 3) == 3 ? RISEN : RISING;
 }
 
+// If two zones have spoken of a subject, its graver state counts.
+static inline enum trouble told_trouble(const struct witnesses *w, int64_t slot) {
+    return w->told_trouble[2 * slot + 1] ? RISEN : w->told_trouble[2 * slot] ? RISING : CALM;
+}
+
 int64_t read_trouble(const struct witnesses *w, const int64_t *slots, int64_t count, uint8_t *out) {
     if (!are_in_range(w, slots, count)) return -1;
     for (int64_t at = 0; at < count; at++) {
         const int64_t own = place_of(w, slots[at]);
-        out[at] = own < 0 ? w->told_trouble[slots[at]] : own_trouble(w, own);
+        out[at] = own < 0 ? told_trouble(w, slots[at]) : own_trouble(w, own);
     }
     return count;
 }

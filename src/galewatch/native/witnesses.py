@@ -87,7 +87,7 @@ class WitnessReader:
                 if peer_summaries
                 else (None, None)
             ),
-            address(peer_summaries[2], np.uint8, self._count) if peer_summaries else None,
+            address(peer_summaries[2], np.uint8, 2 * self._count) if peer_summaries else None,
             *(rows.ctypes.data, address(series, np.int64, count), address(may_be_rising, np.bool_, count)),
             *(address(present, np.bool_, 0), table.address, address(ratios, np.float64, RECENT << RECENT)),
             *(self._count, count, len(peer_summaries[1]) if peer_summaries else 0),

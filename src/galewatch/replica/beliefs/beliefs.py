@@ -279,7 +279,8 @@ class Beliefs:
     def _step(self, step: BeliefStep) -> Iterator[Effect]:
         if cut := step.cut:
             self.unseen.follow(cut, touched := self.part.follow(cut, step.time))
-            self._is_seated &= not (cut.arrived or cut.dropped or touched.groups_changed or self.unseen)
+            has_other_unseen = self.unseen and (touched.joined["service"] or touched.left["service"])
+            self._is_seated &= not (cut.arrived or cut.dropped or touched.groups_changed or has_other_unseen)
             yield self._follow(touched, step)
         elif step.rewiring:
             self.surroundings.rewire(step.rewiring)

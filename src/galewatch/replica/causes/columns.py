@@ -5,15 +5,11 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.native.library import Integers
-from galewatch.policy.catalog import BLANK, lengthened
+from galewatch.policy.catalog import lengthened
 
 Slots = NDArray[np.int32]
 
-REPACKED_AT_SHARE, REPACKED_AT_LEAST = 0.05, 1000
-"""Of the items that have moved since they were last sorted by owner."""
 FOUND_KEPT = 10_000
-_UNCHANGED, _NO_GAIN, _FIRST_GAIN = range(3)
 
 
 def _packed(items: Slots, keys: Slots) -> tuple[memoryview, memoryview]:
@@ -24,53 +20,6 @@ def _packed(items: Slots, keys: Slots) -> tuple[memoryview, memoryview]:
 
 def _unpacked(items: memoryview, starts: memoryview, key: int) -> list[int]:
     return items[starts[key] : starts[key + 1]].tolist() if 0 <= key < len(starts) - 1 else []
-
-
-class Memberships:
-    """Each item's owner, and each owner's items."""
-
-    def __init__(self, owners: Slots, owner_count: int) -> None:
-        self.owners = owners
-        """`BLANK` for an item that has none."""
-        self.fit(len(owners), owner_count)
-
-    def fit(self, item_count: int, owner_count: int) -> None:
-        self.owners = lengthened(self.owners, item_count, BLANK)
-        items = np.flatnonzero(self.owners != BLANK).astype(np.int32)
-        self.owner_of, self._packed = self.owners.data, _packed(items, self.owners[items])
-        self._last_gains = np.zeros(owner_count + 1, np.int32).data
-        """By owner: `_UNCHANGED` since the packing, `_NO_GAIN`, or the number of its last gain. `BLANK` takes
-        the last place."""
-        room = _FIRST_GAIN + REPACKED_AT_LEAST + int(REPACKED_AT_SHARE * item_count)
-        self._gained, self._earlier_gains = np.empty(room, np.int32).data, np.empty(room, np.int32).data
-        """By the number of a gain: its item, and the gain of the same owner before it."""
-        self._next_gain = _FIRST_GAIN
-
-    def of(self, owner: int) -> list[int]:
-        """Lists an owner's items in rising order."""
-        items = _unpacked(*self._packed, owner)
-        if owner == BLANK or (gain := self._last_gains[owner]) == _UNCHANGED:
-            return items
-        while gain >= _FIRST_GAIN:
-            items.append(self._gained[gain])
-            gain = self._earlier_gains[gain]
-        owner_of = self.owner_of
-        return sorted({item for item in items if owner_of[item] == owner})
-
-    def move(self, items: Integers, owners: Integers) -> list[int]:
-        """Gives each of some distinct items an owner. Returns their last owners and their new ones."""
-        old, new, last_gains = self.owners.take(items).tolist(), owners.tolist(), self._last_gains
-        self.owners[items] = owners
-        if self._next_gain + len(new) > len(self._gained):
-            self.fit(len(self.owners), len(last_gains) - 1)
-            return [*old, *new]
-        for gain, (item, loser, owner) in enumerate(
-            zip(items.tolist(), old, new, strict=True), self._next_gain
-        ):
-            last_gains[loser] = last_gains[loser] or _NO_GAIN
-            self._gained[gain], self._earlier_gains[gain], last_gains[owner] = item, last_gains[owner], gain
-        self._next_gain += len(new)
-        return [*old, *new]
 
 
 class Edges:

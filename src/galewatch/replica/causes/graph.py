@@ -12,11 +12,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.native.memberships import Memberships
 from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Subject
 from galewatch.policy.topology import Topology, Touched
-from galewatch.replica.causes.columns import Edges, Memberships, NameColumn, Slots
+from galewatch.replica.causes.columns import Edges, NameColumn, Slots
 
 
 class Rewiring(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -5,7 +5,7 @@ Slots are the fleet's, unless they are called own.
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import lru_cache
 
 import numpy as np
@@ -15,12 +15,14 @@ from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.ledger import VersionLedger
 from galewatch.evidence.deploys.releases import DeployNotice, bounded, changes
 from galewatch.evidence.observations import Observations
+from galewatch.native import marks
 from galewatch.native.library import Floats, Integers
 from galewatch.native.witnesses import RECENT, SURELY, WitnessReader
 from galewatch.policy.catalog import BLANK, lengthened
 from galewatch.policy.slices.slice import Slice
+from galewatch.replica.causes.bulletins import TROUBLE, BulletinBoard, Topic
 from galewatch.replica.causes.graph import Graph, Rewiring
-from galewatch.replica.causes.peer_summaries import PeerSummaries, ServicesDigest, ServicesDigests
+from galewatch.replica.causes.peer_summaries import PeerSummaries
 from galewatch.replica.causes.summaries import Summaries
 
 ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
@@ -57,7 +59,7 @@ class Sources:
         self.of = observations.world.policy.signals[signal].of
         self.peer_summaries: PeerSummaries | None = None
         """None if the worker has the whole fleet."""
-        self.bulletins = ServicesDigests()
+        self.bulletins = BulletinBoard(graph.size(self.of), len(graph.services))
         self.unlearnt: NDArray[np.bool_] | None = None
         """By own slot, if any is: whether its summary lacks what others learnt before this worker read it."""
         self.excuses: dict[str, Excuse] = {}
@@ -74,10 +76,12 @@ class Sources:
         """Call it when services have come or gone with their pasts. `unseen` are the own slots of those whose
         past it still lacks: it takes them for other workers'."""
         self._unseen, self._reader = unseen, None
-        self.peer_summaries = PeerSummaries(
-            self._read_as(np.arange(self.graph.size(self.of))).astype(np.int32)
-        )
-        self.take_bulletins(())
+        own = np.arange(self.observations.world.catalog.subjects(self.of))
+        slots = self.part.fleet_slots(self.of, own)
+        places = np.full(self.graph.size(self.of), BLANK, np.int32)
+        slots = slots[(slots != BLANK) & (slots < len(places))]
+        places[slots] = self._read_as(slots)
+        self.peer_summaries = PeerSummaries(places)
 
     def _read_as(self, slots: Integers) -> Integers:
         """The own slot of each, or `BLANK` if it takes that for another worker's."""
@@ -89,14 +93,10 @@ class Sources:
             own[np.isin(services, list(self._unseen))] = BLANK
         return own
 
-    def take_bulletins(self, bulletins: Sequence[tuple[float, ServicesDigest]]) -> None:
-        if self.peer_summaries:
-            self.bulletins.take(bulletins)
-            self.peer_summaries.take_trouble(self.bulletins.troubled())
-
     def follow(self, rewiring: Rewiring) -> None:
-        if not self.peer_summaries or rewiring.sizes:
-            self.forget_peer_summaries()
+        if rewiring.sizes:
+            self.forget_peers()
+        if rewiring.sizes or not self.peer_summaries:
             return
         is_of_instances = self.of == "instance"
         slots = (
@@ -106,9 +106,11 @@ class Sources:
         )
         self.peer_summaries.places[slots] = self._read_as(slots)
 
-    def forget_peer_summaries(self) -> None:
+    def forget_peers(self) -> None:
+        """Forgets all that other workers have told it."""
+        graph = self.graph
+        self.bulletins = BulletinBoard(graph.size(self.of), len(graph.services), self.bulletins.expected)
         if self.peer_summaries:
-            self.bulletins.forget()
             self.seat(self._unseen)
 
     def own_slots(self, slots: Integers) -> Integers:
@@ -171,7 +173,7 @@ class Sources:
                 series,
                 observations.world.present,
                 observations.tables.by_condition[symptom.condition],
-                (peer_summaries.places, peer_summaries.guests, peer_summaries.trouble)
+                (peer_summaries.places, peer_summaries.guests, self.bulletins.trouble)
                 if peer_summaries
                 else None,
                 ratios(min(round(summaries.noise(signal), 2), 0.45)),
@@ -261,17 +263,18 @@ class Sources:
         if self._deployed_at is not None:
             self._redeployed.update(own_services)
 
-    def bulletin(self, groups: bytes) -> ServicesDigest:
-        actions, deployed = self.observations.world.policy.actions.values(), {}
-        services = self.observations.world.targets["service"]
+    def edition(self) -> dict[Topic, bytes]:
+        """Returns the marks of its own services, as they stand now."""
+        world, sets = self.observations.world, {TROUBLE: marks.set_of(self._own_trouble())}
+        services, actions = world.targets["service"], world.policy.actions.values()
         excused = [services[name] for name in self.excuses if name in services]
         for within_s in filter(None, {action.reverts_deploy_within_s for action in actions}):
             are_deployed = self._deploy_times() >= self.observations.time - within_s
-            for one in excused:
-                are_deployed[one] = are_deployed[one] or self.deploy_age_s(one) <= within_s
+            for service in excused:
+                are_deployed[service] = are_deployed[service] or self.deploy_age_s(service) <= within_s
             slots = self.part.fleet_slots("service", np.flatnonzero(are_deployed))
-            deployed[within_s] = slots[slots != BLANK].astype("<u4").tobytes()
-        return ServicesDigest(groups, self._own_trouble().astype("<u4").tobytes(), deployed)
+            sets[within_s] = marks.set_of(slots[slots != BLANK])
+        return sets
 
     def _deploy_times(self) -> Floats:
         world = self.observations.world

@@ -25,8 +25,8 @@ from galewatch.policy.slices.audience import reads_across
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched, distinct
 from galewatch.policy.world import Need
+from galewatch.replica.causes.bulletins import Bulletin, Editions, Holdings, hashed
 from galewatch.replica.causes.graph import Graph, Rewiring
-from galewatch.replica.causes.peer_summaries import ServicesDigest, hashed
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.summaries import Summaries
 from galewatch.replica.causes.suspects import Heard, Survey, Surveyor
@@ -39,8 +39,6 @@ REPEATS_PER_S = {False: 40, True: 100}
 FETCHED_EVERY_S, FETCHED_FOR_S = 0.25, 1.5
 """A survey asks again for another worker's summary that is older than the first, and waits for one that is
 older than the second."""
-BULLETIN_EVERY_S = 0.1
-"""Whoever asks sooner gets the same one."""
 
 _NO_SLOTS = np.zeros(0, np.int64)
 
@@ -121,7 +119,7 @@ class Surroundings:
         """By signal."""
         self._surveyor = Surveyor(observations, graph, self.sources, seed)
         self._wanted: dict[str, list[Integers]] = {}
-        self._spoken_for, self._bulletins = b"", dict[str, tuple[float, ServicesDigest]]()
+        self._speak_for(b"")
         for sources in self.sources.values():
             sources.excuses = self.excuses
             carried = self._carry(earlier, sources) if earlier else np.zeros(0, np.int64)
@@ -183,12 +181,16 @@ class Surroundings:
         """A slice has these groups' services, but lacks the pasts of some, which are given by own slot."""
         world = self._observations.world
         lacking = {world.groups[world.topology.columns["group"].item(slot)] for slot in unseen}
-        others = hashed(() if reads_across(world.policy) else set(world.groups) - groups)
-        self._spoken_for, self._bulletins = hashed(groups - lacking), {}
+        self._speak_for(hashed(groups - lacking))
+        others = set() if self._part.is_whole or reads_across(world.policy) else set(world.groups) - groups
+        expected = hashed(others | lacking)
         for sources in self.sources.values() if not self._part.is_whole else ():
-            sources.bulletins.expect(others + hashed(lacking))
+            sources.bulletins.expect(expected)
             sources.seat(unseen)
         self._surveyor.refresh()
+
+    def _speak_for(self, groups: bytes) -> None:
+        self._spoken_for, self._editions = groups, {signal: Editions(groups) for signal in self.sources}
 
     def start_over(self, series: Integers) -> None:
         """The fold has just been given these series' pasts."""
@@ -205,12 +207,13 @@ class Surroundings:
     def retract(self, retractions: Iterable[Retracted]) -> None:
         """A summary cannot give one sample back, so it starts again."""
         if new := [one for one in retractions if one.position > self.retracted_at]:
-            self.retracted_at, self._bulletins = max(one.position for one in new), {}
+            self.retracted_at = max(retracted.position for retracted in new)
+            self._speak_for(self._spoken_for)
             series = np.array([series for one in new for series in one.retraction.series], np.int64)
             series = self._part.own_numbers(series)
             self.summaries.forget(series[series < self._observations.world.catalog.size])
             for sources in self.sources.values():
-                sources.forget_peer_summaries()
+                sources.forget_peers()
             self._surveyor.start_over()
 
     # Questions. Each gives None while other workers' summaries are awaited.
@@ -266,23 +269,19 @@ class Surroundings:
         wanted, self._wanted = self._wanted, {}
         return {signal: distinct(np.concatenate(its)) for signal, its in wanted.items()}
 
-    def bulletin(self, signal: str) -> tuple[float, ServicesDigest]:
-        """With its log time."""
-        time = self._observations.time
-        if signal not in self._bulletins or time - self._bulletins[signal][0] >= BULLETIN_EVERY_S:
-            self._bulletins[signal] = time, self.sources[signal].bulletin(self._spoken_for)
-        return self._bulletins[signal]
+    def bulletins(self, signal: str, readers: Sequence[Holdings]) -> list[Bulletin]:
+        if (editions := self._editions[signal]).is_due(time := self._observations.time):
+            editions.issue(time, self.sources[signal].edition())
+        return editions.bulletins(readers)
 
-    def hear(
-        self, signal: str, slots: Integers, told: Records, bulletins: Sequence[tuple[float, ServicesDigest]]
-    ) -> None:
+    def hear(self, signal: str, slots: Integers, told: Records, bulletins: Sequence[Bulletin]) -> None:
         """Takes what other workers say of the services that it does not read."""
         sources = self.sources[signal]
         if peer_summaries := sources.peer_summaries:
             guests = peer_summaries.guests
             peer_summaries.take(slots, told, self._observations.time)
             if bulletins:
-                sources.take_bulletins(bulletins)
+                sources.bulletins.take(bulletins)
             if bulletins or guests is not peer_summaries.guests or self._surveyor.has_sampled(slots):
                 self._surveyor.refresh()
 

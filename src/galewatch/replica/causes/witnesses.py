@@ -211,7 +211,7 @@ class Witnesses:
             sources.reader(),
         )
         self._are_deployed: dict[int, bool] = {}
-        self._others_deployed = sources.bulletins.deployed(within_s, len(self.graph.services)).data
+        self._others_deployed = sources.bulletins.counts(within_s).data
 
     def deployed_at(self, service: int) -> float:
         """When the latest deploy of one of the worker's own services began."""
@@ -232,7 +232,8 @@ class Witnesses:
 
     def are_deployed(self, services: list[int]) -> NDArray[np.bool_]:
         """Few of its own services have had any deploy, and only those take a step of Python."""
-        found: NDArray[np.bool_] = np.asarray(self._others_deployed)[listed := np.array(services, np.int64)]
+        listed = np.array(services, np.int64)
+        found: NDArray[np.bool_] = np.asarray(self._others_deployed)[listed] > 0
         for at in np.flatnonzero(found | self._sources.have_deploys(listed)).tolist():
             found[at] = self.is_deployed(services[at])
         return found

@@ -18,7 +18,7 @@ from galewatch.native.library import Floats, Integers
 from galewatch.native.summaries import SPREADS
 from galewatch.native.witnesses import TOLD
 from galewatch.replica.beliefs.beliefs import Beliefs
-from galewatch.replica.causes.peer_summaries import ServicesDigest
+from galewatch.replica.causes.bulletins import Bulletin, Holdings
 
 COMPARED = 256
 """How many series a comparison samples."""
@@ -30,7 +30,8 @@ class SummariesWanted(msgspec.Struct, frozen=True, array_like=True):
     signal: str
     slots: bytes
     """As 64-bit numbers."""
-    with_bulletin: bool = False
+    readers: list[Holdings] = []
+    """The editions that are held by each worker that wants a bulletin too."""
 
 
 class Offer(msgspec.Struct, frozen=True, array_like=True):
@@ -42,7 +43,7 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     """A record of `TOLD` for each."""
     unlearnt: bytes = b""
     """Those of the slots that are new to its worker, which has yet to get what others had learnt before."""
-    bulletin: tuple[float, ServicesDigest] | None = None
+    bulletins: list[Bulletin] = []
 
 
 def offer(beliefs: Beliefs, prefix: int, wanted: SummariesWanted) -> Offer | None:
@@ -59,7 +60,7 @@ def offer(beliefs: Beliefs, prefix: int, wanted: SummariesWanted) -> Offer | Non
         packed := slots.tobytes(),
         sources.reader().told(packed, beliefs.observations.time) if packed else b"",
         b"" if sources.unlearnt is None else slots[sources.are_unlearnt(slots)].tobytes(),
-        beliefs.surroundings.bulletin(wanted.signal) if wanted.with_bulletin else None,
+        beliefs.surroundings.bulletins(wanted.signal, wanted.readers) if wanted.readers else [],
     )
 
 
@@ -69,7 +70,8 @@ def lacking(beliefs: Beliefs, signal: str, slots: Integers, within_s: float) -> 
         return None
     slots = sources.unheard(slots[slots < beliefs.graph.size(sources.of)], within_s)
     is_due = beliefs.observations.time - sources.bulletins.complete_at >= within_s
-    return SummariesWanted(signal, slots.tobytes(), is_due) if is_due or len(slots) else None
+    readers = [sources.bulletins.holdings] if is_due else []
+    return SummariesWanted(signal, slots.tobytes(), readers) if readers or len(slots) else None
 
 
 def _is_usable(beliefs: Beliefs, offered: Offer) -> bool:
@@ -92,7 +94,7 @@ def _opened(beliefs: Beliefs, offers: Sequence[Offer]) -> tuple[Integers, Record
 def hear(beliefs: Beliefs, offers: Sequence[Offer]) -> None:
     """Takes the answers to one request, about services that it does not read."""
     if offers := [one for one in offers if _is_usable(beliefs, one)]:
-        bulletins = [one.bulletin for one in offers if one.bulletin]
+        bulletins = [bulletin for offered in offers for bulletin in offered.bulletins]
         beliefs.surroundings.hear(offers[0].signal, *_opened(beliefs, offers), bulletins)
 
 

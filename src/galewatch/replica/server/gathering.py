@@ -21,6 +21,7 @@ from galewatch.native.library import Integers
 from galewatch.native.witnesses import TOLD
 from galewatch.policy.catalog import lengthened
 from galewatch.replica import api
+from galewatch.replica.causes import bulletins
 from galewatch.replica.repair.exchange import Offer, SummariesWanted
 from galewatch.wire.rpc import Link
 
@@ -80,11 +81,6 @@ def split_offers(offers: Sequence[Offer], requests: Sequence[SummariesWanted]) -
     told = np.frombuffer(b"".join([offer.told for offer in offers]), TOLD)
     order = np.lexsort((-told["at"], slots))  # If two workers speak of a slot, the newer word comes first.
     slots, rows = np.append(slots[order], -1), told.view(_RAW)
-    bulletins = [
-        Offer(offer.prefix, offer.epoch_start, offer.signal, b"", b"", bulletin=offer.bulletin)
-        for offer in offers
-        if offer.bulletin
-    ]
     answers = []
     for request in requests:
         places = slots[:-1].searchsorted(wanted := slots_in(request))
@@ -92,7 +88,13 @@ def split_offers(offers: Sequence[Offer], requests: Sequence[SummariesWanted]) -
         own = Offer(
             prefix, epoch_start, request.signal, slots[places].tobytes(), rows[order[places]].tobytes()
         )
-        answers.append([own, *bulletins] if request.with_bulletin else [own])
+        with_bulletins = [
+            Offer(offer.prefix, offer.epoch_start, offer.signal, b"", b"", bulletins=chosen)
+            for holdings in request.readers
+            for offer in offers
+            if (chosen := bulletins.choose(offer.bulletins, holdings))
+        ]
+        answers.append([own, *with_bulletins])
     return answers
 
 
@@ -119,7 +121,7 @@ class Gatherer:
         await asyncio.sleep(self._next_at - time.monotonic())
         requests, self._waiting, self._next_at = self._waiting, [], time.monotonic() + GAP_S
         wanted = [request.wanted for request in requests]
-        with_bulletin = any(request.with_bulletin for request in wanted)
+        readers = [holdings for request in wanted for holdings in request.readers]
         shares = self._readers.split(np.unique(np.concatenate([*map(slots_in, wanted)])), len(self.links))
         if time.monotonic() >= self._readers_due_at:
             self._readers_due_at = time.monotonic() + READERS_KEPT_S
@@ -127,9 +129,9 @@ class Gatherer:
                 self._tasks.create_task(self._learn_slots_of(worker))
         offers = await asyncio.gather(
             *(
-                self._ask(worker, SummariesWanted(self._signal, slots.tobytes(), with_bulletin))
+                self._ask(worker, SummariesWanted(self._signal, slots.tobytes(), readers))
                 for worker, slots in enumerate(shares)
-                if with_bulletin or len(slots)
+                if readers or len(slots)
             )
         )
         for request, answer in zip(requests, split_offers([*filter(None, offers)], wanted), strict=True):
