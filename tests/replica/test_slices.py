@@ -254,10 +254,10 @@ def test_a_belief_that_a_slice_has_lost_is_found_by_a_worker_with_other_numbers(
 
 def test_a_zone_s_workers_are_asked_about_each_lasting_belief_once():
     rig = Followed(40)
-    groups, prints = rig.gate.world.groups, Fingerprints(rig.worker()[1].beliefs)
+    numbers, prints = np.arange(len(rig.gate.world.groups)), Fingerprints(rig.worker()[1].beliefs)
     whole, *parts = (
         list(zip(np.frombuffer(view.series, "<u4"), np.frombuffer(view.fingerprints, "<u4"), strict=True))
-        for view in prints.views(rig.head, [None, groups[::2], groups[1::2], []])
+        for view in prints.views(rig.head, [None, numbers[::2], numbers[1::2], numbers[:0]])
     )
     assert parts[0] and parts[1] and sorted(parts[0] + parts[1] + parts[2]) == sorted(whole)
 

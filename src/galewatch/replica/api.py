@@ -37,7 +37,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
 
 STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)
 """Waits a moment for the replicas to reach the given position."""
-GROUPS: Method[None, list[str]] = Method("groups", None, list[str])
+GROUPS: Method[None, bytes] = Method("groups", None, bytes)
+"""Answers with the numbers of the worker's groups, in 32 bits each."""
 COMPARE: Method[BeliefView, Comparison | None] = Method("compare", BeliefView, Comparison | None)
 SUMMARIES: Method[SummariesWanted, Offer | None] = Method("summaries", SummariesWanted, Offer | None)
 GATHER: Method[SummariesWanted, list[Offer]] = Method("gather", SummariesWanted, list[Offer])

@@ -12,6 +12,8 @@ from galewatch.evidence.premises import Standing
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Patch, Service
 from galewatch.policy.world import Need
+from galewatch.replica.causes import service_order
+from galewatch.replica.causes.columns import NameColumn
 from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.causes.witnesses import Draws
 from galewatch.replica.voting.plans import PlanCache
@@ -51,6 +53,22 @@ def test_draws_of_instances_follow_each_move():
         assert all(map(np.array_equal, kept.sample("instance"), new.sample("instance")))
         assert [kept.neighbours(one, 0) for one in range(20)] == [new.neighbours(one, 0) for one in range(20)]
     assert compared > 20
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_each_sites_first_services_follow_those_that_come_and_go(seed, monkeypatch):
+    monkeypatch.setattr(service_order, "FIRST_COUNT", 4)
+    draw, beginnings = random.Random(seed), ["", "east/", "west/"]
+    names = NameColumn([f"{draw.choice(beginnings)}s{slot}" for slot in range(24)])
+    kept, sites = service_order.ServiceOrder(names, seed), ["", "east"]
+    for turn in range(300):
+        name = draw.choice(["", f"{draw.choice(beginnings)}new{turn}"])
+        names.rename(slot := draw.randrange(24), name)
+        kept.follow([slot])
+        sites = [*sites, "west"] if turn == 150 else sites
+        for site in sites:
+            new = service_order.ServiceOrder(names, seed)
+            assert kept.first_at(site, sites) == new.first_at(site, sites)
 
 
 @pytest.mark.parametrize("rises", ["nothing", "a neighbour", "its dependency", "a dependant", "the fleet"])

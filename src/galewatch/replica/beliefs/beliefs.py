@@ -10,6 +10,7 @@ Invariant: memory grows with the inventory, never with the log.
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 from itertools import takewhile
 
 import numpy as np
@@ -25,10 +26,12 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.stored import split
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.layouts import FIRING
+from galewatch.policy.catalog import Numbers
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
 from galewatch.replica.beliefs.foresight import SERIES_EXAMINED_MAX, Foresight
+from galewatch.replica.beliefs.readers import group_numbers
 from galewatch.replica.beliefs.steps import BeliefStep, Change, PastEvidence
 from galewatch.replica.beliefs.unseen import Unseen
 from galewatch.replica.causes.graph import Graph, Rewirer
@@ -74,6 +77,11 @@ class Beliefs:
         """Series whose lasting beliefs have changed, until their fingerprints have been taken."""
 
     # Questions
+
+    @cached_property
+    def group_numbers(self) -> Numbers:
+        """The numbers of its groups. They are kept until its groups, or the world's, change."""
+        return group_numbers(self.world, self.groups)
 
     def about(self, need: Need, censuses: list[Census] | None = None) -> list[Belief]:
         """Lists its beliefs about a need. A caller that has just taken the need's `censuses` passes them."""
@@ -208,6 +216,7 @@ class Beliefs:
         """It gets these groups' events from now on."""
         self.groups, self._is_seated = set(groups), False
         self.seconds = _seconds_among(self.groups)
+        vars(self).pop("group_numbers", None)
         if not self.part.is_whole:
             self.unseen.seat(self.groups)
 
@@ -304,6 +313,8 @@ class Beliefs:
         self.surroundings.follow(touched)
         if left := touched.left["service"]:  # A slice may give their slots to others within an epoch.
             self.revised.update(self.world.catalog.series_of("service", left).tolist())
+        if touched.groups_changed:
+            vars(self).pop("group_numbers", None)
         if touched.grew:
             self.foresight = Foresight(self.observations, self.foresight)
         return touched

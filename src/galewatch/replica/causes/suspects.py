@@ -133,8 +133,7 @@ class Surveyor:
         """The slots in a draw must not come to mean other subjects."""
         if rewired.has_grown or self._epoch_start != self._graph.epoch_start:
             self.start_over()
-        else:
-            self._draws.follow(rewired)
+        self._draws.follow(rewired)
 
     def start_over(self) -> None:
         """The next survey draws afresh, and no cleared survey stands."""
@@ -157,7 +156,7 @@ class Surveyor:
         if action.reverts_deploy_within_s is None or (signal := next(signals, None)) is None:
             return None
         if time - self._drawn_at > REDRAWN_AFTER_S:
-            self._draws, self._drawn_at = Draws(self._graph, self._seed), time
+            self._draws, self._drawn_at = Draws(self._graph, self._seed, self._draws), time
             self.refresh()
         key = signal, action.reverts_deploy_within_s
         if (witnesses := self._witnesses.get(key)) is None or time - witnesses.time > STALE_AFTER_S:

@@ -20,7 +20,7 @@ from galewatch.native.witnesses import SURELY, TOLD, Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
 from galewatch.replica.causes.graph import Graph, Rewired
-from galewatch.replica.causes.service_sites import ServiceSites
+from galewatch.replica.causes.service_order import ServiceOrder
 from galewatch.replica.causes.sources import Sources
 
 FAILING = 30.0
@@ -74,10 +74,13 @@ class Sample(NamedTuple):
 class Draws:
     """One worker's own sample of the fleet. It stays the same for as long as the fleet does."""
 
-    def __init__(self, graph: Graph, seed: int) -> None:
+    def __init__(self, graph: Graph, seed: int, earlier: "Draws | None" = None) -> None:
+        """An `earlier` one of the same graph and seed must have followed every rewiring."""
         self._graph, self._seed = graph, seed
-        self._order = np.random.default_rng(seed).permutation(len(graph.services)).astype(np.int32)
-        self._sites = ServiceSites(graph.services)
+        is_same_size = earlier is not None and len(earlier._order) == len(graph.services)
+        self._order: ServiceOrder = (
+            earlier._order if earlier and is_same_size else ServiceOrder(graph.services, seed)
+        )
         self._services: dict[str, list[int]] = {}
         self._samples: dict[tuple[Subject, str], Sample] = {}
         """These two go by site."""
@@ -92,14 +95,14 @@ class Draws:
         self._downstream_kept = 0
 
     def follow(self, rewired: Rewired) -> None:
-        """The catalog must not have grown, nor have freed any slot."""
+        """If the catalog has grown, or has freed a slot, it serves only as an earlier one from then on."""
         for kept, outdated in (self._instances, rewired.services), (self._residents, rewired.hosts):
             for one in kept.keys() & outdated:
                 del kept[one]
         for service in rewired.dependencies:
             self._all_dependants.pop(service, None)
         if rewired.renamed or rewired.dependencies:
-            self._sites.follow(rewired.renamed)
+            self._order.follow(rewired.renamed)
             self._services = {}
         if not self._sampled.isdisjoint(rewired.services):
             self._samples, self._sampled = {}, set()
@@ -116,13 +119,7 @@ class Draws:
         """Draws from one of the `sites`. Only what depends on nothing can tell an outage of everything from
         one of a popular dependency, so the sample has more of those."""
         if site not in self._services:
-            count, depends_on, every = 10 * SERVICES_MAX, self._graph.depends_on, self._order
-            if any(sites):
-                slots = self._sites.slots_at(site, sites)
-                every = slots[every[slots].argsort()]
-            for order in every[: 2 * count], every:  # Few slots are blank, so the start may do.
-                if len(drawn := order[self._graph.services.are_named(order)][:count].tolist()) == count:
-                    break
+            drawn, depends_on = self._order.first_at(site, sites), self._graph.depends_on
             roots = (service for service in drawn[SERVICES_MAX:] if not depends_on.targets(service))
             self._services[site] = [
                 *drawn[:SERVICES_MAX],

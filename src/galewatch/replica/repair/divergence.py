@@ -10,7 +10,7 @@ leaves out the series that have changed since, so both sides are compared as the
 
 import random
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -20,8 +20,9 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.facts import facts
 from galewatch.evidence.stored import split
-from galewatch.policy.catalog import BLANK, Numbers
+from galewatch.policy.catalog import Numbers
 from galewatch.replica.beliefs.beliefs import Beliefs
+from galewatch.replica.beliefs.readers import group_flags, series_read
 from galewatch.replica.repair.deltas import Delta, Excerpt, GraftOutcome, graft
 
 DELTAS_MAX = 256
@@ -100,10 +101,10 @@ class Fingerprints:
     def view(self, prefix: int) -> BeliefView:
         return self.views(prefix, [None])[0]
 
-    def views(self, prefix: int, peers: Sequence[Collection[str] | None]) -> list[BeliefView]:
-        """One for each peer: of the series that fall to its groups, or for None of all."""
+    def views(self, prefix: int, peers: Sequence[Numbers | None]) -> list[BeliefView]:
+        """Returns a view for each peer: of the series that its groups own, or for None of all."""
         beliefs, held = self.beliefs, self._held()
-        series, owners = self._lasting(None if beliefs.part.is_whole else self._flags(beliefs.groups))
+        series, owners = self._lasting()
         series, owners = series[is_held := held[series]], owners[is_held]
         turn = series[self._turn : self._turn + RETAKEN_PER_VIEW]
         self._turn = self._turn + len(turn) if len(turn) == RETAKEN_PER_VIEW else 0
@@ -111,29 +112,25 @@ class Fingerprints:
         self._retake()
         numbers = beliefs.part.fleet_numbers(series).astype("<u4")
         prints, epoch_start = self._prints[series], beliefs.graph.epoch_start
-        shares = (... if groups is None else self._flags(groups)[owners] for groups in peers)
+        shares = (
+            ... if groups is None else np.flatnonzero(group_flags(beliefs.world, groups).take(owners))
+            for groups in peers
+        )
         return [
-            BeliefView(prefix, epoch_start, numbers[its].tobytes(), prints[its].tobytes()) for its in shares
+            BeliefView(prefix, epoch_start, numbers[share].tobytes(), prints[share].tobytes())
+            for share in shares
         ]
 
-    def _flags(self, groups: Collection[str]) -> NDArray[np.bool_]:
-        """By a group's number. One that its world does not have takes the last place."""
-        flags, numbers = (
-            np.zeros(len(self.beliefs.world.groups) + 1, np.bool_),
-            self.beliefs.world.topology.group_numbers,
-        )
-        flags[[numbers.get(group, BLANK) for group in groups]] = True
-        return flags
-
-    def _lasting(self, read_by: NDArray[np.bool_] | None) -> tuple[Numbers, Numbers]:
-        """The lasting series that some groups read, or all, in order. And the group that owns each."""
-        world = self.beliefs.world
-        is_read, owners = np.zeros(world.catalog.size, np.bool_), np.empty(world.catalog.size, np.int32)
+    def _lasting(self) -> tuple[Numbers, Numbers]:
+        """Returns the lasting series that the worker reads, and the group that owns each."""
+        beliefs, world = self.beliefs, self.beliefs.world
+        groups = np.arange(len(world.groups)) if beliefs.part.is_whole else beliefs.group_numbers
         lasting = [name for name, signal in world.policy.signals.items() if signal.role != "sample"]
-        for series, groups in reversed(list(world.readers(lasting))):
-            owners[series] = groups
-            is_read[series if read_by is None else series[read_by[groups]]] = True
-        return (found := np.flatnonzero(is_read)), owners[found].astype(np.int64)
+        found, none = list(series_read(world, group_flags(world, groups), lasting)), np.zeros(0, np.int64)
+        return (
+            np.concatenate([none, *(series for series, _ in found)]),
+            np.concatenate([none, *(readers[0] for _, readers in found)]),
+        )
 
     def compare(self, view: BeliefView, prefix: int) -> Comparison | None:
         """For beliefs that have reached `prefix`. None if they cannot be compared with the view."""

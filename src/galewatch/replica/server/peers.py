@@ -254,13 +254,13 @@ class PeerWorkers:
             if machine.zone != self._local_machine.machine.zone
         ]
 
-    async def _groups_of(self, link: Link) -> list[str] | None:
+    async def _groups_of(self, link: Link) -> Integers | None:
         """None for a zone's only worker, which has them all."""
         if len(self._in_zone(link.machine.zone)) == 1:
             return None
         with contextlib.suppress(Unavailable):
-            return await link.call(api.GROUPS, None, ANSWER_S)
-        return []
+            return np.frombuffer(await link.call(api.GROUPS, None, ANSWER_S), "<u4").astype(np.int64)
+        return np.zeros(0, np.int64)
 
     async def _round(self, stances: Stances, links: list[Link]) -> Round:
         groups = await asyncio.gather(*map(self._groups_of, links))

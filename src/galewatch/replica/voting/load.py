@@ -4,13 +4,14 @@ Workers report at different times. A share stays the same in a storm, where a ra
 last seem overloaded.
 """
 
-from collections.abc import Container
+from collections.abc import Collection
 
 import numpy as np
 
 from galewatch.evidence.frames.samples import Samples
 from galewatch.native.library import Integers
 from galewatch.policy.slices.slice import Slice
+from galewatch.replica.beliefs.readers import group_flags, group_numbers, series_read
 
 WINDOW_S = 30.0
 ONE_IN = 61
@@ -31,7 +32,7 @@ class LoadMeter:
             self._sampled.append(samples.series[self._skip :: ONE_IN].copy())
         self._skip = (self._skip - len(samples.series)) % ONE_IN
 
-    def take(self, part: Slice, groups: Container[str], time: float, position: int) -> dict[str, int]:
+    def take(self, part: Slice, groups: Collection[str], time: float, position: int) -> dict[str, int]:
         """Nothing, but once in each window: each group's events in a million entries, and at least 1."""
         world, (began, first) = part.world, self._since or (time, position)
         self._since = began, first
@@ -39,9 +40,13 @@ class LoadMeter:
             return {}
         series = part.own_numbers(np.concatenate([np.zeros(0, np.int64), *self._sampled]))
         counts = np.bincount(series, minlength=world.catalog.size)
-        totals = np.zeros(len(world.groups))
-        for series, readers in world.readers():
-            totals += np.bincount(readers, counts[series], len(world.groups))
-        shares = np.rint(totals * ONE_IN * 1e6 / (position - first)).clip(1).tolist()
+        totals, own = np.zeros(len(world.groups)), group_numbers(world, groups)
+        for series, readers in series_read(world, group_flags(world, own), world.policy.signals):
+            for readers_by_rule in readers:
+                totals += np.bincount(readers_by_rule, counts[series], len(world.groups))
+        shares = np.rint(totals[own] * ONE_IN * 1e6 / (position - first)).clip(1).tolist()
         self._sampled, self._since = [], (time, position)
-        return {group: int(its) for group, its in zip(world.groups, shares, strict=True) if group in groups}
+        return {
+            world.groups[number]: int(share)
+            for number, share in sorted(zip(own.tolist(), shares, strict=True))
+        }
