@@ -9,7 +9,7 @@ because nobody writes to bulk bytes, and a bulk item is replaced and never chang
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain, islice
-from typing import Any
+from typing import Any, Protocol, Self
 
 import msgspec
 
@@ -23,6 +23,14 @@ _AT_ONCE = 100
 _ARRAY_32, _BIN_32, _MAP_32 = b"\xdd", b"\xc6", b"\xdf"  # MessagePack's headers, each followed by a length.
 
 _encode = msgspec.msgpack.encode
+
+
+class PackedColumn(Protocol):
+    """A column that encodes itself. It is always bulk."""
+
+    def copy(self) -> Self: ...
+
+    def encoded(self) -> msgspec.Raw: ...
 
 
 class Captured:
@@ -46,6 +54,8 @@ def capture(state: msgspec.Struct, bulk: Collection[str]) -> Captured:
 
 
 def _capture_field(name: str, value: Any, bulk: Collection[str]) -> Parts:
+    if hasattr(value, "encoded"):
+        return _column_later(value)
     if value and (within := [path.partition(".")[2] for path in bulk if path.startswith(f"{name}.")]):
         if isinstance(value, dict):
             return Captured([(key, _capture_field(key, item, within)) for key, item in value.items()])
@@ -57,6 +67,10 @@ def _capture_field(name: str, value: Any, bulk: Collection[str]) -> Parts:
     if isinstance(value, list):
         return array_later(len(value), iter(value.copy()))
     return as_bytes(value)
+
+
+def _column_later(column: PackedColumn) -> Parts:
+    return (memoryview(copy.encoded()) for copy in [column.copy()])
 
 
 def as_bytes(content: bytes | memoryview) -> Parts:

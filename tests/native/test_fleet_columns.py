@@ -36,14 +36,16 @@ def test_an_index_finds_each_name_that_it_holds_and_no_other(seed, monkeypatch):
     draw, names, expected = random.Random(seed), Blobs(lambda: None), {}
     index, every = SlotIndex(names), [f"hôte-{number}" for number in range(SLOTS)]
     names.add_slots(SLOTS)
-    index.add_slots(SLOTS)
+    index.lengthen(SLOTS)
     for _ in range(2000):
         if (name := draw.choice(every)) in expected:
             index.remove(name)
             del expected[name]
         else:
             expected[name] = draw.choice(sorted(set(range(SLOTS)).difference(expected.values())))
-            index.add([name], array("i", [expected[name]]))
-        assert all(index.find(name) == expected.get(name) for name in draw.sample(every, 8))
+            names[expected[name]] = name.encode()
+            index.add(expected[name])
+        assert all(index.get(name) == expected.get(name) for name in draw.sample(every, 8))
     assert list(index.items()) == sorted(expected.items(), key=lambda pair: pair[1])
     assert len(index) == len(expected)
+    assert index.slots_of(every).tolist() == [expected.get(name, -1) for name in every]

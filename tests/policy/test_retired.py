@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.policy import slots
-from galewatch.policy.catalog import Catalog
+from galewatch.policy.catalog import Catalog, encode_stored
 from galewatch.policy.inventory import Host, Instance, Patch, Removed, Service, Tenant
 from galewatch.policy.slots import Numbering
 from galewatch.policy.world import World
@@ -44,6 +44,6 @@ def test_a_world_that_is_packed_later_is_as_it_was_at_first(seed, monkeypatch):
     for patch in patches.first(), *(patches.next() for _ in range(200)):
         with contextlib.suppress(InvalidInput):
             world.apply(patch)
-        promised.append((world.pack_later(), msgspec.msgpack.encode(world.topology.store())))
+        promised.append((world.pack_later(), encode_stored(world.topology.store())))
     for pack, stored in promised:
-        assert msgspec.msgpack.encode(World.unpack(pack()).topology.store()) == stored
+        assert encode_stored(World.unpack(pack()).topology.store()) == stored

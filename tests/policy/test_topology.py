@@ -8,7 +8,7 @@ import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.policy import slots
-from galewatch.policy.catalog import STRAY, Catalog
+from galewatch.policy.catalog import STRAY, Catalog, encode_stored
 from galewatch.policy.inventory import Host, Inventory, Patch, Removed, Service, Tenant, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need, World
@@ -182,5 +182,5 @@ def test_a_wrong_patch_names_its_cause(text, cause):
 
 def test_a_world_that_is_given_a_catalog_keeps_all_its_numbers():
     first, inventory = founded(600).catalog, msgspec.convert(small_inventory(600), Inventory)
-    again = World.of(POLICY, inventory, msgspec.msgpack.decode(msgspec.msgpack.encode(first), type=Catalog))
+    again = World.of(POLICY, inventory, msgspec.msgpack.decode(encode_stored(first), type=Catalog))
     assert msgspec.structs.replace(again.catalog, version=first.version) == first

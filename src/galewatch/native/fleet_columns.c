@@ -3,11 +3,18 @@
 #include <string.h>
 
 #include "commons.h"
+#include "texts.h"
 
 enum { WORD = 8, SIZE_CLASSES = 256 };
 
 // Freed room is in a list for its size, linked through its first word. A link is one more than a start.
 typedef struct { char *bytes; Span *spans; int64_t words, words_used, free[SIZE_CLASSES]; } Arena;
+
+int64_t blobs_reader(const void *column, int64_t slot, Text *text) {
+    const Arena *arena = column;
+    *text = (Text){(const uint8_t *)arena->bytes + WORD * (int64_t)arena->spans[slot].start, arena->spans[slot].size};
+    return 0;
+}
 
 // Rounds up to one of eight sizes for each power of two, so that freed room is likely to fit again.
 static int size_class(int64_t size, int64_t *words) {

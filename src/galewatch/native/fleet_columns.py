@@ -10,7 +10,7 @@ from ctypes import c_char_p, c_int64, c_void_p
 
 import numpy as np
 
-from galewatch.native.library import kernel
+from galewatch.native.library import Integers, function_address, kernel
 
 PRESENT, UNLISTED, UNREADY, UNCONFIRMED, UNSURE, REDUNDANT = (1 << bit for bit in range(6))
 SORTS = "host", "tenant", "service"
@@ -23,6 +23,9 @@ _put_all = kernel("blobs_put_all", c_void_p, c_char_p, c_char_p, c_int64, c_int6
 
 class Blobs:
     """A string of bytes for each slot, all in one arena. Freed room is used again for a like size."""
+
+    reader = function_address("blobs_reader")
+    """The C function by which a `SlotIndex` reads it."""
 
     def __init__(self, on_move: Callable[[], None]) -> None:
         """`on_move` is called when the arena has a new address."""
@@ -47,6 +50,10 @@ class Blobs:
     def __getitem__(self, slot: int) -> bytearray:
         start = _WORD * self._spans[2 * slot]
         return self._arena[start : start + self._spans[2 * slot + 1]]
+
+    def take(self, slots: Integers) -> list[str]:
+        """Returns the texts of a column of names."""
+        return [self[slot].decode() for slot in slots.tolist()]
 
     def __setitem__(self, slot: int, blob: bytes) -> None:
         if not 0 <= 2 * slot < len(self._spans):

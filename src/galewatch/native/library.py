@@ -35,6 +35,11 @@ def kernel(name: str, *arguments: type[Any], brief: bool = False) -> Callable[..
     return prototype(c_int64, *arguments)((name, _library))
 
 
+def function_address(name: str) -> int:
+    """For a kernel that another one calls through a pointer."""
+    return ctypes.cast(getattr(_library, name), ctypes.c_void_p).value or 0
+
+
 def constants(name: str, count: int) -> list[int]:
     return list((c_int64 * count).in_dll(_library, name))
 

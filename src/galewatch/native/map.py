@@ -1,6 +1,6 @@
 """Finds instances by their names and numbers them, with no object for any of them, through `map.c`.
 
-An id counts by Python's own hash, which has 64 bits, is keyed afresh in each process, and is never stored.
+An id counts by its hash, which has 64 bits, is keyed afresh in each process, and is never stored.
 """
 
 import ctypes
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from galewatch.native.adjacency import Placement
 from galewatch.native.library import Integers, address, kernel
+from galewatch.native.texts import Texts, hash_of
 
 IS_UPDATE, HAS_ONLY_HOSTS, FOLLOWS = 1, 2, 4
 """The flags of a request, which `map_place` describes."""
@@ -70,9 +71,9 @@ class InstanceMap:
         self._point("out", out := np.zeros(self._native.out_length, np.int64))
         self._out = out.data
 
-    def index(self, services: Integers, hosts: Integers, ids: list[str], service_slots: int) -> None:
+    def index(self, services: Integers, hosts: Integers, ids: Texts[str], service_slots: int) -> None:
         """Takes the names of all slots afresh."""
-        self._point("ids", np.fromiter(map(hash, ids), np.int64, len(ids)))
+        self._point("ids", ids.hashes())
         self._link(services, hosts, service_slots)
 
     def _link(self, services: Integers, hosts: Integers, service_slots: int) -> None:
@@ -142,19 +143,19 @@ class InstanceMap:
 
     def find(self, service: int, host: int, id_: str) -> int | None:
         """Returns the live or retired slot that has this name."""
-        return None if (slot := _find(self._address, service, host, hash(id_))) == _BLANK else slot
+        return None if (slot := _find(self._address, service, host, hash_of(id_))) == _BLANK else slot
 
     def find_live(self, service: int, id_: str) -> int | None:
-        return None if (slot := _find_live(self._address, service, hash(id_))) == _BLANK else slot
+        return None if (slot := _find_live(self._address, service, hash_of(id_))) == _BLANK else slot
 
     def name(self, service: int, host: int, id_: str) -> int:
         """Gives a name that no slot has to the lowest blank slot, and returns that."""
-        if (slot := _name(self._address, service, host, hash(id_), _BLANK)) < 0:
+        if (slot := _name(self._address, service, host, hash_of(id_), _BLANK)) < 0:
             self._mend(slot)
         return slot
 
     def name_all(self, services: Integers, hosts: Integers, ids: list[str]) -> None:
-        names = np.stack([services, hosts, np.fromiter(map(hash, ids), np.int64, len(ids))], axis=1)
+        names = np.stack([services, hosts, Texts(ids, "").hashes()], axis=1)
         if outcome := _name_all(self._address, address(names, np.int64, 3 * len(ids)), len(ids)):
             self._mend(outcome)
 

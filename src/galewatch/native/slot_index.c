@@ -1,61 +1,82 @@
 // A chained hash table from a column of names to their slots. See `slot_index.py`.
 
-#include <string.h>
+#include "texts.h"
 
-#include "commons.h"
+enum { NO_SLOT = -1 };
 
-// `half` is the largest power of two that is no more than `buckets`. A free slot has NONE for its hash.
-typedef struct { const Blobs *names; int32_t *heads, *hashes, *next; int64_t count, buckets, half, mask; } Index;
+// A slot that is not in the table has NO_SLOT for its hash.
+typedef struct { int32_t hash, next; } Link;
 
-static int32_t hash_of(const Index *index, const char *name, int64_t size) {
-    uint64_t hash = 0xcbf29ce484222325u;  // FNV-1a, and then its high bits are mixed down.
-    for (int64_t at = 0; at < size; at++) hash = (hash ^ (uint8_t)name[at]) * 0x100000001b3u;
-    return (int32_t)((hash ^ hash >> 32) * 0x9e3779b97f4a7c15u >> 33 & (uint64_t)index->mask);
-}
+// `half` is the largest power of two that is no more than `buckets`.
+struct SlotIndex {
+    const void *names;
+    int64_t (*read)(const void *names, int64_t slot, Text *name);
+    int32_t *heads;
+    Link *links;
+    int64_t count, buckets, half, mask;
+};
 
-static int32_t *head_of(const Index *index, int32_t hash) {
+static int32_t hash_of(const SlotIndex *index, Text name) { return (int32_t)(hash_text(name) >> 33 & (uint64_t)index->mask); }
+
+static int32_t *head_of(const SlotIndex *index, int32_t hash) {
     int64_t bucket = hash & (2 * index->half - 1);
     return &index->heads[bucket < index->buckets ? bucket : bucket - index->half];
 }
 
-static const char *name_at(const Index *index, int32_t slot) {
-    return index->names->bytes + 8 * (int64_t)index->names->spans[slot].start;
+static Text name_at(const SlotIndex *index, int32_t slot) {
+    Text name;
+    index->read(index->names, slot, &name);
+    return name;
 }
 
-static void link_slot(Index *index, int32_t slot) {
-    int32_t *head = head_of(index, index->hashes[slot]);
-    index->next[slot] = *head, *head = slot;
+static void link_slot(SlotIndex *index, int32_t slot) {
+    int32_t *head = head_of(index, index->links[slot].hash);
+    index->links[slot].next = *head, *head = slot;
 }
 
-static void split_a_bucket(Index *index) {
+static void split_a_bucket(SlotIndex *index) {
     int32_t *head = &index->heads[index->buckets - index->half], slot = *head;
-    *head = NONE;
+    *head = NO_SLOT;
     if (++index->buckets == 2 * index->half) index->half *= 2;
-    for (int32_t following; slot != NONE; slot = following) following = index->next[slot], link_slot(index, slot);
+    for (int32_t following; slot != NO_SLOT; slot = following) following = index->links[slot].next, link_slot(index, slot);
 }
 
-int64_t index_find(const Index *index, const char *name, int64_t size) {
-    int32_t hash = hash_of(index, name, size), slot = *head_of(index, hash);
-    for (; slot != NONE; slot = index->next[slot])
-        if (index->hashes[slot] == hash && index->names->spans[slot].size == size && !memcmp(name_at(index, slot), name, (size_t)size))
-            break;
+int64_t index_find(const SlotIndex *index, const uint8_t *name, int64_t size) {
+    const Text wanted = {name, size};
+    int32_t hash = hash_of(index, wanted), slot = *head_of(index, hash);
+    while (slot != NO_SLOT && !(index->links[slot].hash == hash && are_same(name_at(index, slot), wanted)))
+        slot = index->links[slot].next;
     return slot;
 }
 
-// The slots are free, and already have their names.
-int64_t index_add(Index *index, const int32_t *slots, int64_t count) {
-    for (int64_t at = 0; at < count; at++) {
-        int32_t slot = slots[at];
-        index->hashes[slot] = hash_of(index, name_at(index, slot), index->names->spans[slot].size);
-        link_slot(index, slot);
-        if (++index->count > index->buckets) split_a_bucket(index);
+// Writes the slot of each name in an array of MessagePack, or NO_SLOT.
+int64_t index_find_all(const SlotIndex *index, const uint8_t *names, int64_t length, int64_t *slots) {
+    struct reader r = {names, names + length, false};
+    for (uint64_t count = read_array(&r); count--;) {
+        Text name = read_text(&r);
+        *slots++ = index_find(index, name.start, name.size);
     }
+    return 0;
+}
+
+// The slot is not in the table, and already has its name.
+int64_t index_add_one(SlotIndex *index, int64_t slot) {
+    index->links[slot].hash = hash_of(index, name_at(index, (int32_t)slot));
+    link_slot(index, (int32_t)slot);
+    if (++index->count > index->buckets) split_a_bucket(index);
     return index->count;
 }
 
-int64_t index_remove(Index *index, int64_t slot) {
-    int32_t *link = head_of(index, index->hashes[slot]);
-    while (*link != slot) link = &index->next[*link];
-    *link = index->next[slot], index->hashes[slot] = NONE;
+int64_t index_add(SlotIndex *index, const int32_t *slots, int64_t count) {
+    while (!index->count && index->buckets < count)  // Empty buckets need no splitting.
+        if (++index->buckets == 2 * index->half) index->half *= 2;
+    for (int64_t at = 0; at < count; at++) index_add_one(index, slots[at]);
+    return index->count;
+}
+
+int64_t index_remove(SlotIndex *index, int64_t slot) {
+    int32_t *link = head_of(index, index->links[slot].hash);
+    while (*link != slot) link = &index->links[*link].next;
+    *link = index->links[slot].next, index->links[slot].hash = NO_SLOT;
     return --index->count;
 }

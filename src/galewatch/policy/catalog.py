@@ -12,7 +12,7 @@ import copy
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, get_args
+from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 
 import msgspec
 import numpy as np
@@ -20,7 +20,8 @@ import zstandard
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from galewatch.native.arenas import reserved
+from galewatch.native.arenas import lengthened as lengthened
+from galewatch.native.texts import Texts
 from galewatch.policy.schema import Policy, Subject, Target
 
 Key = tuple[str, str | None, str | None, str | None]
@@ -33,22 +34,23 @@ Name = str | tuple[int, int, str]
 """A slot's. An instance's is the slots of its service and its host, and its id if it has one."""
 
 Numbers = NDArray[np.int64]
-Item = TypeVar("Item", bound=np.generic)
 
 # A column is stored as bytes, or as a list by earlier releases. `Catalog` makes either a view.
+# A column of texts is stored as an array of them, which is never decoded into objects.
 if TYPE_CHECKING:
     Column = memoryview
+    TextColumn = Texts[str]
 else:
-    Column = bytes | list[int]
+    Column, TextColumn = bytes | list[int], msgspec.Raw
+NO_TEXTS: Any = msgspec.Raw(msgspec.msgpack.encode([]))
 
 STRAY = 0
 BLANK = -1
 """In place of an instance's service and host. Any other subject's blank slot has an empty name."""
 SUBJECTS: tuple[Subject, ...] = get_args(Subject)
-CATALOG_BULK = "hosts", "tenants", "services", "instance_ids"
-"""The lists of a catalog that have an item for each slot."""
+TEXT_COLUMNS = "hosts", "tenants", "services", "instance_ids"
+"""The fields of a catalog that have a text for each slot."""
 _NAMED_AT_ONCE = 4096
-_IN_PLACE_MIN = 1_000_000
 
 
 def needed_names(key: Key, of: Subject | None) -> Key:
@@ -62,36 +64,20 @@ def needed_names(key: Key, of: Subject | None) -> Key:
     )
 
 
-def lengthened(array: NDArray[Item], size: int, filling: int = 0) -> NDArray[Item]:
-    """The same array if it is long enough. Zeros that are never written take no memory."""
-    if len(array) >= size:
-        return array
-    longer = np.zeros(size, array.dtype)
-    longer[: len(array)] = array
-    if filling:
-        longer[len(array) :] = filling
-    return longer
-
-
-def lengthened_in_place(array: NDArray[Item], size: int) -> NDArray[Item]:
-    """As `lengthened`, for an array that has only ever grown this way. The result may share its memory.
-
-    A large one gets addresses to grow into, since copying it to fresh pages would stop the process.
-    """
-    if size < _IN_PLACE_MIN or size <= len(array):
-        return lengthened(array, size)
-    room: NDArray[Item] | None = array.base
-    if room is None or len(room) < size:
-        room = reserved(3 * size, array.dtype, on_huge_pages=True)
-        room[: len(array)] = array
-    return room[:size]
-
-
 def _as_array(stored: Sequence[int], count: int) -> Numbers:
     """Bytes hold `count` numbers, of any one width."""
     if isinstance(stored, bytes):
         return np.frombuffer(stored, f"<i{len(stored) // count if count else 8}").astype(np.int64)
     return np.array(stored, np.int64)
+
+
+def as_texts(stored: Any, blank: Any = "") -> Texts[Any]:
+    return stored if isinstance(stored, Texts) else Texts(stored, blank)
+
+
+def encode_stored(state: object) -> bytes:
+    """Returns the MessagePack of something that holds columns of texts."""
+    return msgspec.msgpack.encode(state, enc_hook=Texts.encoded)
 
 
 class SeriesBlock(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -128,9 +114,9 @@ class _Closed(msgspec.Struct):
 class Catalog(msgspec.Struct, dict=True):
     version: int = 0
     """Rises whenever anything here changes. A frame says under which version it was packed."""
-    hosts: list[str] = []
-    tenants: list[str] = []
-    services: list[str] = []
+    hosts: TextColumn = NO_TEXTS
+    tenants: TextColumn = NO_TEXTS
+    services: TextColumn = NO_TEXTS
     instance_services: Column = memoryview(b"")
     instance_hosts: Column = memoryview(b"")
     """These two are views of `instances`, and quicker than those for one item."""
@@ -139,16 +125,15 @@ class Catalog(msgspec.Struct, dict=True):
     """The first version of the present epoch."""
     freed: dict[Subject, bytes] = {}
     """See `freed_at`."""
-    instance_ids: list[str] = []
+    instance_ids: TextColumn = NO_TEXTS
     """Empty for an entry of a service's `hosts`."""
 
     def __post_init__(self) -> None:
-        ids = self.instance_ids
-        self._set_instances(
-            _as_array(self.instance_services, len(ids)), _as_array(self.instance_hosts, len(ids))
-        )
-        if missing := len(self.instance_hosts) - len(ids):
-            self.instance_ids = ids + [""] * missing
+        for name in TEXT_COLUMNS:
+            setattr(self, name, as_texts(getattr(self, name)))
+        count = len(self.instance_ids)
+        self._set_instances(_as_array(self.instance_services, count), _as_array(self.instance_hosts, count))
+        self.instance_ids.lengthen(len(self.instance_hosts))
 
     def _set_instances(self, services: Numbers, hosts: Numbers) -> None:
         self.instances: dict[Target, Numbers] = {"service": services, "host": hosts}
@@ -157,7 +142,7 @@ class Catalog(msgspec.Struct, dict=True):
 
     def copy(self) -> "Catalog":
         new = copy.copy(self)
-        for name in CATALOG_BULK:
+        for name in TEXT_COLUMNS:
             setattr(new, name, getattr(self, name).copy())
         vars(new).clear()
         new._set_instances(*(column.copy() for column in self.instances.values()))
@@ -170,19 +155,22 @@ class Catalog(msgspec.Struct, dict=True):
         """Returns one line of JSON, with only what it takes to name the series of this epoch's frames."""
         narrow = {f"instance_{of}s": column.astype("<i4").data for of, column in self.instances.items()}
         fields: dict[str, object] = msgspec.structs.asdict(self) | narrow | {"freed": {}}
-        return msgspec.json.encode(_Closed(zstandard.compress(msgspec.msgpack.encode(fields), 1)))
+        return msgspec.json.encode(_Closed(zstandard.compress(encode_stored(fields), 1)))
 
     @staticmethod
     def of_closed(line: bytes) -> "Catalog":
         """Earlier releases wrote the catalog itself as JSON, which for a large fleet fits no message."""
         if packed := msgspec.json.decode(line, type=_Closed).packed:
             return msgspec.msgpack.decode(zstandard.decompress(packed), type=Catalog)
-        return msgspec.json.decode(line, type=Catalog)
+        return msgspec.json.decode(line, type=_CatalogAsJson)
 
-    def names(self, of: Subject) -> list[str]:
+    def names(self, of: Subject) -> Texts[str]:
         if of == "instance":
             raise KeyError("an instance has no name of its own")
         return self.services if of == "service" else self.hosts if of == "host" else self.tenants
+
+    def _texts(self, of: Subject) -> Texts[str]:
+        return self.instance_ids if of == "instance" else self.names(of)
 
     def subjects(self, of: Subject) -> int:
         """How many slots it has, blank ones too."""
@@ -197,10 +185,8 @@ class Catalog(msgspec.Struct, dict=True):
 
     def names_of_instances(self, slots: Numbers) -> tuple[list[str], list[str], list[str]]:
         """Their services, their hosts and their ids."""
-        services, hosts = (
-            self._names[of].take(owners.take(slots)).tolist() for of, owners in self.instances.items()
-        )
-        return services, hosts, list(map(self.instance_ids.__getitem__, slots.tolist()))
+        services, hosts = (self.names(of).take(owners.take(slots)) for of, owners in self.instances.items())
+        return services, hosts, self.instance_ids.take(slots)
 
     def is_blank(self, of: Subject, slot: int) -> bool:
         return self.instance_hosts[slot] == BLANK if of == "instance" else not self.names(of)[slot]
@@ -208,17 +194,7 @@ class Catalog(msgspec.Struct, dict=True):
     def is_named(self, of: Subject) -> NDArray[np.bool_]:
         if of == "instance":
             return np.not_equal(self.instances["host"], BLANK)
-        return np.fromiter(map(bool, self.names(of)), np.bool_, self.subjects(of))
-
-    @cached_property
-    def _names(self) -> dict[Subject, NDArray[np.object_]]:
-        return {of: np.array(self.names(of), object) for of in get_args(Target)}
-
-    @cached_property
-    def _ids(self) -> NDArray[np.object_]:
-        ids = np.array(self.instance_ids, object)
-        ids[ids == ""] = None
-        return ids
+        return self.names(of).are_set()
 
     @cached_property
     def starts(self) -> Numbers:
@@ -242,10 +218,10 @@ class Catalog(msgspec.Struct, dict=True):
         for block, rows, slots in self._by_block(series):
             names[0, rows] = block.signal
             if block.of == "instance":
-                names[1, rows] = self._names["service"].take(self.instances["service"].take(slots))
-                names[2, rows] = self._names["host"].take(self.instances["host"].take(slots))
+                names[1, rows] = self.services.take(self.instances["service"].take(slots))
+                names[2, rows] = self.hosts.take(self.instances["host"].take(slots))
             else:
-                names[1 + ("service", "host", "tenant").index(block.of), rows] = self._names[block.of].take(
+                names[1 + ("service", "host", "tenant").index(block.of), rows] = self.names(block.of).take(
                     slots
                 )
         return [column.tolist() for column in names]
@@ -255,7 +231,8 @@ class Catalog(msgspec.Struct, dict=True):
         ids = np.full(len(series), None, object)
         for block, rows, slots in self._by_block(series):
             if block.of == "instance":
-                ids[rows] = self._ids.take(slots)
+                are_listed = self.instance_ids.spans.take(slots) != 0
+                ids[rows[are_listed]] = self.instance_ids.take(slots[are_listed])
         return ids.tolist()  # type: ignore[no-any-return]
 
     def keys_of(self, series: Numbers) -> list[Key | None]:
@@ -339,33 +316,17 @@ class Catalog(msgspec.Struct, dict=True):
         of, slot, name = naming
         if isinstance(name, str):
             self.names(of)[slot] = name
-            if "_names" in self.__dict__:
-                self._names[of][slot] = name
         else:
-            self.instance_services[slot], self.instance_hosts[slot], id_ = name
-            self.assign_id(slot, id_)
-
-    def assign_id(self, instance: int, id_: str) -> None:
-        self.instance_ids[instance] = id_
-        if "_ids" in self.__dict__:
-            self._ids[instance] = id_ or None
+            self.instance_services[slot], self.instance_hosts[slot], self.instance_ids[slot] = name
 
     def assign_next(self, of: Subject, first: int, names: list[str]) -> None:
         """Names consecutive slots. For instances these are the ids, and the caller fills `instances`."""
-        (self.instance_ids if of == "instance" else self.names(of))[first : first + len(names)] = names
-        self.__dict__.pop("_ids" if of == "instance" else "_names", None)
+        self._texts(of).put_all(first, names)
 
     def blank(self, of: Subject, slots: Numbers) -> None:
-        if of != "instance":
-            for slot in slots.tolist():
-                self.assign(Naming(of, slot, ""))
-            return
-        ids = self.instance_ids
-        for slot in slots.data:
-            ids[slot] = ""
-        self.instances["service"][slots] = self.instances["host"][slots] = BLANK
-        if "_ids" in self.__dict__:
-            self._ids[slots] = None
+        self._texts(of).clear(slots)
+        if of == "instance":
+            self.instances["service"][slots] = self.instances["host"][slots] = BLANK
 
     def begin_epoch(self, blanked: Mapping[Subject, Numbers | list[int]]) -> None:
         self.epoch_start = self.version
@@ -392,11 +353,7 @@ class Catalog(msgspec.Struct, dict=True):
             size = self.subjects(of) + count
             if of == "instance":
                 self._set_instances(*(lengthened(column, size, BLANK) for column in self.instances.values()))
-                self.instance_ids += [""] * count
-                self.__dict__.pop("_ids", None)
-            else:
-                self.names(of).extend([""] * count)
-                self.__dict__.pop("_names", None)
+            self._texts(of).lengthen(size)
         self.__dict__.pop("starts", None)
 
     def _blocks_with(self, policy: Policy, more: dict[Subject, int]) -> list[SeriesBlock]:
@@ -421,3 +378,10 @@ class Catalog(msgspec.Struct, dict=True):
             if block.size:
                 blocks.append(block)
         return [*blocks, *new]
+
+
+class _CatalogAsJson(Catalog, dict=True):
+    hosts: Any = []
+    tenants: Any = []
+    services: Any = []
+    instance_ids: Any = []

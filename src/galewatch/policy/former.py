@@ -59,7 +59,7 @@ class FormerNames(NamedTuple):
         }
         packed, slots = zstandard.compress(_encode(targets), 1), np.sort(freed.get("instance", np.arange(0)))
         numbers = np.array([slots, *(its.take(slots) for its in catalog.instances.values())], "<i4")
-        columns = numbers.tobytes(), list(map(catalog.instance_ids.__getitem__, slots.data))
+        columns = numbers.tobytes(), catalog.instance_ids.take(slots)
         self.epochs.append(Freed(catalog.epoch_start, catalog.version, float(time), packed, *columns))
 
     def expire(self, time: float) -> None:

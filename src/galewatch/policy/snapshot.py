@@ -5,13 +5,13 @@ from typing import Any
 from numpy.typing import NDArray
 
 from galewatch.capture import Captured, Parts, array_later, as_bytes, capture
-from galewatch.policy.catalog import CATALOG_BULK, Catalog
+from galewatch.policy.catalog import Catalog
 from galewatch.policy.topology import TARGETS, Topology
 
 _BULK = (
-    *("racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases", "leavers"),
+    *("depends_on", "host_aliases", "service_aliases", "leavers"),
     *("gone", "rollouts", "templates", "namespaces", "pools", "version_by_label", "unconfirmed", "redundant"),
-    *("former", *(f"labels.{of}" for of in TARGETS)),
+    *("catalog.freed", "former", *(f"labels.{of}" for of in TARGETS)),
 )
 """The large fields of a stored topology. A patch replaces their items, and never changes one."""
 
@@ -27,7 +27,7 @@ def capture_topology(topology: Topology) -> Captured:
 
 
 def capture_catalog(catalog: Catalog) -> Captured:
-    fields = dict(capture(catalog, [*CATALOG_BULK, "freed", "instance_services", "instance_hosts"]).sections)
+    fields = dict(capture(catalog, ["freed", "instance_services", "instance_hosts"]).sections)
     fields |= {f"instance_{of}s": _column_later(column) for of, column in catalog.instances.items()}
     return Captured(fields.items())
 

@@ -8,15 +8,26 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from functools import cached_property, lru_cache
 from itertools import chain
-from typing import Any, NamedTuple, get_args
+from typing import Any, NamedTuple, cast, get_args
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.native.adjacency import Adjacency, Placement
+from galewatch.native.slot_index import SlotIndex
+from galewatch.native.texts import Texts
 from galewatch.policy.aliases import Aliases
-from galewatch.policy.catalog import BLANK, Catalog, Naming, Numbers, lengthened
+from galewatch.policy.catalog import (
+    BLANK,
+    NO_TEXTS,
+    Catalog,
+    Naming,
+    Numbers,
+    TextColumn,
+    as_texts,
+    lengthened,
+)
 from galewatch.policy.former import FormerNames, Freed
 from galewatch.policy.inventory import Host, Instance, Inventory, Rollout, Service, Tenant, hosts_of
 from galewatch.policy.leavers import Leaver, Leavers, Whose
@@ -150,8 +161,8 @@ class StoredTopology(msgspec.Struct, frozen=True):
 
     catalog: Catalog
     retired: list[tuple[Subject, int]]
-    racks: list[str] = []
-    versions: list[str] = []
+    racks: TextColumn = NO_TEXTS
+    versions: TextColumn = NO_TEXTS
     depends_on: dict[int, tuple[str, ...]] = {}
     groups: list[str] = []
     columns: dict[str, bytes] = {}
@@ -159,7 +170,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     service_aliases: dict[str | int, dict[str, str]] = {}
     gone: dict[int, tuple[str, ...]] = {}
     tenants_by_label: dict[str, bool] = {}
-    instance_versions: list[str | None] = []
+    instance_versions: TextColumn = NO_TEXTS
     listing: list[int] = []
     unready_hosts: dict[str, bool] = {}
     protected: dict[Target, dict[str, bool]] = {}
@@ -192,9 +203,9 @@ class Topology(Mapping[str, Service]):
     def __init__(self, stored: StoredTopology) -> None:
         self.catalog, self.slots = stored.catalog, SlotAllocator(stored.catalog, stored.retired)
         self.former = FormerNames(stored.former, stored.catalog)
-        self.racks = list(map(sys.intern, stored.racks))
-        self.versions = list(map(sys.intern, stored.versions))
-        self.instance_versions = [version and sys.intern(version) for version in stored.instance_versions]
+        self.racks: Texts[str] = as_texts(stored.racks)
+        self.versions: Texts[str] = as_texts(stored.versions)
+        self.instance_versions: Texts[str | None] = as_texts(stored.instance_versions, None)
         self.depends_on, self.groups = stored.depends_on, stored.groups
         self.aliases = Aliases(stored.host_aliases, stored.service_aliases)
         self.leavers = Leavers(stored.leavers)
@@ -218,16 +229,15 @@ class Topology(Mapping[str, Service]):
         self.censuses: list[Census | None] = []
         """By service, or None until it is asked for. Services share equal ones, so each is replaced."""
         self.group_numbers = {group: number for number, group in enumerate(self.groups)}
+        self.targets = {of: SlotIndex(self.catalog.names(of)) for of in TARGETS}
+        """Each target in the inventory, with its slot."""
         self._lengthen_columns()
         self._index()
-        self.targets: dict[Target, dict[str, int]] = {
-            of: dict(zip(self._names(of), self.live(of).data, strict=True)) for of in TARGETS
-        }
-        """Each target in the inventory, with its slot. The order means nothing."""
+        for of, slots in self.targets.items():
+            slots.add_all(self.live(of))
         self.sites = SiteIndex(self.catalog, self.targets, self.labels)
-        self.ready_in_rack = Counter(
-            self.racks[slot] for host, slot in self.targets["host"].items() if host not in self.unready_hosts
-        )
+        unready = self.targets["host"].slots_of(list(self.unready_hosts))
+        self.ready_in_rack = Counter(self.racks.picked(np.setdiff1d(self.live("host"), unready, True)))
         self.listed = set(stored.listing)
         """The services that list `instances`."""
         self.is_brief = False
@@ -262,7 +272,7 @@ class Topology(Mapping[str, Service]):
             service_aliases=self.aliases.of_services.held,
             gone=self.gone,
             tenants_by_label=self.tenants_by_label,
-            instance_versions=self.instance_versions,
+            instance_versions=cast(TextColumn, self.instance_versions),
             listing=sorted(self.listed) if is_whole else [],
             unready_hosts=self.unready_hosts,
             protected=self.protected,
@@ -289,11 +299,13 @@ class Topology(Mapping[str, Service]):
 
     def _lengthen_columns(self) -> None:
         size = self.catalog.subjects
-        self.racks += [""] * (size("host") - len(self.racks))
-        self.versions += [""] * (size("service") - len(self.versions))
+        self.racks.lengthen(size("host"))
+        self.versions.lengthen(size("service"))
+        self.instance_versions.lengthen(size("instance"))
+        for of, slots in self.targets.items():
+            slots.lengthen(size(of))
         self.censuses += [None] * (size("service") - len(self.censuses))
         self.may_have_extras += bytes(size("service") - len(self.may_have_extras))
-        self.instance_versions += [None] * (size("instance") - len(self.instance_versions))
         for name, column in self.columns.items():
             self.columns[name] = lengthened(column, size(COLUMNS[name]), BLANK)
         # Views of four columns, which are quicker than NumPy for one item.
@@ -411,7 +423,7 @@ class Topology(Mapping[str, Service]):
 
     def is_listed(self, instance: int) -> bool:
         """Whether it has an id. If not, it is an entry of its service's `hosts`."""
-        return bool(self.catalog.instance_ids[instance])
+        return self.catalog.instance_ids.is_set(instance)
 
     def instance_version(self, instance: int) -> str | None:
         return self.instance_versions[instance]
@@ -558,13 +570,10 @@ class Topology(Mapping[str, Service]):
         return name in self.targets["service"]
 
     def __iter__(self) -> Iterator[str]:
-        return self._names("service")
+        return iter(self.targets["service"])
 
     def __len__(self) -> int:
         return len(self.targets["service"])
-
-    def _names(self, of: Target) -> Iterator[str]:
-        return map(self.catalog.names(of).__getitem__, self.live(of).data)
 
     def host(self, name: str) -> Host:
         return Host(
@@ -587,7 +596,7 @@ class Topology(Mapping[str, Service]):
         )
 
     def inventory(self) -> Inventory:
-        hosts, tenants = map(self.host, self._names("host")), map(self.tenant, self._names("tenant"))
+        hosts, tenants = map(self.host, self.targets["host"]), map(self.tenant, self.targets["tenant"])
         return Inventory(list(hosts), list(tenants), list(self.values()))
 
 

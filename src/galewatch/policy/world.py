@@ -3,7 +3,7 @@
 A patch changes a world in place. A new policy makes a new world, which takes over the old one's topology.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import cached_property
 from typing import NamedTuple, Protocol
 
@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from galewatch.capture import as_array
 from galewatch.errors import InvalidInput
+from galewatch.native.arenas import lengthened_in_place
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import (
     STRAY,
@@ -23,7 +24,6 @@ from galewatch.policy.catalog import (
     Names,
     Numbers,
     SeriesBlock,
-    lengthened_in_place,
 )
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.items import always_labelled_signals, itemised_signals, sources_of
@@ -91,7 +91,7 @@ class Memo(Protocol):
 class Needs:
     """The actions that a policy declares, and the targets on which they can be taken."""
 
-    def __init__(self, policy: Policy, targets: dict[Target, dict[str, int]]) -> None:
+    def __init__(self, policy: Policy, targets: Mapping[Target, Mapping[str, int]]) -> None:
         self.policy, self.targets, self.rules = policy, targets, rules_in_force(policy)
         self.hold_down_s = max(
             (r.seconds for r in policy.rules.values() if isinstance(r, HoldDown) and not r.actions), default=0
@@ -464,7 +464,7 @@ class World(Needs):
                 yield need
 
     def named(self, of: Target, numbers: Numbers) -> Iterator[str]:
-        return map(self.catalog.names(of).__getitem__, numbers.tolist())
+        return iter(self.catalog.names(of).picked(numbers))
 
     # Groups
 

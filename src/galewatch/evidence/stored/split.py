@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 
 from galewatch.evidence.stored.observed import COMMON
+from galewatch.native.texts import Texts
 from galewatch.policy.catalog import SUBJECTS, Numbers
 from galewatch.policy.partitions import PARTITIONS, partitions_of
 from galewatch.policy.schema import Policy, Subject, Target
@@ -32,10 +33,10 @@ def partitioner(world: World) -> Callable[[], dict[int, Numbers]]:
 
 
 def _split(
-    policy: Policy, series: dict[str, Numbers], size: int, names: dict[Target, list[str]], services: Numbers
+    policy: Policy, series: dict[str, Numbers], size: int, names: dict[Target, Texts[str]], services: Numbers
 ) -> dict[int, Numbers]:
     by_slot: dict[Subject, Numbers] = {
-        of: np.where(np.fromiter(map(bool, its), np.bool_), partitions_of(of, its).astype(np.int64), _UNNAMED)
+        of: np.where(its.are_set(), partitions_of(of, its).astype(np.int64), _UNNAMED)
         for of, its in names.items()
     }
     by_slot["instance"] = np.append(by_slot["service"], _UNNAMED)[services]  # A blank one's service is -1.

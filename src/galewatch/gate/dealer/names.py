@@ -22,7 +22,7 @@ from galewatch.capture import capture
 from galewatch.gate import api
 from galewatch.gate.output import CatalogRevision
 from galewatch.gate.state.clock import Clock
-from galewatch.policy.catalog import CATALOG_BULK, SUBJECTS, Naming
+from galewatch.policy.catalog import SUBJECTS, Naming
 from galewatch.policy.leavers import Whose
 from galewatch.policy.schema import Policy, Subject, Target
 from galewatch.policy.topology import Touched
@@ -32,7 +32,7 @@ CHANGES_KEPT_MIN, SERIES_PER_CHANGE_KEPT = 100_000, 8
 """Changes are counted in subjects. A gateway that is further behind gets everything afresh, which takes the
 longer the larger the fleet is."""
 RENAMINGS_KEPT = 100_000
-_BULK = *(f"catalog.{name}" for name in CATALOG_BULK), "aliases.of_hosts", "aliases.of_services"
+_BULK = "catalog.freed", "aliases.of_hosts", "aliases.of_services"
 _encode = msgspec.msgpack.Encoder().encode
 _log_index, _numbering = attrgetter("log_index"), attrgetter("numbering")
 

@@ -11,7 +11,7 @@ from array import array
 from collections.abc import Iterable
 from functools import cache
 from itertools import chain
-from typing import NamedTuple, cast, get_args
+from typing import NamedTuple, get_args
 
 import msgspec
 
@@ -159,7 +159,8 @@ class FleetSummary:
                     self._set_stand_in_pool(slot, target.pool)
         if of != "service":
             sort.columns.reaches.put_all(slots, [target.services for _, target in targets])
-        sort.slots.add(new_names, new_slots)
+        sort.columns.names.put_all(new_slots, [name.encode() for name in new_names])
+        sort.slots.add_all(new_slots)
         followed.slots[of] += slots
         followed.relabelled_slots[of].update(new_slots)
         for name in new_names:
@@ -175,7 +176,7 @@ class FleetSummary:
     def _add_slots(self, of: Target, count: int) -> None:
         sort = self._sorts[of]
         self.columns.add_slots(of, count)
-        sort.slots.add_slots(count)
+        sort.slots.lengthen(len(sort.owners) + count)
         sort.details.add_slots(count)
         sort.owners.extend(array("I", [0]) * count)
         if of == "host":
@@ -183,7 +184,7 @@ class FleetSummary:
 
     def _remove(self, of: Target, name: str) -> None:
         sort = self._sorts[of]
-        if (slot := sort.slots.find(name)) is None:
+        if (slot := sort.slots.get(name)) is None:
             return
         self._note_relabelled(of, name, slot)
         sort.set_traits(name, ())
@@ -220,7 +221,7 @@ class FleetSummary:
         return self._sorts[of].having[trait]
 
     def slot_of(self, of: Target, target: str) -> int | None:
-        return self._sorts[of].slots.find(target)
+        return self._sorts[of].slots.get(target)
 
     def name_at(self, of: Target, slot: int) -> str:
         return self._sorts[of].columns.names[slot].decode()
@@ -236,7 +237,7 @@ class FleetSummary:
 
     def details(self, of: Target, target: str) -> Details:
         sort = self._sorts[of]
-        slot = sort.slots.find(target)
+        slot = sort.slots.get(target)
         return (
             _decode_details(encoded) if slot is not None and (encoded := sort.details[slot]) else NO_DETAILS
         )
@@ -297,7 +298,7 @@ class InventorySummary(Needs):
     fleet."""
 
     def __init__(self, policy: Policy, fleet: FleetSummary) -> None:
-        super().__init__(policy, cast("dict[Target, dict[str, int]]", fleet.targets))  # It only reads them.
+        super().__init__(policy, fleet.targets)
         self.fleet, self.kinds_on = fleet, self._kinds_on
 
     def check_kind(self, kind: str) -> None:

@@ -3,12 +3,10 @@
 Invariant: the topology comes out as if `Patcher` had applied it. Optional fields go through `Patcher`'s code.
 """
 
-import sys
 from collections.abc import Iterable, Sequence
 from itertools import chain, compress, repeat
 from operator import attrgetter
 
-import msgspec
 import numpy as np
 import xxhash
 
@@ -25,7 +23,7 @@ class FirstPatcher(Patcher):
     def apply(self, patch: Patch, new_groups: Iterable[str] = ()) -> None:
         groups = dict.fromkeys(chain(new_groups, map(attrgetter("group"), patch.services)))
         groups_before = len(self._topology.groups)
-        for group in _copies(groups) if groups or groups_before else [NO_GROUP]:
+        for group in groups if groups or groups_before else [NO_GROUP]:
             self._add_group(group)
         for slot, tenant in zip(self._add("tenant", patch.tenants), patch.tenants, strict=True):
             if tenant != Tenant(tenant.id):
@@ -37,9 +35,9 @@ class FirstPatcher(Patcher):
             self._choose_missing_seconds()
 
     def _add(self, of: Target, items: Sequence[Host | Tenant | Service]) -> range:
-        names, touched = _copies(map(attrgetter("id"), items)), self._touched
+        names, touched = list(map(attrgetter("id"), items)), self._touched
         touched.joined[of].extend(slots := self._topology.slots.take_next(of, names))
-        self._targets[of].update(zip(names, touched.joined[of], strict=True))
+        self._targets[of].add_all(np.arange(slots.start, slots.stop))
         touched.described |= (targets := dict.fromkeys(zip(repeat(of), names)))
         if of != "service":
             touched.given |= targets
@@ -48,8 +46,8 @@ class FirstPatcher(Patcher):
         return slots
 
     def _add_hosts(self, hosts: list[Host]) -> None:
-        topology, racks = self._topology, _interned([host.rack for host in hosts])
-        topology.racks[_span(slots := self._add("host", hosts))] = racks
+        topology, racks = self._topology, [host.rack for host in hosts]
+        topology.racks.put_all((slots := self._add("host", hosts)).start, racks)
         topology.ready_in_rack.update(racks)
         self._touched.racks |= dict.fromkeys(racks)
         for slot, host in zip(slots, hosts, strict=True):
@@ -64,19 +62,15 @@ class FirstPatcher(Patcher):
             self._touched,
             _span(slots := self._add("service", services)),
         )
-        for field, numbers in ("group", topology.group_numbers), ("tenant", self._targets["tenant"]):
-            given = map(numbers.__getitem__, map(attrgetter(field), services))
-            topology.columns[field][span] = np.fromiter(given, np.int64, len(services))
+        groups, tenants = [service.group for service in services], [service.tenant for service in services]
+        topology.columns["group"][span] = np.fromiter(
+            map(topology.group_numbers.__getitem__, groups), np.int64
+        )
+        topology.columns["tenant"][span] = self._targets["tenant"].slots_of(tenants)
         topology.tenants_services.toggle(list(zip(topology.service_tenants[span], slots, strict=True)))
-        touched.described |= dict.fromkeys(
-            zip(repeat("tenant"), _interned([each.tenant for each in services]))
-        )
-        topology.versions[span] = _interned([service.version for service in services])
-        starts, names, ids = (
-            self._add_instances(slots, services),
-            self._catalog.services,
-            self._catalog.instance_ids,
-        )
+        touched.described |= dict.fromkeys(zip(repeat("tenant"), tenants))
+        topology.versions.put_all(slots.start, [service.version for service in services])
+        starts = self._add_instances(slots, services)
         for slot, service, start in zip(slots, services, starts, strict=True):
             if extras_of(service) != NO_EXTRAS:
                 self._set_traits("service", slot, service)
@@ -87,8 +81,8 @@ class FirstPatcher(Patcher):
                     if instance.aliases:
                         aliases = dict.fromkeys(instance.aliases, instance.host)
                         give_aliases(topology, instance_slot, aliases, touched)
-                for id_ in ids[start : start + len(service.instances)]:
-                    touched.renamed[names[slot], id_] = None
+                for instance in service.instances:
+                    touched.renamed[service.id, instance.id] = None
         if not topology.is_brief:
             with_instances = compress(slots, topology.instances["service"].counts.data[span])
             touched.old_census = dict.fromkeys(with_instances, NO_INSTANCES)
@@ -102,16 +96,13 @@ class FirstPatcher(Patcher):
         ]
         counts = np.fromiter(map(len, places), np.int64)
         starts, total = counts.cumsum() - counts, int(counts.sum())
-        hosts = np.fromiter(
-            map(self._targets["host"].__getitem__, chain.from_iterable(places)), np.int64, total
-        )
+        hosts = self._targets["host"].slots_of(list(chain.from_iterable(places)))
         listed = [instance for service in services for instance in service.instances or ()]
         rows = np.flatnonzero(np.array([bool(service.instances) for service in services]).repeat(counts))
         ids, readiness = [""] * total, bytearray([True]) * total
         versions: list[str | None] = [None] * total
-        for row, id_, instance in zip(rows.data, _copies(each.id for each in listed), listed, strict=True):
-            ids[row], readiness[row] = id_, instance.ready
-            versions[row] = instance.version and sys.intern(instance.version)
+        for row, instance in zip(rows.data, listed, strict=True):
+            ids[row], readiness[row], versions[row] = instance.id, instance.ready, instance.version
         for service, start in zip(services, starts.data, strict=True):
             if service.gone and service.instances is None:
                 gone = set(service.gone)
@@ -120,7 +111,8 @@ class FirstPatcher(Patcher):
         owners = np.arange(service_slots.start, service_slots.stop).repeat(counts)
         span = _span(slots := topology.slots.take_next_instances(owners, hosts, ids))
         topology.columns["rank"][span] = np.arange(total) - starts.repeat(counts)
-        topology.columns["ready"][span], topology.instance_versions[span] = readiness, versions
+        topology.columns["ready"][span] = readiness
+        topology.instance_versions.put_all(slots.start, versions)
         self._touched.joined["instance"].extend(slots)
         topology.placement.follow(self._touched.joined["instance"], [])
         return memoryview(starts + slots.start)
@@ -128,13 +120,3 @@ class FirstPatcher(Patcher):
 
 def _span(slots: range) -> slice:
     return slice(slots.start, slots.stop)
-
-
-def _copies(texts: Iterable[str]) -> list[str]:
-    """A text that outlived its patch would keep Python from giving back the megabyte around it."""
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(list(texts)), type=list[str])
-
-
-def _interned(texts: list[str]) -> list[str]:
-    copies = {text: sys.intern(text) for text in _copies(set(texts))}
-    return list(map(copies.__getitem__, texts))

@@ -4,10 +4,10 @@
 versions and aliases.
 """
 
-import sys
 from collections.abc import Sequence
 
 from galewatch.native.map import HAS_ONLY_HOSTS, IS_UPDATE
+from galewatch.native.texts import hash_of
 from galewatch.policy.catalog import BLANK, Naming
 from galewatch.policy.inventory import Instance, Service, Update
 from galewatch.policy.topology import Census, Move, Topology, Touched, recounted
@@ -60,14 +60,14 @@ def request_for_service(topology: Topology, slot: int, service: Service, flags: 
 
 def request_for_update(topology: Topology, slot: int, update: Update, flags: int) -> list[int]:
     given, counts = _in_full(topology, slot, update.instances), (len(update.instances), len(update.remove))
-    return [slot, flags | IS_UPDATE, *counts, *given, *map(hash, update.remove)]
+    return [slot, flags | IS_UPDATE, *counts, *given, *map(hash_of, update.remove)]
 
 
 def _in_full(topology: Topology, service: int, instances: Sequence[Instance]) -> list[int]:
     """Returns three numbers for each instance, as `map_place` takes them."""
     hosts, numbers = topology.targets["host"], list[int]()
     for instance in instances:
-        numbers += hosts[instance.host], hash(instance.id), instance.ready
+        numbers += hosts[instance.host], hash_of(instance.id), instance.ready
     if dictated := topology.slots.dictated:
         for at, instance in enumerate(instances):
             wanted = dictated.pop(("instance", (service, hosts[instance.host], instance.id)), BLANK)
@@ -122,12 +122,12 @@ def follow_texts(
     ids, newcomers, reversioned = catalog.instance_ids, set(joined), []
     for slot, instance in zip(given, listed, strict=False):
         if slot in newcomers and not ids[slot]:
-            catalog.assign_id(slot, instance.id)
+            ids[slot] = instance.id
         if versions[slot] != instance.version:
             if slot not in newcomers:
                 touched.reversioned[slot] = versions[slot]
                 reversioned.append(slot)
-            versions[slot] = instance.version and sys.intern(instance.version)
+            versions[slot] = instance.version
         if instance.aliases or slot in held:
             give_aliases(topology, slot, dict.fromkeys(instance.aliases, instance.host), touched)
     for slot in left:

@@ -1,6 +1,5 @@
 """Applies one patch, item by item."""
 
-import sys
 from collections.abc import Iterable
 from operator import attrgetter
 from typing import Any, TypeVar
@@ -91,7 +90,7 @@ class Patcher:
         topology, name = self._topology, item.id
         if (slot := self._targets[of].get(name)) is None:
             slot = topology.slots.take(of, name, self._touched.named)
-            self._targets[of][self._catalog.names(of)[slot]] = slot
+            self._targets[of].add(slot)
             self._touched.joined[of].append(slot)
             self._touch(of, slot)
             if of != "service":
@@ -132,7 +131,7 @@ class Patcher:
             self._set_host_aliases(name, ())
         else:
             topology.tenants_by_label.pop(name, None)
-        del self._targets[of][name]
+        self._targets[of].remove(name)
         topology.protected[of].pop(name, None)
         topology.unlisted[of].pop(name, None)
         if topology.labels[of].pop(name, None):
@@ -161,7 +160,7 @@ class Patcher:
             return
         if old_rack and rack and old_rack != rack:
             self._relabel("host", slot)
-        topology.racks[slot] = sys.intern(rack)
+        topology.racks[slot] = rack
         if _set(topology.unready_hosts, name, not ready) and old_rack and rack:
             self._touched.host_readiness.append(name)
         self._touch("host", slot)
@@ -184,7 +183,7 @@ class Patcher:
         if is_new or has_extras:
             slot = self._put("service", service)
         if is_new:
-            topology.versions[slot] = sys.intern(service.version)
+            topology.versions[slot] = service.version
         elif topology.versions[slot] != service.version:
             self._set_version(slot, service.version)
         old, group = topology.service_groups[slot], topology.group_numbers[service.group]
@@ -244,7 +243,7 @@ class Patcher:
         versions = self._topology.versions
         if versions[service] != version:
             self._touched.old_versions[self._catalog.services[service]] = versions[service]
-            versions[service] = sys.intern(version)
+            versions[service] = version
 
     def _set_rollout(self, service: int, rollout: Rollout | None) -> None:
         if _set(self._topology.rollouts, service, rollout):

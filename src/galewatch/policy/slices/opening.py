@@ -1,14 +1,14 @@
 """A slice's first state, which is picked from the fleet's columns without making a `Service` of any."""
 
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 import numpy as np
 import zstandard
 
 from galewatch.errors import Malformed
-from galewatch.policy.catalog import SUBJECTS, Catalog, Numbers, SeriesBlock
+from galewatch.policy.catalog import SUBJECTS, Catalog, Numbers, SeriesBlock, TextColumn, encode_stored
 from galewatch.policy.schema import Policy, Subject, Target
 from galewatch.policy.topology import COLUMNS, StoredTopology, Topology
 from galewatch.policy.world import World
@@ -39,7 +39,7 @@ def write(world: World, services: Numbers, instances: Numbers) -> Iterator[bytes
         {of: world.catalog.subjects(of) for of in SUBJECTS},
         world.catalog.blocks,
     )
-    encoded = msgspec.msgpack.encode(opening)
+    encoded = encode_stored(opening)
     return (
         zstandard.compress(encoded[at : at + PIECE_BYTES], 1) for at in range(0, len(encoded), PIECE_BYTES)
     )
@@ -56,7 +56,7 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
     """With only these services and instances, numbered in the same order. Both are sorted."""
     fleet, kept = whole.catalog, {"service": services, "instance": instances}
     service_slots, instance_slots = services.tolist(), instances.tolist()
-    names, own_services = _picked(fleet.services, service_slots), np.zeros(len(fleet.services), np.int64)
+    names, own_services = fleet.services.picked(services), np.zeros(len(fleet.services), np.int64)
     own_services[services] = np.arange(len(services))
     catalog = Catalog(
         hosts=fleet.hosts,
@@ -64,7 +64,7 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
         services=names,
         instance_services=own_services[fleet.instances["service"][instances]].data,
         instance_hosts=fleet.instances["host"][instances].data,
-        instance_ids=_picked(fleet.instance_ids, instance_slots),
+        instance_ids=fleet.instance_ids.picked(instances),
     )
 
     def by_service(table: Mapping[int, Value]) -> dict[int, Value]:
@@ -88,7 +88,7 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
         catalog=catalog,
         retired=[one for of in SUBJECTS for one in retired(of)],
         racks=whole.racks,
-        versions=_picked(whole.versions, service_slots),
+        versions=whole.versions.picked(services),
         depends_on=by_service(whole.depends_on),
         groups=whole.groups,
         columns={
@@ -99,7 +99,7 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
         service_aliases=aliases,
         gone=by_service(whole.gone),
         tenants_by_label=whole.tenants_by_label,
-        instance_versions=_picked(whole.instance_versions, instance_slots),
+        instance_versions=cast(TextColumn, whole.instance_versions.picked(instances)),
         listing=[own for own, _ in _among(service_slots, whole.listed)],
         unready_hosts=whole.unready_hosts,
         protected=by_name(whole.protected),
@@ -115,10 +115,6 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
     )
 
 
-def _picked(values: Sequence[Value], slots: list[int]) -> list[Value]:
-    return list(map(values.__getitem__, slots))
-
-
-def _among(keys: list[Key], table: Container[object]) -> list[tuple[int, Key]]:
+def _among(keys: Sequence[Key], table: Container[object]) -> list[tuple[int, Key]]:
     """The keys that are in the table, each with its place in the list."""
     return [(place, key) for place, key in enumerate(keys) if key in table] if table else []

@@ -6,7 +6,7 @@ names come from the gate, once after each change of the inventory.
 
 import asyncio
 import functools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -63,7 +63,7 @@ async def get_search(request: web.Request) -> web.Response:
     await backend.names.load_directory()
     await current_names(request, numbers=True)
     catalog, directory = backend.names.index.catalog, backend.names.directory
-    names: dict[Sort, list[str]] = {
+    names: dict[Sort, Sequence[str]] = {
         "host": catalog.hosts,
         "rack": racks,
         "tenant": catalog.tenants,
@@ -75,7 +75,7 @@ async def get_search(request: web.Request) -> web.Response:
 
 
 async def find(
-    names: Mapping[Sort, list[str]], query: str, by_alias: list[Match], wanted: range
+    names: Mapping[Sort, Sequence[str]], query: str, by_alias: list[Match], wanted: range
 ) -> list[Match]:
     """The wanted places among the names that have every word of the query, in either case."""
     query = query.lower()
@@ -83,7 +83,7 @@ async def find(
     for of, its in names.items():
         aliased = {one.target for one in by_alias if one.of == of}
         for start in range(0, len(its), NAMES_AT_ONCE):
-            some = its[start : start + NAMES_AT_ONCE]
+            some = list(its[start : start + NAMES_AT_ONCE])
             # One long text is searched many times faster than its names are one by one.
             text = "\n".join(["", *some, ""]).lower()
             has_whole = f"\n{query}\n" in text
