@@ -33,7 +33,7 @@ def test_a_freed_instance_keeps_its_names_after_its_service_s_and_host_s_slots_a
 def test_a_closed_catalog_reads_the_same_as_this_release_and_as_earlier_ones_wrote_it():
     catalog = founded().catalog
     narrow = {f"instance_{of}s": column.astype("<i4").data for of, column in catalog.instances.items()}
-    earlier = msgspec.json.encode(msgspec.structs.asdict(catalog) | narrow)
+    earlier = msgspec.json.encode(msgspec.structs.asdict(catalog) | narrow, enc_hook=list)
     assert Catalog.of_closed(catalog.as_closed()) == Catalog.of_closed(earlier) == catalog
 
 

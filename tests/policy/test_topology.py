@@ -135,7 +135,7 @@ def test_tables_that_grow_in_place_are_the_same_as_copied_ones(monkeypatch):
     copied, growths = founded(100), [{"instance": 50}, {"host": 10}, {"instance": 5000}, {"service": 20}]
     for more in growths:
         copied.grow(more)
-    monkeypatch.setattr("galewatch.policy.catalog._IN_PLACE_MIN", 0)
+    monkeypatch.setattr("galewatch.native.arenas._IN_PLACE_MIN", 0)
     world = founded(100)
     for more in growths:
         before = world.present

@@ -162,7 +162,7 @@ class Catalog(msgspec.Struct, dict=True):
         """Earlier releases wrote the catalog itself as JSON, which for a large fleet fits no message."""
         if packed := msgspec.json.decode(line, type=_Closed).packed:
             return msgspec.msgpack.decode(zstandard.decompress(packed), type=Catalog)
-        return msgspec.json.decode(line, type=_CatalogAsJson)
+        return Catalog(**msgspec.structs.asdict(msgspec.json.decode(line, type=_CatalogAsJson)))
 
     def names(self, of: Subject) -> Texts[str]:
         if of == "instance":
