@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.native.memberships import Memberships
+from galewatch.native.texts import Texts
 from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Subject
@@ -145,16 +146,20 @@ class Graph:
         catalog, is_live = topology.catalog, topology.columns["rank"] != BLANK
         edges = [(one, its) for one in sorted(topology.depends_on) for its in _dependencies(topology, one)]
         ends = np.array(edges, "<i4").reshape(-1, 2)
-        services, hosts = topology.targets["service"], topology.targets["host"]
+
+        def of_live(texts: Texts[str], of: Subject) -> list[str]:
+            (copy := texts.copy()).clear(np.flatnonzero(~topology.are_live(of)))
+            return list(copy)
+
         stored = StoredGraph(
             catalog.epoch_start,
             np.where(is_live, catalog.instances["service"], BLANK).astype("<i4").tobytes(),
             np.where(is_live, catalog.instances["host"], BLANK).astype("<i4").tobytes(),
             ends[:, 0].tobytes(),
             ends[:, 1].tobytes(),
-            [name if name in services else "" for name in catalog.services],
-            [name if name in hosts else "" for name in catalog.hosts],
-            [rack if name in hosts else "" for name, rack in zip(catalog.hosts, topology.racks, strict=True)],
+            of_live(catalog.services, "service"),
+            of_live(catalog.hosts, "host"),
+            of_live(topology.racks, "host"),
         )
         return cls(stored)
 
