@@ -24,7 +24,7 @@ from galewatch.gate.state.controls import Controls
 from galewatch.gateway.backend.names import Names, read_whole
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head, Latest
-from galewatch.policy.catalog import STRAY, Catalog
+from galewatch.policy.catalog import STRAY, Catalog, encode_stored
 from galewatch.policy.inventory import parse_patch
 from tests.gate.server.conftest import ALL, await_seal
 
@@ -34,7 +34,7 @@ def hosts(prefix, count):
 
 
 def copy_of(value):
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(value), type=type(value))
+    return msgspec.msgpack.decode(encode_stored(value), type=type(value))
 
 
 class OneGate:
