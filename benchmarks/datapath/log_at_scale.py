@@ -3,11 +3,12 @@
     PYTHONPATH=. python benchmarks/datapath/log_at_scale.py [--scale 100] [--storm] [--seconds 5]
 
 Payloads are random bytes of the sizes in a recorded log, and nothing folds them. Every gateway, worker,
-executor, gate and feeder has connections of its own. The leader gets one core to itself.
+executor, gate and feeder has connections of its own. The leader gets cores to itself.
 """
 
 import argparse
 import asyncio
+import itertools
 import json
 import multiprocessing
 import os
@@ -36,7 +37,7 @@ from tests.log.stage import record
 EVENTS_PER_S, PATCHES_PER_S, GATEWAYS, WORKERS, EXECUTORS = 60_000, 100, 0.5, 2.25, 0.5
 ACTIONS_PER_S, STORM_ACTIONS_PER_S, STORM_BURST = 6, 120, 2
 REPORT_BYTES, MARK_BYTES, STEP_BYTES = 1200, 1000, 270
-EVENT_BYTES, BATCH_EVENTS, PATCH_BYTES = 6, 3000, 250
+EVENT_BYTES, PATCH_BYTES = 6, 250
 ROUND_S, QUIET_REPORT_GAP_S, HEAD_GAP_S = 0.04, 0.2, 0.2
 ROLES = "gateway", "worker", "executor", "gate", "feeder"
 OUTSIDERS = 35
@@ -79,11 +80,15 @@ class Load:
     async def gateway(self, client):
         events = EVENTS_PER_S / GATEWAYS * ROUND_S * (STORM_BURST if self.options.storm else 1)
         frame, patch = NOISE[: int(events * EVENT_BYTES)], record("change", NOISE[:PATCH_BYTES])
-        producers, seq = [f"{id(client)}-{os.getpid()}-{n}" for n in range(round(events / BATCH_EVENTS))], 0
+        batch_events, gateways = self.options.batch_events, GATEWAYS * self.options.scale
+        in_frame = round(events / batch_events)
+        count = max(in_frame, round(self.options.producers / gateways))
+        producers = [f"{id(client)}-{os.getpid()}-{number}" for number in range(count)]
+        turns = ((producer, seq) for seq in itertools.count(1) for producer in producers)
         self.tasks.create_task(self.ask_for_heads(client, HEAD_GAP_S))
         async for due in self.beats(ROUND_S):
-            seq += 1
-            batches = [FrameBatch(BATCH_EVENTS, producer, seq, seq) for producer in producers]
+            numbered = itertools.islice(turns, in_frame)
+            batches = [FrameBatch(batch_events, producer, seq, seq) for producer, seq in numbered]
             self.tasks.create_task(self.write(client, due, Kind.EVENTS, frame, batches, basis=self.basis))
             for _ in range(round(PATCHES_PER_S / GATEWAYS * ROUND_S)):
                 self.tasks.create_task(self.write(client, due, Kind.RECORD, patch, basis=self.basis))
@@ -141,8 +146,8 @@ def usage(process):
 
 async def main(options, folder):
     os.environ.update(_ENVIRONMENT | _ROLE_ENVIRONMENTS["log"] | {INSTANCE: folder.name})
-    leaders_core, *other_cores = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, other_cores)
+    own_cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, own_cores[options.leader_cores :])
     cluster = Processes(folder, **options.settings)
     outsiders = [free_machine(f"w{number}", number % 5, holds_log=False) for number in range(OUTSIDERS)]
     machines = cluster.cluster.machines + outsiders
@@ -162,7 +167,7 @@ async def main(options, folder):
         names = sorted(cluster.names, key=lambda name: name != leader)
         members, start = [psutil.Process(cluster.running[name].pid) for name in names], time.monotonic() + 8
         for thread in members[0].threads():
-            os.sched_setaffinity(thread.id, [leaders_core])
+            os.sched_setaffinity(thread.id, own_cores[: options.leader_cores])
         print(f"the leader is process {members[0].pid}", flush=True)
         with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool:
             shares = [roles[number :: options.processes] for number in range(options.processes)]
@@ -192,6 +197,9 @@ if __name__ == "__main__":
     )
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="play only these")
     parser.add_argument("--unjoined", action="store_true", help="as in the middle of an upgrade")
+    parser.add_argument("--batch-events", type=int, default=300, help="as in galewatch bench")
+    parser.add_argument("--producers", type=int, default=1000, help="that take turns to send the batches")
+    parser.add_argument("--leader-cores", type=int, default=1, help="that no other process runs on")
     parser.add_argument("--report-gap-s", type=float, help="between one worker's reports")
     parser.add_argument("--processes", type=int, default=4, help="that play the roles")
     parser.add_argument("--seconds", type=float, default=5)

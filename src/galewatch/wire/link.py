@@ -15,6 +15,7 @@ from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, instances, local, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
+from galewatch.wire.encrypted import Encrypted
 from galewatch.wire.frames import (
     Call,
     FailureFrame,
@@ -191,13 +192,16 @@ class Link:
             nearby := await local.dial(local_machine, self._port, factory)
         ):
             return nearby
-        _, connection = await asyncio.get_running_loop().create_connection(
-            factory,
+        connection, context = factory(), tls.dialling(local_machine)
+        encrypted = Encrypted(connection, tls.Encryption(context, machine.host)) if context else None
+        await asyncio.get_running_loop().create_connection(
+            lambda: encrypted or connection,
             machine.host,
             machine.port + self._port,
-            ssl=tls.dialling(local_machine),
             local_addr=(local_machine.machine.host, 0),
         )
+        if encrypted:
+            await encrypted.shaken_hands()
         return connection
 
     async def _dial(self) -> str | None:

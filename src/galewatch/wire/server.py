@@ -13,6 +13,7 @@ from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, instances, local, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, GATHERED_BYTES_MAX, Connection
 from galewatch.wire.dial_back import DialBack
+from galewatch.wire.encrypted import Encrypted
 from galewatch.wire.frames import (
     Call,
     FailureFrame,
@@ -69,14 +70,14 @@ class Server:
         self.topics[topic.name] = (topic, handler)
 
     async def serve(self, port: Port) -> NoReturn:
-        machine = self.local_machine.machine
-        listener = await asyncio.get_running_loop().create_server(
-            lambda: _Accepted(self, port),
-            machine.host,
-            machine.port + port,
-            ssl=tls.accepting(self.local_machine),
-            backlog=1024,
-        )
+        machine, context = self.local_machine.machine, tls.accepting(self.local_machine)
+
+        def accept() -> asyncio.Protocol:
+            connection = _Accepted(self, port)
+            return Encrypted(connection, tls.Encryption(context, None)) if context else connection
+
+        loop = asyncio.get_running_loop()
+        listener = await loop.create_server(accept, machine.host, machine.port + port, backlog=1024)
         nearby = None
         try:
             nearby = await local.listen(self.local_machine, port, lambda: _Accepted(self, port))
