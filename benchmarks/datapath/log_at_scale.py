@@ -135,13 +135,9 @@ def run(folder, roles, *arguments):
 
 
 def usage(process):
-    """Returns its CPU seconds, those of its main thread, and the megabytes that it has sent and written."""
+    """Returns its CPU seconds, and those of its main thread."""
     main = next(thread for thread in process.threads() if thread.id == process.pid)
-    return (
-        sum(process.cpu_times()[:2]),
-        main.user_time + main.system_time,
-        process.io_counters().write_chars / 1e6,
-    )
+    return sum(process.cpu_times()[:2]), main.user_time + main.system_time
 
 
 async def main(options, folder):
@@ -176,14 +172,13 @@ async def main(options, folder):
             before = np.array(list(map(usage, members)))
             waits_s, lags_s = map(np.concatenate, zip(*[share.result() for share in running], strict=True))
         after = np.array(list(map(usage, members)))
-        cores, main_threads, output = ((after - before) / options.seconds).round(2).T
+        cores, main_threads = ((after - before) / options.seconds).round(2).T
         stored = sum(path.stat().st_size for path in cluster.data(leader).glob("0*"))
         p50, p99 = 1000 * np.percentile(waits_s, [50, 99], method="nearest")
         print(
             f"{len(waits_s) / options.seconds:.0f} writes/s, {stored / options.seconds / 1e6:.0f} MB/s, "
             f"{np.isinf(waits_s).sum()} refused, p50 {p50:.0f} ms, p99 {p99:.0f} ms, "
             f"read after {1000 * np.median(lags_s):.0f} ms, cores {cores}, main threads {main_threads}, "
-            f"MB/s out {output.round()}, "
             f"the leader {'stayed' if await cluster.settled() == leader else 'changed'}, "
             f"{max(member.memory_info().rss for member in members) >> 20} MB, load {os.getloadavg()[0]:.0f}"
         )

@@ -392,6 +392,13 @@ BUGS = [
         {"OrderedDict(snapshot.producers)": "OrderedDict()"},
     ),
     Bug(
+        "pass over the batches in a snapshot's updates",
+        "joining",
+        "a batch was (stored twice|given the wrong answer)",
+        "log/ledger/ledger.py",
+        {"ledger._remember_batches(frame)": "pass"},
+    ),
+    Bug(
         "trust the page cache after a failed sync",
         "log",
         "a (sync was|commit is) not durable",

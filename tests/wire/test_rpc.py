@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import dataclasses
 
 import msgspec
@@ -329,5 +330,39 @@ def test_calls_that_may_wait_share_a_write_and_are_never_overtaken(tmp_path, mon
             sent = [b"%d" % number for number in range(6)]
             await asyncio.gather(*(service.link.start(ECHO, one, PATIENCE_S, one != b"3") for one in sent))
             assert service.heard == sent and list(filter(None, writes)) == [3, 1, 2]
+
+    uvloop.run(scenario())
+
+
+def test_with_tls_a_peer_that_stops_reading_holds_calls_back_until_it_reads_again(tmp_path):
+    async def scene():
+        async with Service(make_local_machine(tmp_path, tls=True)) as service, asyncio.timeout(PATIENCE_S):
+            service.server.on_notice(bulk := Topic("bulk", bytes), lambda _: None)
+            (accepted,), dialled = service.server.connections, service.link._connection
+            accepted.transport._tcp.pause_reading()
+            for _ in range(20):
+                service.link.notify(bulk, bytes(8 << 20))
+            assert not dialled.writable.is_set() and dialled.transport.get_write_buffer_size() < 64 << 20
+            accepted.transport._tcp.resume_reading()
+            await dialled.writable.wait()
+            assert await service.link.call(ECHO, b"after", PATIENCE_S) == b"after"
+
+    asyncio.run(scene())
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_large_and_small_messages_keep_their_order(tmp_path, tls):
+    rng = random.Random(0)
+    sent = [rng.randbytes(rng.choice([1, 20_000, 200_000, 1 << 20])) for _ in range(60)]
+
+    async def scenario():
+        async with Service(make_local_machine(tmp_path, tls)) as service, asyncio.timeout(PATIENCE_S):
+            reply = frames.SharedReply(sent[-1])
+            service.server.on(WAIT, lambda _: asyncio.sleep(0, reply))
+            calls = [service.link.start(ECHO, content, PATIENCE_S) for content in sent]
+            assert await asyncio.gather(*calls) == service.heard == sent
+            shared = Method(WAIT.name, None, bytes)
+            calls = [service.link.start(shared, None, PATIENCE_S) for _ in range(2)]
+            assert await asyncio.gather(*calls) == [sent[-1]] * 2
 
     uvloop.run(scenario())

@@ -38,7 +38,7 @@ class Kind(enum.IntEnum):
         return self not in (Kind.MARK, Kind.ARCHIVE)
 
 
-class FrameBatch(msgspec.Struct, frozen=True, array_like=True):
+class FrameBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One request's events within a frame."""
 
     count: int
@@ -78,7 +78,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.kind in (Kind.RECORD, Kind.STOP) and self.count > 0
 
 
-class BatchStored(msgspec.Struct, frozen=True, array_like=True, tag=0):
+class BatchStored(msgspec.Struct, frozen=True, array_like=True, tag=0, gc=False):
     first: int
     count: int
 

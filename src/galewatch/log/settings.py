@@ -76,6 +76,8 @@ class LogSettings:
     uncommitted_bytes_max: int = 64 << 20
     unsynced_bytes_max: int = 192 << 20
     producers_max: int = 65_536
+    producers_in_snapshot_part: int = 2048
+    """A snapshot with more producers is written over several seals. See `snapshot_file.py`."""
     tail_s: float = 2.5
     tail_bytes_max: int = 256 << 20
     """Sealed segments stay in memory for that long, within this bound, for followers and readers that lag."""

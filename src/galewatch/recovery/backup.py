@@ -6,6 +6,7 @@ until a listing shows nothing new.
 """
 
 import contextlib
+import io
 import os
 import shutil
 from collections.abc import Callable, Iterator, Sequence
@@ -167,14 +168,17 @@ def _require_a_seal(copy: Remains) -> None:
 
 
 def _hold_changing_files(log: Path, stack: contextlib.ExitStack) -> dict[str, BinaryIO]:
-    """A seal replaces the snapshot before it renames its segment. So while the snapshot stays, every open
-    segment after it keeps its name."""
+    """A seal replaces or extends the snapshot before it renames its segment. So while the snapshot stays the
+    same, every open segment after it keeps its name."""
     while True:
         with contextlib.ExitStack() as attempt:
             held = _open(log, [SNAPSHOT], attempt)
+            before = os.fstat(held[SNAPSHOT].fileno()) if held else None
             held |= _open(log, [path.name for path in log.glob("*.open")] + [PROMISES, IDENTITY], attempt)
-            before = os.fstat(held[SNAPSHOT].fileno()).st_ino if SNAPSHOT in held else None
-            if before == ((log / SNAPSHOT).stat().st_ino if (log / SNAPSHOT).exists() else None):
+            after = (log / SNAPSHOT).stat() if (log / SNAPSHOT).exists() else None
+            if (before and (before.st_ino, before.st_size)) == (after and (after.st_ino, after.st_size)):
+                if before:
+                    held[SNAPSHOT] = io.BytesIO(held[SNAPSHOT].read(before.st_size))
                 stack.enter_context(attempt.pop_all())
                 return held
 

@@ -64,7 +64,7 @@ class Connection(asyncio.Protocol, abc.ABC):
             data, self.gathered = self.gathered, bytearray()
             self.send_encoded(data)
 
-    def send_encoded(self, data: bytearray) -> None:
+    def send_encoded(self, data: bytes | bytearray) -> None:
         self._send_gathered()
         if self.transport.is_closing():
             return

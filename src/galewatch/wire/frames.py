@@ -110,10 +110,25 @@ def unpack(decoder: "msgspec.msgpack.Decoder[T]", data: bytes | bytearray | memo
         raise Malformed(str(error)) from None
 
 
+class SharedReply:
+    """A handler may return this for a reply that several callers get. It is encoded only once."""
+
+    def __init__(self, reply: object) -> None:
+        self.body = _encoder.encode(reply)
+
+    def heading(self, call_id: int) -> bytearray:
+        """Returns the bytes that go before `body` in the reply to one call."""
+        data = encode(ReplyFrame(call_id, None))[:-1]
+        return _with_length(data, len(data) - _LENGTH_BYTES + len(self.body))
+
+
 def encode(frame: Frame[T]) -> bytearray:
     data = bytearray(_LENGTH_BYTES)
     _encoder.encode_into(frame, data, _LENGTH_BYTES)
-    length = len(data) - _LENGTH_BYTES
+    return _with_length(data, len(data) - _LENGTH_BYTES)
+
+
+def _with_length(data: bytearray, length: int) -> bytearray:
     if length > FRAME_BYTES_MAX:
         raise InvalidInput(f"a message of {length:,} bytes is over the limit of {FRAME_BYTES_MAX:,}")
     _LENGTH.pack_into(data, 0, length)

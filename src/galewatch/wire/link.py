@@ -85,7 +85,7 @@ class Link:
         self._dialling: asyncio.Task[str | None] | None = None
         self._redial_at = 0.0
         self._distrust, self._distrusted_until = "", 0.0
-        self._held: deque[tuple[str, object]] = deque(maxlen=_HELD_NOTICES_MAX)
+        self._held: deque[bytearray] = deque(maxlen=_HELD_NOTICES_MAX)
         self._turn = asyncio.Lock()
         self._ids = itertools.count()
         self._in_flight = self._queued = 0
@@ -118,14 +118,18 @@ class Link:
 
     def notify(self, topic: Topic[Req], message: Req) -> None:
         """Never waits. The message is dropped if the connection is congested, or the next dial fails."""
+        self.notify_encoded(frames.encode(NoticeFrame(topic.name, message)))
+
+    def notify_encoded(self, notice: bytearray) -> None:
+        """Works like `notify`, for a `NoticeFrame` that was encoded once for several links."""
         connection = self._connection
         if connection is None or not connection.usable:
             if time.monotonic() >= self._redial_at:
                 self._start_dialling()
             if self._dialling is not None and not self._dialling.done():
-                self._held.append((topic.name, message))
+                self._held.append(notice)
         elif connection.writable.is_set():
-            connection.send(NoticeFrame(topic.name, message))
+            connection.send_encoded(notice)
 
     async def greet(self) -> Welcome | None:
         """Dials once. None if nothing answers."""
@@ -228,8 +232,8 @@ class Link:
                 self._connection = connection
                 if not self._is_foreign:
                     instances.confirm(welcome.name, welcome.instance, connection)
-                for topic, message in self._held:
-                    connection.send(NoticeFrame(topic, message))
+                for notice in self._held:
+                    connection.send_encoded(notice)
             elif welcome.twin:
                 self._distrust, self._distrusted_until = welcome.refusal, time.monotonic() + _DISTRUST_S
             return welcome.refusal

@@ -58,7 +58,9 @@ class Server:
         self.sent_much = {connection for connection in self.sent_much if connection.is_sending}
         return bool(self.sent_much)
 
-    def on(self, method: Method[Req, Rep], handler: Callable[[Req], Awaitable[Rep]]) -> None:
+    def on(
+        self, method: Method[Req, Rep], handler: Callable[[Req], Awaitable[Rep | frames.SharedReply]]
+    ) -> None:
         self.methods[method.name] = (method, handler)
 
     def on_question(self, method: Method[Req, Rep], handler: Callable[[Req], Rep]) -> None:
@@ -210,7 +212,12 @@ class _Accepted(Connection):
         del self._server.answers[answer]
         if not answer.cancelled():
             try:
-                self._reply(frames.encode(ReplyFrame(call_id, answer.result())))
+                if isinstance(reply := answer.result(), frames.SharedReply):
+                    self._server.sent_much.add(self)
+                    self.send_encoded(reply.heading(call_id))
+                    self.send_encoded(reply.body)
+                else:
+                    self._reply(frames.encode(ReplyFrame(call_id, reply)))
             except Exception as error:
                 self._fail(call_id, error)
 

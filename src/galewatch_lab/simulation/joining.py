@@ -30,11 +30,13 @@ class JoiningStage(LogStage):
             self.settings,
             relay_bytes_per_s=timeline.rng.choice([0, 20_000]),
             tail_s=timeline.rng.choice([0, 1]),
+            producers_in_snapshot_part=1,
         )
 
     async def open(self) -> None:
         await super().open()
         self._clients += [self.spawn(self._confirm_under_new_rules()), self.spawn(self._write_in_bursts())]
+        self._clients += [self.spawn(self._produce(producer)) for producer in "cd"]
 
     async def _confirm_under_new_rules(self) -> None:
         for gate in "n1", "n2":

@@ -109,9 +109,11 @@ def test_a_wiped_member_misses_nothing_before_it_has_read_of_the_deletion(stage)
     stage.disks[wiped] = MemoryDisk()
     stage.start(wiped)
     store = stage.members[wiped].store
-    stage.hold = lambda to, message: to == wiped and isinstance(message, messages.Append) and store.snapshot
+    stage.hold = lambda to, message: (
+        to == wiped and isinstance(message, messages.Append) and store.snapshot.size
+    )
     stage.run(5)
-    assert store.snapshot and not store.expired.index and not troubles(stage)
+    assert store.snapshot.size and not store.expired.index and not troubles(stage)
     stage.release()
     stage.run(12)
     assert not stage.members[wiped].status().waiting_for and not troubles(stage)

@@ -4,9 +4,11 @@ It holds only what must be known while no gate runs. Readers keep their own chec
 """
 
 import bisect
+import contextlib
 import struct
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 
 import msgspec
 
@@ -30,6 +32,11 @@ _SEQ = struct.Struct("<Q")
 _BATCH = struct.Struct("<QIQ")
 """First position, count and digest."""
 _DIGEST_MASK = (1 << 64) - 1
+_LAST_COUNT = slice(-12, -8)
+_NO_COUNT = bytes(4)
+_KEPT_BYTES = (BATCHES_REMEMBERED - 1) * _BATCH.size
+_PRODUCERS_A_BUCKET = 8
+"""A full bucket of dormant producers takes about as many bytes as so many producers' histories."""
 
 ORIGIN = Entry(0, 0, 1, 0, 0.0, 0.0, Kind.TICK, [], [], b"")
 """Stands before the first entry."""
@@ -85,6 +92,11 @@ def _bars_start(history: bytes) -> int:
     return start
 
 
+def plainly_follows(history: bytes, batch: FrameBatch) -> bool:
+    """Whether the batch is the producer's next, and nothing is barred. `judge` would then say no more."""
+    return history[_LAST_COUNT] != _NO_COUNT and batch.seq == _SEQ.unpack_from(history)[0] + 1
+
+
 def judge(
     history: bytes | None, batch: FrameBatch, forgets: bool = False
 ) -> BatchStored | BatchRefused | None:
@@ -132,8 +144,12 @@ def batches_in(history: bytes) -> Iterator[tuple[int, int, int]]:
 
 
 def extend(history: bytes | None, batch: FrameBatch, first: int) -> bytes:
+    own = _BATCH.pack(first, batch.count, batch.digest & _DIGEST_MASK)
+    if history and batch.count and batch.seq > 1 and history[_LAST_COUNT] != _NO_COUNT:  # There are no bars.
+        start = -_KEPT_BYTES if len(history) > _KEPT_BYTES else _SEQ.size
+        return b"".join((_SEQ.pack(batch.seq), history[start:], own))
     history = history or _SEQ.pack(0)
-    bars, own = _bars_start(history), _BATCH.pack(first, batch.count, batch.digest & _DIGEST_MASK)
+    bars = _bars_start(history)
     stored = history[_SEQ.size : bars] if batch.seq > 1 else b""
     if not batch.count:
         return _SEQ.pack(batch.seq - 1) + stored + (history[bars:] + own)[-_BARS_REMEMBERED * _BATCH.size :]
@@ -164,9 +180,18 @@ class _Snapshot(msgspec.Struct, frozen=True):
     dormant_producers: dormant.Dormant = {}
     retention: Retention | None = None
     may_join: bool = False
+    parts: int = 0
+    """So many `_Part` records follow, with more of the producers. Any records after those are updates."""
+    frames: list[Entry] = []
+    """An update holds no producers. It has these entries of its segment instead, without their payloads."""
 
 
-_SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
+class _Part(msgspec.Struct, frozen=True):
+    producers: list[tuple[str, bytes]] = []
+    dormant_producers: dormant.Dormant = {}
+
+
+_SNAPSHOT, _PART = msgspec.msgpack.Decoder(_Snapshot), msgspec.msgpack.Decoder(_Part)
 
 
 class Ledger:
@@ -233,10 +258,13 @@ class Ledger:
             self.attested.expire(self.retention.horizon.index)
 
     def _remember_batches(self, entry: Entry) -> None:
+        producers = self.producers
         for producer, batch, first in numbered_batches(entry):
-            self.producers[producer] = extend(self.producers.pop(producer, None), batch, first)
-            if len(self.producers) > self._producers_max:
-                oldest, history = self.producers.popitem(last=False)
+            producers[producer] = extend(history := producers.get(producer), batch, first)
+            if history is not None:
+                producers.move_to_end(producer)
+            elif len(producers) > self._producers_max:
+                oldest, history = producers.popitem(last=False)
                 if last := _SEQ.unpack_from(history)[0]:
                     dormant.keep(self._dormant, oldest, last)
 
@@ -246,11 +274,39 @@ class Ledger:
         return entry.index <= self.last.index and at > 0 and self._term_starts[at - 1][1] == entry.term
 
     def snapshot(self) -> bytes:
-        last = msgspec.structs.replace(self.last, batches=[], skipped=[], payload=b"")
-        producers = list(self.producers.items())
+        """Returns the whole ledger as one record, which every release reads."""
+        return self._record(list(self.producers.items()), self._dormant)
+
+    def snapshot_in_parts(self, producers_in_part: int) -> list[Callable[[], bytes]]:
+        """Returns functions that make a snapshot's records. They hold the ledger as it is now."""
+        producers, buckets = list(self.producers.items()), list(self._dormant.items())
+        buckets_in_part = max(1, producers_in_part // _PRODUCERS_A_BUCKET)
+        parts = [
+            _Part(producers[start : start + producers_in_part])
+            for start in range(producers_in_part, len(producers), producers_in_part)
+        ]
+        parts += [
+            _Part([], dict(buckets[start : start + buckets_in_part]))
+            for start in range(0, len(buckets), buckets_in_part)
+        ]
+        first = self._record(producers[:producers_in_part], {}, parts=len(parts))
+        return [lambda: first, *(partial(records.encode, part) for part in parts)]
+
+    def update(self, entries: Sequence[Entry]) -> bytes:
+        """Returns the record that takes a snapshot from before these entries, the last applied, to now."""
+        frames = [msgspec.structs.replace(entry, payload=b"") for entry in entries if entry.batches]
+        return self._record([], {}, frames=frames)
+
+    def _record(
+        self,
+        producers: list[tuple[str, bytes]],
+        dormant_producers: dormant.Dormant,
+        parts: int = 0,
+        frames: Sequence[Entry] = (),
+    ) -> bytes:
         return records.encode(
             _Snapshot(
-                last,
+                msgspec.structs.replace(self.last, batches=[], skipped=[], payload=b""),
                 self.members,
                 self._term_starts,
                 producers,
@@ -259,30 +315,53 @@ class Ledger:
                 self.archives,
                 self.latest,
                 self.tokens,
-                self._dormant,
+                dormant_producers,
                 self.retention,
                 self.may_join,
+                parts,
+                list(frames),
             )
         )
 
     @classmethod
     def restore(cls, data: bytes, producers_max: int) -> "Ledger":
-        snapshot, _ = records.decode(_SNAPSHOT, data)
+        return cls.read(data, producers_max)[0]
+
+    @classmethod
+    def read(cls, data: bytes, producers_max: int) -> tuple["Ledger", int, int]:
+        """Returns the ledger, where its last update starts or its first one would, and where that ends.
+
+        An update that a crash has torn is left out. Its segment is then still open.
+        """
+        snapshot, end = records.decode(_SNAPSHOT, data)
         ledger = cls(producers_max)
-        ledger.last = snapshot.last
-        ledger.members = snapshot.members
-        ledger.stop_index = snapshot.stop_index
-        ledger.archives = snapshot.archives
-        index, generation = snapshot.last.index, snapshot.members.generation if snapshot.members else 0
-        ledger.latest = snapshot.latest or Latest(index, index, index, generation)
-        # Up to 0.7.0, a snapshot said neither where a setting changed nor where its generation began.
-        ledger.retention = snapshot.retention or Retention(
-            changed_at=snapshot.last.last, own_from=index if generation else 0
-        )
-        ledger.tokens, ledger.may_join = snapshot.tokens, snapshot.may_join
-        ledger.attested = snapshot.attested
-        ledger.attested.index = snapshot.last.index
         ledger.producers = OrderedDict(snapshot.producers)
         ledger._dormant = snapshot.dormant_producers
-        ledger._term_starts = snapshot.term_starts
-        return ledger
+        for _ in range(snapshot.parts):
+            part, end = records.decode(_PART, data, end)
+            ledger.producers.update(part.producers)
+            ledger._dormant |= part.dormant_producers
+        update_at = end
+        with contextlib.suppress(records.Torn):
+            while end < len(data):
+                (snapshot, end), update_at = records.decode(_SNAPSHOT, data, end), end
+                for frame in snapshot.frames:
+                    ledger._remember_batches(frame)
+        ledger._take_all_but_producers(snapshot)
+        return ledger, update_at, end
+
+    def _take_all_but_producers(self, snapshot: _Snapshot) -> None:
+        self.last = snapshot.last
+        self.members = snapshot.members
+        self.stop_index = snapshot.stop_index
+        self.archives = snapshot.archives
+        index, generation = snapshot.last.index, snapshot.members.generation if snapshot.members else 0
+        self.latest = snapshot.latest or Latest(index, index, index, generation)
+        # Up to 0.7.0, a snapshot said neither where a setting changed nor where its generation began.
+        self.retention = snapshot.retention or Retention(
+            changed_at=snapshot.last.last, own_from=index if generation else 0
+        )
+        self.tokens, self.may_join = snapshot.tokens, snapshot.may_join
+        self.attested = snapshot.attested
+        self.attested.index = snapshot.last.index
+        self._term_starts = snapshot.term_starts

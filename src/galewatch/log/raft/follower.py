@@ -149,7 +149,7 @@ class Relay:
                 state.send(name, append)
             elif state.now - self._snapshot_sent_at >= state.settings.snapshot_resend_s:
                 self._snapshot_sent_at = state.now
-                state.send(name, Install(state.name, state.term, store.snapshot, True, behind_s))
+                state.send(name, Install(state.name, state.term, store.snapshot.content, True, behind_s))
 
     def _ask(self, name: str) -> None:
         state = self._state

@@ -84,13 +84,13 @@ class ReplicationStream:
     def _is_far_behind_snapshot(self) -> bool:
         store = self._state.store
         skipped = store.tail.weight_between(min(self.sent, store.sealed_index), store.sealed_index)
-        return skipped > len(store.snapshot)
+        return skipped > store.snapshot.size
 
     def _send_snapshot(self) -> None:
         state = self._state
         if state.now - self._snapshot_sent_at >= state.settings.snapshot_resend_s:
             self._snapshot_sent_at = state.now
-            state.send(self.to, Install(state.name, state.term, state.store.snapshot))
+            state.send(self.to, Install(state.name, state.term, state.store.snapshot.content))
 
     def _send(self, through: int) -> None:
         state, tail = self._state, self._state.store.tail

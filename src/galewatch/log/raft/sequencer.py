@@ -27,8 +27,8 @@ PATCHES_WAIT_S = 1.0
 class Sequencer:
     def __init__(self, state: MemberState) -> None:
         self._state = state
-        self._uncommitted: dict[str, tuple[bytes, int]] = {}
-        """Producers' histories that are ahead of the ledger's, each with the index that last changed it."""
+        self._uncommitted: dict[str, list[tuple[FrameBatch, int]]] = {}
+        """Each producer's batches that the ledger has yet to hear of, with their first positions."""
         self._patches_wait_until = 0.0
         store = state.store
         self._settings_position = store.tail.last.last
@@ -38,10 +38,7 @@ class Sequencer:
         for entry in store.tail.between(store.commit_index, store.tail.last.index):
             self.latest = latest_after(self.latest, entry)
             for producer, batch, first in ledger.numbered_batches(entry):
-                self._uncommitted[producer] = (
-                    ledger.extend(self._history(producer), batch, first),
-                    entry.index,
-                )
+                self._uncommitted.setdefault(producer, []).append((batch, first))
 
     def write(self, write: PendingWrite) -> Appended | Declined:
         """Appends the write as an entry of its own, unless something speaks against it."""
@@ -102,7 +99,7 @@ class Sequencer:
         if kind != Kind.EVENTS and kind.takes_positions:
             verdicts, count = [BatchStored(first, 1)], 1
         for number, batch in enumerate(batches):
-            verdict = self._deduplicate(batch, index, first + count)
+            verdict = self._deduplicate(batch, first + count)
             if verdict is None:
                 verdict = BatchStored(first + count, batch.count)
                 count += batch.count
@@ -141,23 +138,31 @@ class Sequencer:
         return max(reached, kept_up, last.time + passed * _SLOWEST_RATE), last.steady + passed
 
     def committed(self, entries: list[Entry]) -> None:
+        uncommitted = self._uncommitted
         for entry in entries:
-            for batch in entry.batches:
-                if (
-                    batch.producer in self._uncommitted
-                    and self._uncommitted[batch.producer][1] == entry.index
-                ):
-                    del self._uncommitted[batch.producer]
+            if entry.batches:
+                for producer, _, _ in ledger.numbered_batches(entry):
+                    if len(batches := uncommitted.pop(producer)) > 1:
+                        uncommitted[producer] = batches[1:]
 
-    def _deduplicate(self, batch: FrameBatch, index: int, first: int) -> BatchStored | BatchRefused | None:
-        if batch.producer is None:
+    def _deduplicate(self, batch: FrameBatch, first: int) -> BatchStored | BatchRefused | None:
+        """Returns the answer to a batch that must not be stored. Otherwise it notes that the batch is."""
+        if (producer := batch.producer) is None:
             return None
-        history = self._history(batch.producer)
-        verdict = ledger.judge(history, batch, self._state.store.ledger.forgets)
-        if verdict is None:
-            self._uncommitted[batch.producer] = (ledger.extend(history, batch, first), index)
-        return verdict
+        if ahead := self._uncommitted.get(producer):
+            previous = ahead[-1][0]
+            is_next = previous.count > 0 and batch.seq == previous.seq + 1
+        else:
+            history = self._state.store.ledger.producers.get(producer)
+            is_next = history is not None and ledger.plainly_follows(history, batch)
+        if not is_next and (verdict := self._judge(producer, batch)):
+            return verdict
+        self._uncommitted.setdefault(producer, []).append((batch, first))
+        return None
 
-    def _history(self, producer: str) -> bytes | None:
-        ahead = self._uncommitted.get(producer)
-        return ahead[0] if ahead else self._state.store.ledger.history_of(producer)
+    def _judge(self, producer: str, batch: FrameBatch) -> BatchStored | BatchRefused | None:
+        committed = self._state.store.ledger
+        history = committed.history_of(producer)
+        for earlier, first in self._uncommitted.get(producer, ()):
+            history = ledger.extend(history, earlier, first)
+        return ledger.judge(history, batch, committed.forgets)

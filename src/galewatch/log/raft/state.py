@@ -77,6 +77,7 @@ class MemberState:
         """For each member: when its last reading was asked for, and that reading less `now`."""
         self._wall_clock: float | None = None
         """What `wall_clock` found, until any clock is read again. A round's entries all share it."""
+        self._median_offset = 0.0
         self._leapt_at = -math.inf
         """When a clock of this member last leapt. A reading asked for earlier may predate a pause."""
 
@@ -178,11 +179,13 @@ class MemberState:
             self._forget_wall_clocks()
         self.note_wall_clock(self.name, wall, self.now)
         offsets, majority = self._offsets(), self.members.majority
+        self._median_offset = median_high(offsets or [0.0])
         return self.now + offsets[-majority] if len(offsets) >= majority else 0.0
 
     def median_wall_clock(self) -> float:
         """Of those that `wall_clock` has found. So one slow clock is outvoted even with two members down."""
-        return self.now + median_high(self._offsets())
+        self.wall_clock()
+        return self.now + self._median_offset
 
     def _offsets(self) -> list[float]:
         """From `now`, of the voters' clocks that were lately read. Each has gone on at the common pace."""

@@ -42,6 +42,9 @@ from galewatch.log.storage.disk import DiskFull, Folder
 from galewatch.log.storage.store import Job
 from galewatch.notifier import Notifier
 from galewatch.watchdog import pulse
+from galewatch.wire import frames
+from galewatch.wire.connection import GATHERED_BYTES_MAX
+from galewatch.wire.frames import NoticeFrame, SharedReply
 from galewatch.wire.rpc import Link, NotSent, Server
 
 logger = logging.getLogger(__name__)
@@ -53,6 +56,8 @@ _PEER_READ_S = 1.5
 _EXPIRY_S = 2.0
 _HOLDINGS_S = 0.5
 _TIMER_STEP_S = 0.001
+_ENCODINGS_KEPT = 16
+"""Followers are mostly sent the same messages, a window at a time."""
 _LANES = {
     messages.Append: "entries",
     messages.Install: "entries",
@@ -113,6 +118,7 @@ class _Process:
         self._stirred = False
         self._server, self._wakeup_batcher = Server(local_machine), WakeupBatcher(self._idle_until)
         self._commits = Notifier()
+        self._last_reply: tuple[list[Entry], SharedReply] | None = None
         self._commit_index, self._members = 0, self._member.members
         self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
         self._failure: asyncio.Future[NoReturn] = self._loop.create_future()
@@ -220,14 +226,19 @@ class _Process:
     def _send_bulky(self) -> None:
         """Copying one huge entry for every follower could take longer than they wait for a heartbeat."""
         deadline = time.monotonic() + self._settings.beat_s
+        encoded = deque[tuple[messages.Message, bytearray]](maxlen=_ENCODINGS_KEPT)
         while self._bulky:
             if time.monotonic() > deadline:
                 self._stir()
                 return
-            self._send(*self._bulky.popleft())
+            name, message = self._bulky.popleft()
+            if link := self._link(name, _LANES[type(message)]):
+                if not (notice := next((notice for sent, notice in encoded if sent == message), None)):
+                    encoded.append((message, notice := frames.encode(NoticeFrame(api.PEER.name, message))))
+                link.notify_encoded(notice)
 
     def _send(self, name: str, message: messages.Message) -> None:
-        if link := self._link(name, _LANES.get(type(message), "control")):
+        if link := self._link(name, "control"):
             link.notify(api.PEER, message)
 
     async def _beat(self) -> NoReturn:
@@ -292,7 +303,7 @@ class _Process:
             await asyncio.sleep(self._settings.archive_retry_s)
 
     async def _entry_at(self, index: int) -> Entry:
-        if not (entries := await self._on_read(api.ReadLog(Span(index, None, 1), 0))):
+        if not (entries := await self._read(api.ReadLog(Span(index, None, 1), 0))):
             raise Unavailable(f"entry {index} has not committed")
         return entries[0]
 
@@ -423,7 +434,16 @@ class _Process:
         self._stir()
         return api.FromLeader(self._member.begin_generation(request.ended, request.cause, request.above))
 
-    async def _on_read(self, read: api.ReadLog) -> list[Entry] | None:
+    async def _on_read(self, read: api.ReadLog) -> list[Entry] | SharedReply | None:
+        """Readers that keep up all want the same entries, so a large reply is kept for the next of them."""
+        entries = await self._read(read)
+        if not entries or sum(len(entry.payload) for entry in entries) <= GATHERED_BYTES_MAX:
+            return entries
+        if self._last_reply is None or self._last_reply[0] != entries:
+            self._last_reply = entries, SharedReply(entries)
+        return self._last_reply[1]
+
+    async def _read(self, read: api.ReadLog) -> list[Entry] | None:
         member, span = self._member, read.span
         if span.start < 1 or (span.count is not None and span.count < 1):
             raise InvalidInput("indexes and positions start at 1, and a count must be at least 1")

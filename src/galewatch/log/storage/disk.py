@@ -77,7 +77,12 @@ def read_file(disk: Disk, name: str) -> bytes:
 def replace_file(disk: Disk, name: str, data: bytes) -> None:
     """After a crash the file holds either what it held before, or all of `data`."""
     disk.write(name + PARTIAL, 0, data)
-    disk.truncate(name + PARTIAL, len(data))
+    put_in_place(disk, name, len(data))
+
+
+def put_in_place(disk: Disk, name: str, size: int) -> None:
+    """Replaces the file with the first `size` bytes of its partial file, as one step in a crash."""
+    disk.truncate(name + PARTIAL, size)
     disk.sync(name + PARTIAL)
     disk.rename(name + PARTIAL, name)
     disk.sync_folder()

@@ -31,7 +31,8 @@ from galewatch.log.storage.disk import Disk, replace_file
 from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.reserve import Reserve
 from galewatch.log.storage.segments import SealedSegments
-from galewatch.log.storage.survey import IDENTITY, PROMISES, SNAPSHOT, Promises, Step, open_name, survey
+from galewatch.log.storage.snapshot_file import SnapshotFile
+from galewatch.log.storage.survey import IDENTITY, PROMISES, Promises, Step, open_name, survey
 from galewatch.log.storage.tail import Tail
 from galewatch.log.storage.witness import Witness
 
@@ -69,7 +70,7 @@ class Store:
         self.promises = found.promises
         self.ledger = found.ledger
         self.tail = found.tail
-        self.snapshot = found.snapshot
+        self.snapshot = SnapshotFile(disk, found.snapshot, settings.producers_in_snapshot_part)
         self.sealed_segments = SealedSegments(found.sealed)
         self.durable_index = found.tail.base_index
         self.witness_record = witness.found
@@ -203,10 +204,10 @@ class Store:
         # Files past the snapshot would seem to follow it, so they go first. The others may hold acknowledged
         # entries, so they stay until the snapshot is safe.
         self._remove_open_segments(after=ledger.last.index)
-        self._next.steps.append(partial(replace_file, self._disk, SNAPSHOT, snapshot))
+        self._next.steps += self.snapshot.replace(snapshot)
         self._next.size += len(snapshot)
         self._remove_open_segments(after=0)
-        self.snapshot, self.ledger, self.tail = snapshot, ledger, Tail(ledger.last, self._settings)
+        self.ledger, self.tail = ledger, Tail(ledger.last, self._settings)
         self._follow_horizon()
 
     def take_job(self, now: float) -> Job | None:
@@ -285,12 +286,11 @@ class Store:
     def _seal(self, start: int, last_index: int) -> None:
         entries, offsets = self.tail.between(start - 1, last_index), self._offsets.pop(start)
         name, sealed, footer = open_name(start), Segment.of(entries), segment.footer(entries, offsets)
-        self.snapshot = self.ledger.snapshot()
         self._next.sealed.append(sealed)
         self._next.steps += [
             partial(self._disk.write, name, offsets[-1], footer),
             partial(self._disk.sync, name),
-            partial(replace_file, self._disk, SNAPSHOT, self.snapshot),
+            *self.snapshot.advance(self.ledger, entries),
             partial(self._disk.rename, name, sealed.name),
         ]
 

@@ -2,7 +2,7 @@
 
     identity        written once; a copy of it is a different file, which the witness can tell
     promises        term and vote
-    snapshot        the ledger, as of the end of a sealed segment
+    snapshot        the ledger as of the end of a sealed segment, and updates as far as the newest
     N.open          the entries from index N on, of a segment that is not sealed yet
     *.segment       sealed segments, which are not opened here
     expired         how far segments have been deleted on purpose
@@ -196,13 +196,15 @@ def _read_promises(disk: Disk, names: list[str], found: DiskFindings, cluster: s
 def _read_snapshot(disk: Disk, found: DiskFindings, settings: LogSettings) -> None:
     data = read_file(disk, SNAPSHOT)
     try:
-        found.ledger = Ledger.restore(data, settings.producers_max)
+        found.ledger, update_at, end = Ledger.read(data, settings.producers_max)
     except Malformed as error:
         found.suspect(f"its {SNAPSHOT} file is damaged: {error}")
         _set_aside(disk, SNAPSHOT, found)
     else:
-        found.snapshot = data
+        found.snapshot = data[:end]
         found.tail = Tail(found.ledger.last, settings)
+        if update_at < len(data):  # The last update may be torn, or its sync may have failed.
+            found.repairs.append(partial(_write_anew, disk, SNAPSHOT, found.snapshot, update_at))
 
 
 def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: DiskFindings) -> None:
