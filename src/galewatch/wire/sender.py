@@ -78,9 +78,9 @@ class Sender:
         elif sum(map(len, pieces)) <= _CHUNK_BYTES:
             yield self._encryption.encrypt(pieces)
         else:
-            for piece in map(memoryview, pieces):
+            for piece in pieces:
                 for start in range(0, len(piece), _CHUNK_BYTES):
-                    yield self._encryption.encrypt([piece[start : start + _CHUNK_BYTES]])
+                    yield self._encryption.encrypt([memoryview(piece)[start : start + _CHUNK_BYTES]])
 
     def _send_at_once(self, pieces: Sequence[Piece]) -> list[Piece]:
         """Returns what the socket did not take. If it has broken, the helper meets that error again."""
