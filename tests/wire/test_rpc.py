@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import random
 import dataclasses
+import random
 
 import msgspec
 import pytest
