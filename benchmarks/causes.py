@@ -21,7 +21,6 @@ from galewatch.backtest.zone import Zone, fetch_witnesses
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.cluster.workers import worker_name
 from galewatch.evidence.frames.frame import pack_frame
-from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
 from galewatch.log.entries import FrameBatch, Kind
 from galewatch.policy.inventory import parse_inventory
@@ -84,7 +83,7 @@ class Divided(Cluster):
     def _catch_up(self):
         entries, self._entries = self._entries, []
         for feed, zone in self._zones:
-            zone.deal(feed.take(), Samples.read(entries))
+            zone.deal(feed.take(), entries)
             for name in zone.workers:
                 zone.deliver(name)
                 zone.give_past(name)

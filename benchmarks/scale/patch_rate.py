@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from benchmarks.replay.stopwatch import Profile, Stopwatch
 from galewatch.evidence.fleet import FleetView
+from galewatch.evidence.frames.opened import OpenedRun
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api, messages, records
 from galewatch.gate.dealer.arbiter_link import ArbiterLink
@@ -117,7 +118,7 @@ def feeders_rounds(world: World, rounds: list[list[Patch]]) -> Iterator[Callable
         first, time = number * len(patches), 1e9 + number * ROUND_S
         edits = [Edit(position, time, None, patch) for position, patch in enumerate(patches, first + 1)]
         sent = encode(api.FeedUpdate(edits[-1].position, edits[-1].position, time, [], {}, [], edits))
-        yield lambda sent=sent, time=time: shares.deal(decode(sent), Samples.read([]), time)
+        yield lambda sent=sent, time=time: shares.deal(decode(sent), OpenedRun.read([]), time)
         for worker in workers:
             worker.skip_to(shares.index)
 

@@ -23,7 +23,10 @@ from msgspec.structs import replace
 from benchmarks.replay import logs, race
 from benchmarks.replay.stopwatch import Profile, Stopwatch
 from galewatch.errors import InvalidInput
-from galewatch.evidence.frames.dealing import Dealing, resolver_for
+from galewatch.evidence.frames.dealing import resolver_for
+from galewatch.evidence.frames.opened import OpenedRun
+from galewatch.evidence.frames.picking import RowPicker
+from galewatch.evidence.frames.planning import RowPlanner
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
 from galewatch.log.entries import Entry
@@ -66,20 +69,22 @@ class Player:
         touched = self.once("first: apply", self.world.apply, patch)
         cuts = self.once("first: cut", self.cutter.cut, patch, touched)
         self.once("first: a slice follows", self.part.follow, cuts[0], 0)
+        self.planner = RowPlanner(self.cutter, sends_frames=True)
+        self.picker = RowPicker(self.planner.opening(0))
 
     def round(self, entries: list[Entry]) -> None:
-        samples = self.timed("read frames", Samples.read, entries)
-        dealing, own_cuts = self.timed("route rows", Dealing, samples, self.cutter), []
+        run, own_cuts = self.timed("open frames", OpenedRun.read, entries), []
+        self.timed("plan rows", self.planner.begin, run)
         for entry in entries:
             if entry.holds_record and isinstance(
                 record := records.unpack_record(entry.payload), records.Change
             ):
-                self.timed("route rows", dealing.route_before, entry.first)
+                self.timed("plan rows", self.planner.route_before, entry.first)
                 if cut := self.change(record, entry.time):
                     own_cuts.append((entry, cut))
-        pieces = self.timed("deal rows", lambda: dealing.finish().pieces())
-        self.counts.update(rows=len(samples.series), frames=len(samples.spans))
-        own = self.timed("a slice's rows", Samples.unpack, pieces[0]) if 0 in pieces else Samples.read([])
+        plan = self.timed("plan rows", self.planner.finish).get(0)
+        self.counts.update(rows=sum(frame.entry.count for frame in run.frames), frames=len(run.frames))
+        own = (plan and self.timed("a slice's rows", self.picker.pick, plan)) or Samples.read([])
         resolver = self.timed("a slice's rows", resolver_for, own, self.part)
         for entry, cut in own_cuts:
             self.timed("a slice's rows", resolver.resolve_before, entry.first, self.part.world)

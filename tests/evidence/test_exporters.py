@@ -191,7 +191,7 @@ def test_every_shard_is_dealt_an_up_and_only_its_readers_as_a_sample():
     site.write(("heat", A, 1), ("up", A, 0))
     run = Samples.read(site.entries)
     run = Samples(*run.columns, run.spans, {}, targets=run.targets)
-    reader, other = map(Samples.unpack, run.deal(np.ones(2, np.uint64), 0, 2, everyone=0b11).values())
+    reader, other = map(Samples.unpack, run.deal(np.ones(2, np.uint64), everyone=0b11).values())
     assert reader.series.tolist() == [site.series("heat"), site.series("up")]
     assert (other.series.tolist(), other.value.tolist()) == ([0], [0])
     assert other.target_at(0) == reader.target_at(0) == reader.target_at(1) != 0

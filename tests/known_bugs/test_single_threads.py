@@ -4,7 +4,6 @@ from collections import Counter
 
 import pytest
 
-from galewatch.evidence.frames.dealing import Dealing
 from galewatch.gate.gate import Gate
 from galewatch.gate.shard.shard import Shard
 from tests.gate.rig import Rig, policy_with
@@ -27,13 +26,6 @@ def by_doer(monkeypatch, rig, owner, method, weigh):
     if work.total() < 8:
         pytest.fail("the log has too little of this work to share")
     return work
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 705: one dealer routes every event")
-def test_705_no_one_part_routes_every_event(monkeypatch):
-    (rig := Rig()).fail(*HOSTS)
-    work = by_doer(monkeypatch, rig, Dealing, "__init__", lambda _, rows, cutter: (cutter, len(rows.series)))
-    assert max(work.values()) < work.total()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 706: the first shard gets every partition")

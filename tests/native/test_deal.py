@@ -4,16 +4,17 @@ import numpy as np
 import pytest
 
 from galewatch.errors import Malformed
-from galewatch.native.deal import CONSUMERS_MAX, DealRoutes, ReaderRouting, Route, columns_from, scattered
+from galewatch.native.deal import CONSUMERS_MAX, DealRoutes, Route, columns_from, look_up_readers, scattered
 
 FIRST = 2**61
 
 
 def deal(columns, optional, table):
     """Series 0 is that of strays, which has no route."""
-    routing, count = ReaderRouting(columns[1], None, (0, 0)), len(columns[1])
-    routing.look_up(DealRoutes([Route(len(table) - 1, table[1:], False)]), 0, count)
-    pieces = scattered(columns, optional, FIRST, routing.readers, 0, count, everyone=2**64 - 1)
+    readers, _ = look_up_readers(
+        DealRoutes([Route(len(table) - 1, table[1:], False)]), columns[1], None, (0, 0)
+    )
+    pieces = scattered(columns, optional, FIRST, readers, 0, len(readers), everyone=2**64 - 1)
     return {reader: columns_from(*piece, FIRST) for reader, piece in pieces.items()}
 
 

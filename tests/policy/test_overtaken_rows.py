@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import Malformed
 from galewatch.evidence.event import Event
-from galewatch.evidence.frames.dealing import Dealing
+from galewatch.evidence.frames.dealing import route_rows
 from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.resolver import Resolver, resolved
 from galewatch.evidence.frames.samples import Samples
@@ -80,7 +80,8 @@ def test_rows_keep_their_names_when_answers_are_forgotten_or_too_long_to_keep(an
     entry = entry_of(index_of(world).rows(list(map(of_pod, names))))
     cutter = Cutter(with_pods(world, "p1", "p2"), ByPartition({0: range(PARTITIONS)}))
     for _ in range(2):
-        run = Samples.unpack(Dealing(Samples.read([entry]), cutter).finish().take(0))
+        routed = route_rows(Samples.read([entry]), cutter)
+        run = Samples.unpack(routed.run.deal(routed.readers)[0])
         found = [
             world.names_at(series, 0, False)[3] if series else f"stray {run.stray_instances[position]}"
             for position, series in zip(run.positions.tolist(), run.series.tolist(), strict=True)

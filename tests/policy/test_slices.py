@@ -11,7 +11,11 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.event import Event
 from galewatch.evidence.facts.early import may_be_short_name
-from galewatch.evidence.frames.dealing import Dealing, resolver_for
+from galewatch.evidence.frames.dealing import resolver_for
+from galewatch.evidence.frames.frame import Rows
+from galewatch.evidence.frames.opened import OpenedRun
+from galewatch.evidence.frames.picking import RowPicker
+from galewatch.evidence.frames.planning import RowPlanner
 from galewatch.evidence.frames.resolver import Resolver
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import MARKS
@@ -231,6 +235,8 @@ class Stage:
         self.rng, self.time, self.met = self.editor.rng, 0, set()
         self.cutter = Cutter(self.world, self.new_audience())
         self.slices = {one: Slice.open(self.cutter.opening(one)) for one in CONSUMERS}
+        self.planner = RowPlanner(self.cutter, sends_frames=True)
+        self.pickers = {one: RowPicker(self.planner.opening(one)) for one in CONSUMERS}
 
     def new_audience(self):
         rng = self.rng
@@ -332,22 +338,17 @@ class Stage:
     def play_round(self, frames):
         """The dealer finishes a run with several edits in it before any consumer begins."""
         entries = [replace(frame, first=1 + 100 * number) for number, frame in enumerate(frames)]
-        dealing, reference, stages = (
-            Dealing(Samples.read(entries), self.cutter),
-            Resolver(Samples.read(entries)),
-            [],
-        )
+        reference, stages = Resolver(Samples.read(entries)), []
+        self.planner.begin(OpenedRun.read(entries))
         for end in range(100, 100 * len(entries) + 1, 100):
-            dealing.route_before(end)
+            self.planner.route_before(end)
             reference.resolve_before(end, self.world)
             rows = list(rows_of(reference.samples, self.world, end - 100, end))
             wanted = {one: [row for row in rows if self.wants(one, *row)] for one in CONSUMERS}
             stages.append((end, wanted, self.edit()))
-        pieces = dealing.finish().pieces()
+        plans = self.planner.finish()
         for one, part in self.slices.items():
-            resolver = resolver_for(
-                Samples.unpack(sent(pieces[one])) if one in pieces else Samples.read([]), part
-            )
+            resolver = resolver_for(self.pickers[one].pick(sent(plans[one])) or Samples.read([]), part)
             for end, wanted, steps in stages:
                 resolver.resolve_before(end, part.world)
                 assert list(rows_of(resolver.samples, part.world, end - 100, end)) == wanted[one]
@@ -357,9 +358,11 @@ class Stage:
         if self.rng.random() < 0.5:
             self.world = World.unpack(self.world.pack())
             self.cutter = Cutter(self.world, self.audience())
+            self.planner = RowPlanner(self.cutter, sends_frames=True)
         else:
             one = self.rng.choice(CONSUMERS[1:])  # The first has followed everything since the empty world.
             self.slices[one] = Slice.open(self.cutter.opening(one))
+            self.pickers[one] = RowPicker(sent(self.planner.opening(one)))
 
 
 def series_of(world, is_own):
@@ -439,16 +442,22 @@ def test_an_opening_is_of_the_moment_at_which_it_was_asked_for_and_must_be_whole
         Slice.open(pieces[:-1])
 
 
-@pytest.mark.parametrize("far", [0, 0b10110111])
-def test_a_long_run_is_dealt_whole(far):
+def planned(series, cutter):
+    """Returns each consumer's rows of one frame with these series."""
+    rows = Rows(
+        np.array(series), np.ones(len(series)), np.array(series) / 4, [], cutter.world.catalog.version
+    )
+    planner = RowPlanner(cutter, sends_frames=True)
+    pickers = [RowPicker(planner.opening(consumer)) for consumer in range(8)]
+    planner.begin(OpenedRun.read([replace(entry_of(rows), first=1)]))
+    return {consumer: pickers[consumer].pick(plan) for consumer, plan in planner.finish().items()}
+
+
+def test_a_long_run_is_dealt_whole():
     world = founded(400)
     series = np.random.default_rng(0).choice(world.series["error_rate"], 20_000)
-    run = Samples(np.arange(1, 20_001), series, np.ones(20_000), series / 4, [(1, 1.0)], {})
-    routed = Dealing(run, Cutter(world, eighths())).finish()
-    dealt = {
-        number: Samples.unpack(routed.take(number, far >> number & 1)) for number in list(routed.pieces())
-    }
-    assert sorted(np.concatenate([its.positions for its in dealt.values()])) == list(run.positions)
+    dealt = planned(series, Cutter(world, eighths()))
+    assert sorted(np.concatenate([its.positions for its in dealt.values()])) == list(range(1, 20_001))
     for one, its in dealt.items():
         assert np.array_equal(its.series, series[its.positions - 1]) and np.array_equal(
             its.value, its.series / 4
@@ -459,8 +468,7 @@ def test_a_long_run_is_dealt_whole(far):
 @pytest.mark.parametrize("series", [-1, 10**6, 2**62])
 def test_a_series_beyond_the_catalog_is_refused(series):
     cutter = Cutter(founded(), eighths())
-    run = Samples(np.array([1]), np.array([series]), np.ones(1), np.ones(1), [(1, 1.0)], {})
     with pytest.raises(Malformed, match="beyond the catalog"):
-        Dealing(run, cutter).finish().pieces()
+        planned([series], cutter)
     with pytest.raises(Malformed, match="beyond the catalog"):
-        Slice.open(cutter.opening(0)).own_numbers(run.series)
+        Slice.open(cutter.opening(0)).own_numbers(np.array([series]))

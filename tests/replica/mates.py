@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from galewatch.backtest.zone import Zone
-from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.api import WorkerSeat
 
 
@@ -26,7 +25,7 @@ class Mates(Zone):
     def read(self):
         """The feeder makes one pass, as far as the gate has come."""
         if entries := self._entries[:]:
-            self.deal(replace(self._feed.take(), seats=self._seats), Samples.read(entries))
+            self.deal(replace(self._feed.take(), seats=self._seats), entries)
             self._entries.clear()
             self._seats = {}
 

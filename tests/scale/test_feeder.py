@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from galewatch.errors import Unavailable
+from galewatch.evidence.frames.opened import OpenedRun
 from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api as gate_api
@@ -26,8 +27,6 @@ from tests.scale.test_shares import HOSTS, Zone
 
 class Member:
     """A feeder's server and a link to it. To the feeder, it is also its gate."""
-
-    machine = SimpleNamespace(on_loopback=False)
 
     def __init__(self, scene, name):
         self.handlers, self.down, self.gate_down, self.pulls = {}, False, False, 0
@@ -85,8 +84,18 @@ class Scene:
         await asyncio.sleep(0)
         return self.rig.entries[first - 1 :][: self.random.randint(1, 9)]
 
+    async def fill(self, plan):
+        """Gives a plan its frames in chunks that overlap, and that reach beyond it."""
+        index = plan.range.first_index if plan.range else 0
+        while plan.range and index <= plan.range.last_index:
+            first, index = max(1, index - self.random.randint(0, 3)), index + self.random.randint(1, 9)
+            plan.frames.append(OpenedRun.read(self.rig.entries[first - 1 : index - 1]).content)
+            await asyncio.sleep(0)
+
     async def subscribe(self, worker):
-        subscriber = streams.Subscriber(self.members, api.Subscription(worker, len(self.rig.entries)))
+        subscriber = streams.Subscriber(
+            self.members, api.Subscription(worker, len(self.rig.entries)), self.fill
+        )
         subscriber.reached = (await subscriber.open())[2].update.index
         assert subscriber.reached == len(self.rig.entries)
         return subscriber
@@ -157,7 +166,7 @@ def test_each_worker_hears_its_own_groups_questions_whether_they_came_before_it_
         early = await scene.subscribe("a")
         rig.fail(*HOSTS)
         rig.wait(0.1)
-        late = streams.Subscriber(scene.members, api.Subscription("b", len(rig.entries)))
+        late = streams.Subscriber(scene.members, api.Subscription("b", len(rig.entries)), scene.fill)
         for name, deliveries in ("a", await scene.catch_up(early)), ("b", (await late.open())[2:]):
             asked = {question.need for one in deliveries for question in one.update.questions}
             own = {
@@ -329,13 +338,16 @@ def test_a_feeder_rests_only_after_an_update_that_was_quick(monkeypatch):
     class Dealt:
         index, is_midway = 0, False
 
+        def __init__(self, *_):
+            pass
+
         def __iter__(self):
             return iter(())
 
         def deal(self, update, run, steady, is_midway):
             clock.now, self.is_midway = clock.now + update.work_s, is_midway
 
-    async def passes():
+    async def passes(_):
         for work_s, is_midway in (0.2, True), (0.2, True), (0, False), (0, False):
             yield SourcePass(SimpleNamespace(index=1, work_s=work_s), None, 0, is_midway)
 

@@ -8,16 +8,18 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.opened import OpenedRun
+from galewatch.evidence.frames.picking import RowPicker
 from galewatch.evidence.stored.observed import Observed
 from galewatch.gate.api import EvidenceWanted, FeedUpdate
 from galewatch.gate.dealer.opening import evidence, read_evidence
 from galewatch.gate.gate import Gate
+from galewatch.log.entries import Entry
 from galewatch.policy.world import World
 from galewatch.replica.beliefs.steps import PastEvidence
 from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.repair import exchange
-from galewatch.replica.server.feeding.portions import delivered, read_opening, take_delivery
+from galewatch.replica.server.feeding.portions import picked, read_opening, read_portion, take_delivery
 from galewatch.replica.server.feeding.shares import WorkerShare, WorkerShares
 from galewatch.replica.server.feeding.starting import SliceStart
 from galewatch.replica.server.peers import BEHIND_S
@@ -36,27 +38,29 @@ class Zone:
         )
         self.workers: dict[str, Stances] = {}
         self._shares: dict[str, WorkerShare] = {}
+        self._pickers: dict[str, RowPicker] = {}
 
     def start(self, worker: str) -> Stances:
         """Starts it, or starts it again. The feeder must have come as far as the gate."""
         stances = self.workers.setdefault(worker, Stances(self._number))
         share = self._shares[worker] = self.shares.add(worker)
-        first, part, graph = read_opening(self.shares.opening(share))
-        start = SliceStart(part, graph, delivered(first))
+        first, self._pickers[worker], part, graph = read_opening(self.shares.opening(share))
+        start = SliceStart(part, graph, first.delivery)
         past = self._evidence(EvidenceWanted(0, start.targets, with_common=True))
         stances.start(start.beliefs(self._number, self._gate.clock.position, past))
         stances.absorb(*start.delivery)
         return stances
 
-    def deal(self, update: FeedUpdate, run: Samples) -> None:
+    def deal(self, update: FeedUpdate, entries: Sequence[Entry]) -> None:
         if update.index > self.shares.index:
-            self.shares.deal(update, run, 0)
+            self.shares.deal(update, OpenedRun.read(entries), 0)
 
     def deliver(self, worker: str) -> None:
         stances = self.workers[worker]
-        while unread := deque(self._shares[worker].take(stances.index) or ()):
+        while taken := self._shares[worker].take(stances.index):
+            unread = deque(picked(read_portion(portion), self._pickers[worker]) for portion in taken)
             while unread:
-                stances.absorb(*take_delivery(unread)[0])
+                stances.absorb(*take_delivery(unread).delivery)
 
     def give_past(self, worker: str) -> None:
         """Of the targets that have moved to it. It must have come as far as the gate."""

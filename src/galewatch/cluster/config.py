@@ -37,6 +37,7 @@ class Port(enum.IntEnum):
     DISCOVERY = 6
     FIRST_GATEWAY = 7
     PARTS = 8
+    CACHE = 9
     WORKER_1, WORKER_2, WORKER_3, WORKER_4, WORKER_5, WORKER_6, WORKER_7, WORKER_8 = range(12, 20)
 
 

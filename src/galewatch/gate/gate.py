@@ -159,7 +159,7 @@ class Gate:
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
         """The caller may have read their `samples` already."""
         entries = list(entries)
-        return self._output(self.dealer.apply(entries, samples or Samples.read(entries)))
+        return self._output(self.dealer.apply(entries, samples))
 
     def set_aside(self, entry: Entry) -> Output:
         """Passes an entry that gates have failed to fold, and assumes the worst of it."""

@@ -15,6 +15,7 @@ from typing import Literal, Protocol, TypeVar
 import msgspec
 
 from galewatch.evidence.fleet import FleetView
+from galewatch.evidence.frames.plans import RowPlan, WantedRows
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
@@ -246,9 +247,9 @@ ShardCommand = (
 
 
 class ShardBatch(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """One shard's rows and commands, of any stretch of the log."""
+    """One shard's commands and the plan of its rows, for any stretch of the log."""
 
-    rows: PackedSamples | None
+    plan: RowPlan | None
     commands: list[ShardCommand]
     wants_findings: bool
     """Of the last command."""
@@ -258,6 +259,7 @@ class OpenShard(msgspec.Struct, frozen=True, array_like=True, tag=True):
     own: list[int]
     pieces: list[bytes]
     """Of its slice."""
+    wanted: WantedRows
     sections: dict[str, bytes] | None
     """None at a start, when the shard reads the seal for itself."""
 

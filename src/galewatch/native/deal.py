@@ -72,20 +72,16 @@ class DealRoutes:
         self.addresses = self.directory.address, self._native.ctypes.data
 
 
-class ReaderRouting:
-    """Finds the readers of one run's rows, a stretch at a time."""
-
-    def __init__(self, series: Integers, variants: Integers | None, early: tuple[int, int]) -> None:
-        """A stray is stated if its variant has all the bits of the first of `early`, or is the second."""
-        self._count = count = len(series)
-        self.readers, self._stated = np.empty(count, np.uint64), np.empty(count, np.int64)
-        self._columns = series, variants, self.readers.view(np.int64), self._stated
-        self._native = array("q", [*_addresses_or_null(self._columns, count), *early]).tobytes()
-
-    def look_up(self, routes: DealRoutes, start: int, stop: int) -> list[int]:
-        """Fills in these rows' `readers`. Returns the rows of stated blocks, and the stated strays."""
-        count = _route(*routes.addresses, self._native, start, min(stop, self._count))
-        return self._stated[: routes.directory.check(count)].tolist() if count else []
+def look_up_readers(
+    routes: DealRoutes, series: Integers, variants: Integers | None, early: tuple[int, int]
+) -> tuple[NDArray[np.uint64], list[int]]:
+    """Returns each row's readers. It also lists the rows of stated blocks, and the stated strays: those whose
+    variant has all the bits of the first of `early`, or is the second."""
+    count = len(series)
+    readers, stated = np.empty(count, np.uint64), np.empty(count, np.int64)
+    columns = _addresses_or_null((series, variants, readers.view(np.int64), stated), count)
+    found = _route(*routes.addresses, array("q", [*columns, *early]).tobytes(), 0, count)
+    return readers, stated[: routes.directory.check(found)].tolist()
 
 
 def scattered(

@@ -5,79 +5,16 @@
 // and bytes of equal weight are stored together, which is what lets the compressor find their pattern.
 
 #include "msgpack.h"
-#include "msgpack_reader.h"
+#include "planes.h"
 
-#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
-#error "Patches are stored little-endian, and copied as they are."
-#endif
-
-#define RAW_BITS 0.0
 static const double SCALES[] = {1e3, 1e4, 1e6};
-
-// A row of a column: an integer, or the bits of a double.
-typedef uint64_t __attribute__((may_alias)) word;
-
-// Consecutive rows of a column, packed together.
-struct piece {
-    int64_t count, base, width;
-    double scale;
-    int64_t patch_count;
-    uint8_t *planes;  // `width` planes of `count` bytes, lightest first
-    uint8_t *patched_rows;  // uint32
-    uint8_t *patches;  // double
-};
-
-static word bits_of(double number) {
-    uint64_t bits;
-    memcpy(&bits, &number, sizeof bits);
-    return bits;
-}
-
-// Compilers do not find these vectors by themselves. Each target lowers them to what it has.
-#define LANES 16
-typedef uint8_t __attribute__((vector_size(LANES), aligned(1), may_alias)) bytes;
-typedef uint32_t __attribute__((vector_size(4 * LANES))) halves;
-typedef uint64_t __attribute__((vector_size(8 * LANES), aligned(8), may_alias)) words;
-#define AS(type, vector) __builtin_convertvector(vector, type)
-
-static void weave(const struct piece *piece, word *restrict rows) {
-    const uint8_t *restrict planes = piece->planes;
-    const int64_t count = piece->count, width = piece->width;
-    const uint64_t base = piece->base;
-    int64_t row = 0;
-    for (; width <= 4 && row + LANES <= count; row += LANES) {
-        halves above = {0};
-        for (int64_t weight = width; weight--;)
-            above = above << 8 | AS(halves, *(bytes *)&planes[weight * count + row]);
-        *(words *)&rows[row] = base + AS(words, above);
-    }
-    for (; row < count; row++) {
-        uint64_t above = 0;
-        for (int64_t weight = width; weight--;) above = above << 8 | planes[weight * count + row];
-        rows[row] = base + above;
-    }
-}
-
-// Reads a `Packed` of so many rows. Returns whether its parts have the right sizes.
-static bool read_piece(struct reader *r, int64_t count, struct piece *piece) {
-    if (read_array(r) != 5) return false;
-    piece->count = count, piece->base = read_integer(r);
-    const int64_t size = read_bytes(r);
-    piece->planes = (uint8_t *)r->at - size, piece->width = count ? size / count : 0;
-    piece->scale = read_double(r);
-    const int64_t rows_size = read_bytes(r);
-    piece->patched_rows = (uint8_t *)r->at - rows_size;
-    const int64_t patches_size = read_bytes(r);
-    piece->patches = (uint8_t *)r->at - patches_size, piece->patch_count = patches_size / 8;
-    return !r->has_failed && piece->width <= 8 && size == piece->width * count && rows_size == 4 * piece->patch_count;
-}
 
 // Returns whether all patches lie within the piece.
 static bool fill(const struct piece *piece, word *restrict rows) {
     const int64_t count = piece->count;
     const double scale = piece->scale;
     if (!piece->width && !piece->base) memset(rows, 0, count * sizeof *rows);
-    else weave(piece, rows);
+    else weave(piece, 0, count, rows);
     if (scale == RAW_BITS) return true;
     for (int64_t row = 0; row < count; row++) rows[row] = bits_of((int64_t)rows[row] / scale);
     for (int64_t patch = 0; patch < piece->patch_count; patch++) {

@@ -25,6 +25,7 @@ MODULES = {
     "log": "galewatch.log.server.process",
     "gate": "galewatch.gate.server.process",
     **dict.fromkeys(GATE_PARTS, "galewatch.gate.pipeline.part_process"),
+    "cache": "galewatch.frame_cache.process",
     "replicas": "galewatch.replica.server.worker",
     "executor": "galewatch.executor.server",
     "paging": "galewatch.executor.halted",
@@ -58,6 +59,7 @@ _ROLE_ENVIRONMENTS = {
     "gateway": _HUGE_PAGES,
     # The log frees a whole segment's entries at once, and then needs as much again.
     "log": {"MALLOC_MMAP_THRESHOLD_": str(16 << 20), "MALLOC_TRIM_THRESHOLD_": str(96 << 20)},
+    "cache": {"MALLOC_MMAP_THRESHOLD_": str(16 << 20), "MALLOC_TRIM_THRESHOLD_": str(96 << 20)},
 }
 
 
@@ -140,15 +142,15 @@ class Child:
 
 
 class ChildGroup:
-    """A machine's processes of one role, which are numbered from 0. It starts with one."""
+    """A machine's processes of one role, which are numbered from 0. It starts with the least number."""
 
-    def __init__(self, role: str, local_machine: LocalMachine) -> None:
-        self._role, self._local_machine = role, local_machine
-        self.children = [Child(role, local_machine)]
+    def __init__(self, role: str, local_machine: LocalMachine, least: int = 1) -> None:
+        self._role, self._local_machine, self._least = role, local_machine, least
+        self.children = [Child(role, local_machine) for _ in range(least)]
         self._resized = asyncio.Event()
 
     def resize(self, count: int) -> None:
-        del self.children[max(1, count) :]
+        del self.children[max(self._least, count) :]
         for number in range(len(self.children), count):
             self.children.append(Child(self._role, dataclasses.replace(self._local_machine, number=number)))
         self._resized.set()

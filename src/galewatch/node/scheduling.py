@@ -10,7 +10,7 @@ import os
 import platform
 import struct
 
-PROMPT_ROLES = ("log", "gateway")
+PROMPT_ROLES = ("log", "gateway", "cache")
 SLICE_NS = 100_000
 """From Linux 6.12, a process that wakes goes ahead of one with a longer slice. Earlier kernels ignore it."""
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}

@@ -80,6 +80,7 @@ class Supervisor:
         self._local_machine = local_machine
         roles = ["log", "gate"] * local_machine.machine.holds_log + ["replicas", "gateway"]
         self._child_groups = {role: ChildGroup(role, local_machine) for role in roles}
+        self._child_groups["cache"] = ChildGroup("cache", local_machine, least=0)
         self._executor, self._paging = Child("executor", local_machine), Child("paging", local_machine)
         self._discovery = Child("discovery", local_machine)
         self._discovery_on, self._discovery_off = asyncio.Event(), asyncio.Event()

@@ -61,7 +61,6 @@ class Subscription(msgspec.Struct, frozen=True):
     """The share starts at this entry or later."""
     with_opening: bool = True
     """Without, it is for a worker that has its slice from another feeder."""
-    is_far: bool = False
 
 
 class Pull(msgspec.Struct, frozen=True, array_like=True):

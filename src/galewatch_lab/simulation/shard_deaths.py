@@ -42,7 +42,7 @@ class MortalShards(ShufflingCarrier):
 
     def _post(self, sender: Address, to: Address, message: Any) -> None:
         if to.role == "shard":
-            self._to_shards.add(to, content := assembly.encode(message), len(content))
+            self._to_shards.add(to, assembly.encode(message))
         self._sent[sender, to] += 1
         if to in self.parts or self._repeats[to].is_new(sender):
             super()._post(sender, to, message)
@@ -69,4 +69,4 @@ class MortalShards(ShufflingCarrier):
             if opening := opening_at_seal(world, self._layout, shard.number):
                 part.receive(DEALER, assembly.copy_as_sent(DEALER, shard, opening))
         for content in self._to_shards.since(self._sealed_at, shard):
-            part.receive(DEALER, assembly.decode(DEALER, shard, cast(bytes, content)))
+            part.receive(DEALER, assembly.decode(DEALER, shard, content))

@@ -49,17 +49,17 @@ def test_a_planted_flaw_in_replacing_a_shard_is_caught(monkeypatch, flaw):
 def test_the_dealer_forgets_whole_stretches_beyond_its_limit_and_never_replays_a_part_of_one(monkeypatch):
     monkeypatch.setattr(replay, "BYTES_MIN", 10)
     sent = SentMessages()
-    sent.add(SHARD, b"opening", 7)
+    sent.add(SHARD, b"opening")
     sent.mark_seal(5, {SHARD: b"standing"}, fleet_series=0)
-    sent.add(SHARD, b"a", 1)
+    sent.add(SHARD, b"a")
     assert sent.since(None, SHARD) == [b"opening", b"a"]
-    sent.add(SHARD, b"more", 4)
+    sent.add(SHARD, b"more")
     assert sent.since(5, SHARD) == [b"standing", b"a", b"more"]
-    sent.add(SHARD, b"far too much", 12)
-    sent.add(SHARD, b"b", 1)
+    sent.add(SHARD, b"far too much")
+    sent.add(SHARD, b"b")
     for sealed_at in None, 5:
         with pytest.raises(Unavailable, match="too much of the log"):
             sent.since(sealed_at, SHARD)
     sent.mark_seal(9, {}, fleet_series=1)
-    sent.add(SHARD, b"a larger fleet has more room", 28)
+    sent.add(SHARD, b"a larger fleet has more room")
     assert sent.since(9, SHARD) == [b"a larger fleet has more room"]

@@ -17,6 +17,7 @@ from typing import Any, Literal
 import msgspec
 import numpy as np
 import zstandard
+from msgspec.structs import replace
 
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event
 from galewatch.evidence.frames import provenance
@@ -123,6 +124,7 @@ _BELOW_FLAGS = (1 << _FLAGS_SHIFT) - 1
 _OF_A_PLACED_ROW = 0xFFFF | provenance.METERED
 """A placed row has a kinship or is for a pattern, and no other row has any of these bits."""
 _PLACE = struct.Struct("<II")
+_NO_OPTIONAL_COLUMNS = msgspec.msgpack.encode([ZEROS] * 4)
 
 
 def pack_frame(batches: Sequence[Rows]) -> bytes:
@@ -225,6 +227,35 @@ class Frame:
             if column is not None:
                 unpack([one or ZEROS for one in packed], counts, column)
         return columns
+
+    @staticmethod
+    def opened(frames: Sequence["Frame"]) -> list[tuple[bytes, bytes, int]]:
+        """Returns each frame's plain columns and its optional ones, packed but not compressed, and a bit for
+        each optional column that it has. They hold what the fold reads, with one row for each position."""
+        if not frames:
+            return []
+        plain: Any = zstd.decompressor.multi_decompress_to_buffer([frame._stored.columns for frame in frames])
+        opened = []
+        for frame, columns in zip(frames, plain, strict=True):
+            stored, is_whole = frame._stored, not frame.entry.skipped
+            optional = [stored.variants, stored.pods, stored.kinships, stored.targets]
+            if not is_whole or stored.format == 1:
+                optional = list(map(_packed, Frame.optional_columns_of([frame])))
+            elif stored.flags:
+                optional[2] = _packed(frame._kinships_to_fold())
+            if not is_whole:
+                columns = pack_encoded(list(map(np.ascontiguousarray, frame.columns)))
+            if any(optional):
+                in_use = sum(bool(column) << number for number, column in enumerate(optional))
+                opened.append((columns, msgspec.msgpack.encode([c or ZEROS for c in optional]), in_use))
+            else:
+                opened.append((columns, _NO_OPTIONAL_COLUMNS, 0))
+        return opened
+
+    def only_columns(self) -> Entry:
+        """Returns its entry less the details and labels, for a reader that only opens it."""
+        bare = replace(self._stored, catalog_version=self.catalog_version, details=b"", label_tables=[])
+        return replace(self.entry, payload=msgspec.msgpack.encode(bare))
 
     @cached_property
     def columns(self) -> tuple[Integers, Floats, Floats]:

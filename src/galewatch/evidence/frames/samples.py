@@ -136,10 +136,10 @@ class Samples:
         detail = self._detail_at(position) if self.frames else None
         return (detail.labels if detail else self.labels.get(position)) or {}
 
-    def _labels_among(self, start: int, stop: int) -> dict[int, dict[str, str]]:
+    def _all_labels(self) -> dict[int, dict[str, str]]:
         if self.kinships is None:
             return {}
-        rows = start + np.flatnonzero(self.kinships[start:stop] >= LABELLED)
+        rows = np.flatnonzero(self.kinships >= LABELLED)
         return dict(zip(self.positions.take(rows).tolist(), map(self.labels_at, rows.tolist()), strict=True))
 
     def variant_of_statement(self, row: int) -> int:
@@ -222,41 +222,36 @@ class Samples:
     def pack(self) -> PackedSamples:
         """All rows, for one reader. The run must be resolved, and must not be empty."""
         count = len(self.series)
-        words = self.versions, self.strays, self.stray_instances, self._labels_among(0, count)
+        words = self.versions, self.strays, self.stray_instances, self._all_labels()
         if count >= PACKED_ROWS_MIN:
             rows, sent = _planes(*self._sendable())
             return PackedSamples(rows, sent, count, self.spans, *words)
-        rows, extras = self._scattered(np.ones(count, np.uint64), 0, count)[0]
+        rows, extras = self._scattered(np.ones(count, np.uint64))[0]
         return PackedSamples(rows, extras, count, self.spans, *words)
 
-    def deal(
-        self, readers: NDArray[np.uint64], start: int, stop: int, everyone: int = 0
-    ) -> dict[int, PackedSamples]:
-        """A piece of these rows for each reader that has any. `readers` has a bit for each, by row.
-        A target's `up` goes to `everyone`."""
+    def deal(self, readers: NDArray[np.uint64], everyone: int = 0) -> dict[int, PackedSamples]:
+        """Returns a piece for each reader that has rows. `readers` has a bit for each, by row. A target's
+        `up` goes to `everyone`."""
         pieces = {
             reader: PackedSamples(rows, extras, len(rows) // ROW_BYTES, self.spans, {}, {}, {}, {})
-            for reader, (rows, extras) in self._scattered(readers, start, stop, everyone).items()
+            for reader, (rows, extras) in self._scattered(readers, everyone).items()
         }
         words: dict[str, dict[int, Any]] = {
             "versions": self.versions,
             "strays": self.strays,
             "stray_instances": self.stray_instances,
-            "labels": self._labels_among(start, stop),
+            "labels": self._all_labels(),
         }
         for name, by_position in words.items():
             if by_position:
-                rows = self.positions.searchsorted(list(by_position))
-                bits = readers.take(rows, mode="clip") * ((start <= rows) & (rows < stop))
+                bits = readers.take(self.positions.searchsorted(list(by_position)))
                 wanted = bits >> np.array(list(pieces), np.uint64)[:, None] & 1
                 for piece, its in zip(pieces.values(), wanted.astype(np.bool_), strict=True):
                     getattr(piece, name).update(compress(by_position.items(), its.tobytes()))
         return pieces
 
-    def _scattered(
-        self, readers: NDArray[np.uint64], start: int, stop: int, everyone: int = 0
-    ) -> dict[int, tuple[bytes, bytes]]:
-        return scattered(*self._sendable(), self.spans[0][0], readers, start, stop, everyone)
+    def _scattered(self, readers: NDArray[np.uint64], everyone: int = 0) -> dict[int, tuple[bytes, bytes]]:
+        return scattered(*self._sendable(), self.spans[0][0], readers, 0, len(readers), everyone)
 
     def _sendable(self) -> tuple[Columns, Optionals]:
         if not self.is_resolved:
@@ -284,14 +279,6 @@ class Samples:
             labels=piece.labels,
             targets=targets,
         )
-
-
-def compacted(piece: PackedSamples) -> PackedSamples:
-    """Returns the piece in about half the bytes. Other threads can run for nearly all of that work."""
-    if piece.count < PACKED_ROWS_MIN // 4 or not isinstance(piece.extras, bytes):
-        return piece
-    rows, extras = _planes(*columns_from(piece.rows, piece.extras, piece.spans[0][0]))
-    return msgspec.structs.replace(piece, rows=rows, extras=extras)
 
 
 def _planes(columns: Columns, optional: Optionals) -> tuple[bytes, list[bool]]:

@@ -17,7 +17,6 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
-from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import messages as commands
 from galewatch.gate import records, retractions, state_diff
@@ -25,7 +24,7 @@ from galewatch.gate.checkpoint import Effect
 from galewatch.gate.dealer.editor import Dealt, Editor
 from galewatch.gate.dealer.patches import Patches, check_sites
 from galewatch.gate.dealer.set_aside import verdict_on
-from galewatch.gate.dealer.shard_set import ShardSet
+from galewatch.gate.dealer.shard_set import ReadAhead, ShardSet
 from galewatch.gate.dealer.sites import name_under_prefix
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, PartLink
 from galewatch.gate.state import sites
@@ -87,9 +86,9 @@ class Dealer:
         """An earlier release ruled on each record at once, so its last ones are not joined either."""
         return rounds.ends_round(entry, [(0, self.decides_after), *self.stepwise])
 
-    def apply(self, entries: Sequence[Entry], samples: Samples) -> Dealt:
+    def apply(self, entries: Sequence[Entry], read: ReadAhead = None) -> Dealt:
         clock, unlabelled_through = self.clock, self.decides_after * self.state.follows_unlabelled
-        for entry, before in self._editor.walk(entries, samples, unlabelled_through):
+        for entry, before in self._editor.walk(entries, read, unlabelled_through):
             if before:
                 if before[0] != clock.time or clock.stepped_s:
                     self._note_any_absence(*before)

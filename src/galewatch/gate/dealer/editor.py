@@ -11,7 +11,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import messages as commands
 from galewatch.gate import records
-from galewatch.gate.dealer.shard_set import ShardSet
+from galewatch.gate.dealer.shard_set import ReadAhead, ShardSet
 from galewatch.gate.output import CatalogRevision
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.memory import Retracted
@@ -45,7 +45,7 @@ class Editor:
         return dealt
 
     def walk(
-        self, entries: Sequence[Entry], samples: Samples, unlabelled_through: int
+        self, entries: Sequence[Entry], read: ReadAhead, unlabelled_through: int
     ) -> Iterator[tuple[Entry, tuple[float, float] | None]]:
         """Yields each entry that has no events, once the clock is there. For a tick or a record the shards
         are there too, and it comes with the log time and the steady time of the entry before.
@@ -53,9 +53,7 @@ class Editor:
         Up to the index `unlabelled_through`, frames tell no series apart by labels or scopes.
         """
         clock, shards = self._clock, self._shards
-        if clock.index < unlabelled_through:
-            samples = samples.labelled_through(unlabelled_through)
-        samples = shards.take(samples)
+        samples = shards.take(entries, read, unlabelled_through)
         events = Kind.EVENTS
         for entry in entries:
             if entry.kind is events or not entry.count:
@@ -71,7 +69,7 @@ class Editor:
                 shards.reach(clock)
                 shards.tell(commands.AwaitScopes())
         shards.reach(clock)
-        self.dealt.samples.append(samples)
+        self.dealt.samples += samples
 
     def salvage(self, entry: Entry) -> bool:
         """Passes an entry that is set aside. Only a frame's facts and deploy notices count, since they may

@@ -1,7 +1,9 @@
 """The dealer's way to all its shards at once."""
 
+from collections.abc import Sequence
 from typing import Protocol
 
+from galewatch.evidence.frames.opened import OpenedRun
 from galewatch.evidence.frames.resolver import Resolver
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import messages as commands
@@ -16,10 +18,14 @@ from galewatch.policy.schema import Policy
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
+ReadAhead = Samples | OpenedRun | None
+"""What a caller may have read of some entries' frames already."""
+
 
 class ShardSet(PartLink[ShardCommand, ShardReply], Protocol):
-    def take(self, samples: Samples) -> Samples:
-        """Takes the next entries' rows. What it returns is resolved as far as the shards have come."""
+    def take(self, entries: Sequence[Entry], read: ReadAhead, unlabelled_through: int) -> list[Samples]:
+        """Takes the next entries' rows. It returns them only if this process unpacks them all, and they are
+        then resolved as far as the shards have come."""
 
     def reach(self, clock: Clock) -> None:
         """What follows takes effect here, after the rows so far."""
@@ -50,10 +56,13 @@ class LocalShard(ShardSet):
         self._end, self._resolver = end, Resolver(Samples.read([]))
         self._last_look = LastLook()
 
-    def take(self, samples: Samples) -> Samples:
+    def take(self, entries: Sequence[Entry], read: ReadAhead, unlabelled_through: int) -> list[Samples]:
+        samples = read if isinstance(read, Samples) else Samples.read(entries)
+        if entries and entries[0].index <= unlabelled_through:
+            samples = samples.labelled_through(unlabelled_through)
         self._resolver = Resolver(samples)
         self._end.take(self._resolver.samples)
-        return self._resolver.samples
+        return [self._resolver.samples]
 
     def reach(self, clock: Clock) -> None:
         self._resolver.resolve_before(clock.position + 1, self._end.shard.observations.world)

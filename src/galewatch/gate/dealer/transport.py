@@ -7,19 +7,22 @@ shard then has every partition, and the others idle.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.signal_changes import passes_debts_across
-from galewatch.evidence.frames.dealing import Dealing, RoutedRows
+from galewatch.evidence.frames.dealing import route_rows
+from galewatch.evidence.frames.opened import OpenedRun
+from galewatch.evidence.frames.planning import RowPlanner
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import messages as commands
 from galewatch.gate import records
+from galewatch.gate.dealer.shard_set import ReadAhead
 from galewatch.gate.messages import ShardBatch, ShardCommand, ShardReply
 from galewatch.gate.shard.state import partition_of_need
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.transport import Address, Layout, Transport, owner_of, partitions_of
+from galewatch.gate.transport import Layout, Transport, owner_of, partitions_of
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Patch
 from galewatch.policy.patching.mover import Moved
@@ -28,8 +31,6 @@ from galewatch.policy.slices.audience import ByPartition, reads_across
 from galewatch.policy.slices.cutter import Cutter
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
-
-SendBatch = Callable[[Address, ShardBatch, RoutedRows], None]
 
 
 def shares_of(shards: int) -> list[range]:
@@ -47,21 +48,19 @@ def opening_at_seal(world: World, layout: Layout, number: int) -> commands.OpenS
     if number >= len(shares):
         return None
     cutter = Cutter(world, ByPartition(dict(enumerate(shares))))
-    return commands.OpenShard(list(shares[number]), list(cutter.opening(number)), None)
+    wanted = RowPlanner(cutter, sends_frames=False).opening(number)
+    return commands.OpenShard(list(shares[number]), list(cutter.opening(number)), wanted, None)
 
 
 class ShardTransport:
     """The dealer's `ShardSet`."""
 
-    def __init__(
-        self, world: World, layout: Layout, transport: Transport, send_batch: SendBatch | None = None
-    ) -> None:
-        """With `send_batch`, the caller adds each batch's rows and sends it, perhaps on another thread."""
-        self._send_batch = send_batch or self._send_at_once
+    def __init__(self, world: World, layout: Layout, transport: Transport, sends_frames: bool = True) -> None:
+        """Unless it `sends_frames`, each shard's process must fetch those that its plans name."""
         self._transport, self._shards = transport, (shards := layout.shard_addresses)
         self._shares, world.topology.is_brief = _shares_under(world.policy, layout.shards), True
         self._cutter = Cutter(world, ByPartition(dict(enumerate(self._shares))))
-        self._dealing = Dealing(Samples.read([]), self._cutter)
+        self._planner = RowPlanner(self._cutter, sends_frames)
         self._commands: list[list[ShardCommand]] = [[] for _ in shards]
         self._place = commands.Reach(0, 0.0, 0.0)
         self._reached: list[commands.Reach | None] = [None] * len(shards)
@@ -73,16 +72,18 @@ class ShardTransport:
 
     # ShardSet
 
-    def take(self, samples: Samples) -> Samples:
-        self._dealing = Dealing(samples, self._cutter)
-        return self._dealing.run
+    def take(self, entries: Sequence[Entry], read: ReadAhead, unlabelled_through: int) -> list[Samples]:
+        self._planner.begin(
+            read if isinstance(read, OpenedRun) else OpenedRun.read(entries), unlabelled_through
+        )
+        return []
 
     def reach(self, clock: Clock) -> None:
         if clock.position != self._place.position or clock.time != self._place.time:
             self._place = commands.Reach(clock.position, clock.time, clock.steady)
 
     def before_edit(self, edit: Policy | Patch) -> None:
-        self._dealing.route_before(self._place.position + 1)
+        self._planner.route_before(self._place.position + 1)
         if isinstance(edit, Policy) and (
             reads_across(edit) or passes_debts_across(self._cutter.world.policy, edit)
         ):
@@ -112,7 +113,8 @@ class ShardTransport:
 
     def salvage(self, entry: Entry) -> bool:
         try:
-            rows = Dealing(Samples.read([entry]), self._cutter).finish().pieces()
+            run, readers, _ = route_rows(Samples.read([entry]), self._cutter)
+            rows = run.deal(readers, self._cutter.audience.everyone) if run.spans else {}
         except Exception:  # It may be what the gates failed on.
             return self.ask(commands.SalvageStatements(entry.first, None)).has_salvaged
         for number, its in rows.items():
@@ -167,17 +169,14 @@ class ShardTransport:
             self._tell_one(number, commands.Votes(share))
 
     def flush(self, asked: Collection[int] = ()) -> None:
-        self._dealing.route_before(self._place.position + 1)
-        if (rows := self._dealing.take()).count:
-            for number in range(len(self._shares)):
-                self._bring_up(number)
+        self._planner.route_before(self._place.position + 1)
+        plans = self._planner.take()
         for number, shard in enumerate(self._shards):
-            if waiting := self._commands[number]:
+            if (plan := plans.get(number)) and plan.range:
+                self._bring_up(number)
+            if (waiting := self._commands[number]) or plan:
                 self._commands[number] = []
-                self._send_batch(shard, ShardBatch(None, waiting, number in asked), rows)
-
-    def _send_at_once(self, shard: Address, batch: ShardBatch, rows: RoutedRows) -> None:
-        self._transport.send(shard, replace(batch, rows=rows.take(shard.number)))
+                self._transport.send(shard, ShardBatch(plan, waiting, number in asked))
 
     # Shares
 
@@ -199,8 +198,9 @@ class ShardTransport:
 
     def _open_shards(self, sections: dict[str, bytes] | None) -> None:
         for number, own in enumerate(self._shares):
-            opening = commands.OpenShard(list(own), list(self._cutter.opening(number)), sections)
-            self._transport.send(self._shards[number], opening)
+            self._planner.admit(number)
+            opening = list(self._cutter.opening(number)), self._planner.opening(number)
+            self._transport.send(self._shards[number], commands.OpenShard(list(own), *opening, sections))
             self._reached[number] = None
             for command in self._standing.values():
                 self._tell_one(number, command)

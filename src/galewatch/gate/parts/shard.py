@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable
 from functools import partial
 
 from galewatch.capture import Section, Sections
+from galewatch.evidence.frames.picking import RowPicker
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import checkpoint
 from galewatch.gate import messages as commands
@@ -35,6 +36,7 @@ class ShardPart:
         self.end: ShardEnd | None = None
         """None while it has no partition."""
         self._clock = Clock()
+        self._picker: RowPicker
 
     @property
     def shard(self) -> Shard | None:
@@ -50,7 +52,8 @@ class ShardPart:
                 self._follow(self.end, message)
             case commands.ShardBatch():
                 self._idle(message)
-            case commands.OpenShard(own, pieces, sections):
+            case commands.OpenShard(own, pieces, wanted, sections):
+                self._picker = RowPicker(wanted)
                 if sections:
                     self._saved = {name: memoryview(content) for name, content in sections.items()}
                 self.open(Slice.open(pieces), own)
@@ -66,7 +69,7 @@ class ShardPart:
         return self.end
 
     def _follow(self, end: ShardEnd, batch: commands.ShardBatch) -> None:
-        end.take(Samples.unpack(batch.rows) if batch.rows else _NO_ROWS)
+        end.take((batch.plan and self._picker.pick(batch.plan)) or _NO_ROWS)
         for command in batch.commands:
             reply = end.ask(command)
         if batch.wants_findings:

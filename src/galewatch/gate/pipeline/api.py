@@ -1,18 +1,16 @@
 """How the history drives the dealer and its parts, wherever those run."""
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from functools import partial
-from typing import Generic, NamedTuple, NoReturn, Protocol
+from typing import Generic, NamedTuple, NoReturn, Protocol, TypeVar
 
 import msgspec
 
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.api import PartStatus
 from galewatch.gate.history.snapshot import Written
 from galewatch.gate.output import Output
-from galewatch.gate.shard.shard import readable
 from galewatch.gate.transport import Address, Layout
 from galewatch.gate.view.view import GateView
 from galewatch.log import passes
@@ -20,6 +18,8 @@ from galewatch.log.entries import Entry
 from galewatch.log.ledger.rounds import Span
 from galewatch.policy.world import World
 from galewatch.wire.methods import Method, Rep, Req
+
+Frames = TypeVar("Frames")
 
 
 class Epoch(msgspec.Struct, frozen=True):
@@ -39,12 +39,16 @@ class Run(msgspec.Struct, frozen=True, array_like=True, tag=True):
     is_alone: bool = False
     """It is one entry that is set aside, or that the gate may have died on."""
 
-    def begin_unpacking(self) -> asyncio.Future[Samples | None]:
-        """Unpacks its frames ahead of its turn, on a thread if they are large. The result is None if the
+    def begin_reading(self, read: Callable[[list[Entry]], Frames]) -> asyncio.Future[Frames | None]:
+        """Reads its frames ahead of its turn, on a thread if they are large. The result is None if the
         pass is alone or a frame is unreadable. The gate then reads it, and fails if it must, in its turn."""
-        if self.is_alone:
-            return passes.begin(lambda: None, events=0)
-        return passes.begin(partial(readable, self.entries), sum(entry.count for entry in self.entries))
+
+        def read_if_possible() -> Frames | None:
+            with contextlib.suppress(Exception):
+                return None if self.is_alone else read(self.entries)
+            return None
+
+        return passes.begin(read_if_possible, sum(entry.count for entry in self.entries))
 
 
 class Progress(NamedTuple):

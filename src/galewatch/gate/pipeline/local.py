@@ -69,7 +69,7 @@ class LocalPipeline:
         self._is_stopped = False
 
     def deal(self, run: Run) -> None:
-        self._queue.put_nowait(_Dealt(run, run.begin_unpacking()))
+        self._queue.put_nowait(_Dealt(run, run.begin_reading(Samples.read)))
 
     def ask(self, parts: Sequence[Address], method: Method[Req, Rep], request: Req) -> Replies[Rep]:
         self._queue.put_nowait(_Asked(parts, method, request, replies := Replies[Rep](len(parts))))

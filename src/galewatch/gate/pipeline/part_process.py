@@ -10,8 +10,8 @@ from collections import deque
 from typing import Any, NoReturn
 
 from galewatch.cluster.config import LocalMachine
-from galewatch.evidence.frames.dealing import RoutedRows
-from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.opened import OpenedRun
+from galewatch.frame_cache.client import FrameReader, start_cache
 from galewatch.gate import checkpoint
 from galewatch.gate.dealer.arbiter_link import ArbiterLink
 from galewatch.gate.dealer.dealer import Dealer
@@ -24,13 +24,12 @@ from galewatch.gate.pipeline import control
 from galewatch.gate.pipeline.api import WRITE_SHARE, Run
 from galewatch.gate.pipeline.control import Greeting, Request, Sealed, Start
 from galewatch.gate.pipeline.garbage import LockstepCollector
-from galewatch.gate.pipeline.later_batch import LaterBatch
 from galewatch.gate.pipeline.plumbing import Plumbing
 from galewatch.gate.pipeline.replay import SentMessages
 from galewatch.gate.query_handlers import DealerQueryHandlers
 from galewatch.gate.transport import DEALER, Address
+from galewatch.log.client import LogClient
 from galewatch.log.passes import SWITCH_INTERVAL_S
-from galewatch.native.deal import ROW_BYTES
 from galewatch.watchdog import pulse
 
 LIMITS = pulse.HEAVY._replace(blocked_s=15)
@@ -46,26 +45,14 @@ async def serve(local_machine: LocalMachine) -> NoReturn:
 class _DealersTransport:
     """It keeps what it has sent to the shards, and sends that again to any successor."""
 
-    def __init__(self, plumbing: Plumbing, shards: int, fleet_series: int) -> None:
-        self._shards = shards
+    def __init__(self, plumbing: Plumbing, fleet_series: int) -> None:
         self._peers, self._inputs, self.sent = plumbing.peers, plumbing.inputs, SentMessages(fleet_series)
         self._peers.on_greeting = self._bring_up
 
     def send(self, to: Address, message: Any) -> None:
         self._peers.send(to, content := encode(message))
         if to.role == "shard":
-            self.sent.add(to, content, len(content))
-
-    def send_batch(self, shard: Address, batch: ShardBatch, rows: RoutedRows) -> None:
-        is_far = rows.is_worth_a_thread and self._peers.is_far(shard)
-        later = LaterBatch(batch, rows, shard.number, is_far)
-        if rows.is_worth_a_thread:
-            row_bytes = rows.count * ROW_BYTES // self._shards // (2 if is_far else 1)  # That is about right.
-            self._peers.send(shard, later)
-            self.sent.add(shard, later, later.command_bytes + row_bytes)
-        else:
-            self._peers.send(shard, content := later())
-            self.sent.add(shard, content, len(content))
+            self.sent.add(to, content)
 
     def receive(self, sender: Address) -> Any:
         while not self._inputs[sender]:
@@ -80,8 +67,9 @@ class _DealersTransport:
 
 async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
     world, state = checkpoint.dealers_state(plumbing.sealed(start))
-    layout, transport = start.layout, _DealersTransport(plumbing, start.layout.shards, world.live_series)
-    shards = ShardTransport(world, layout, transport, transport.send_batch)
+    layout, transport = start.layout, _DealersTransport(plumbing, world.live_series)
+    shards = ShardTransport(world, layout, transport, sends_frames=False)
+    plumbing.tasks.create_task(start_cache(plumbing.local_machine))  # The zone's other caches read from it.
     dealer = Dealer(world, state, shards, ArbiterLink(world, layout, transport, shards.flush))
     dealer.decides_after, dealer.stepwise = start.epoch.decides_after, start.epoch.stepwise
     del world  # A new policy replaces it.
@@ -101,21 +89,21 @@ async def _run_dealer(plumbing: Plumbing, start: Start) -> NoReturn:
     async def follow(command: Run | Request | Sealed) -> None:
         match command:
             case Run(entries, is_set_aside=True):
-                unpacking.clear()
+                opening.clear()
                 queries.publish(dealer.set_aside(*entries))
             case Run(entries):
-                samples = await unpacking.pop(entries[0].index) if entries[0].index in unpacking else None
+                opened = await opening.pop(entries[0].index) if entries[0].index in opening else None
                 if following := next((run for run in waiting if isinstance(run, Run)), None):
-                    unpacking[following.entries[0].index] = following.begin_unpacking()
-                queries.publish(dealer.apply(entries, samples or Samples.read(entries)))
+                    opening[following.entries[0].index] = following.begin_reading(OpenedRun.read)
+                queries.publish(dealer.apply(entries, opened))
             case Request():
                 pass_on(command)
             case Sealed(log_index):
                 transport.sent.forget_before(log_index)
 
     waiting = deque[Run | Request | Sealed]()
-    unpacking: dict[int, asyncio.Future[Samples | None]] = {}
-    """A dealer that is behind has its next pass unpacked on a thread. The key is that pass's first index."""
+    opening: dict[int, asyncio.Future[OpenedRun | None]] = {}
+    """A dealer that is behind has its next pass opened on a thread. The key is that pass's first index."""
     pulse.limit_to(LIMITS)
     while True:
         plumbing.place = dealer.clock.position, dealer.clock.time
@@ -143,6 +131,7 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
         del opening
     del saved
     collector = LockstepCollector() if address.role == "decider" else None
+    frames = FrameReader(plumbing.local_machine, LogClient(plumbing.local_machine))
     handlers = plumbing.writer.handlers_of_part(address, layout, part)
     pulse.limit_to(LIMITS)
     while True:
@@ -152,7 +141,11 @@ async def _run_part(plumbing: Plumbing, start: Start) -> NoReturn:
             if commands[0].is_control:
                 plumbing.begin(control.decode_request(commands.popleft().content), handlers)
                 continue
-            part.receive(DEALER, assembly.decode(DEALER, address, commands.popleft().content))
+            message = assembly.decode(DEALER, address, commands.popleft().content)
+            if isinstance(message, ShardBatch) and message.plan:
+                await frames.fill(message.plan)
+            part.receive(DEALER, message)
+            del message  # It would keep its frames mapped.
         for sender, waiting in inputs.items():
             if waiting:
                 part.receive(sender, assembly.decode(sender, address, waiting.popleft()))

@@ -20,7 +20,7 @@ from galewatch.gate.pipeline.control import Greeting, Peer, decode_greeting
 from galewatch.gate.pipeline.replay import RepeatFilter
 from galewatch.gate.transport import Address
 from galewatch.wire import channel as channels
-from galewatch.wire.channel import Channel, Content, Message
+from galewatch.wire.channel import Channel, Message
 
 log = logging.getLogger(__name__)
 
@@ -56,14 +56,11 @@ class Peers:
         """The descriptor is readable whenever `poll` has something to do."""
         return self._epoll.fileno()
 
-    def send(self, to: Address, content: Content, is_control: bool = False) -> None:
+    def send(self, to: Address, content: bytes, is_control: bool = False) -> None:
         """What is sent to a process that has gone is lost."""
         self.sent[to] += not is_control
         if channel := self._channels.get(to):
             channel.send(content, is_control)
-
-    def is_far(self, peer: Address) -> bool:
-        return peer in self._channels and self._channels[peer].leaves_the_machine
 
     def poll(self, timeout_s: float = 0) -> None:
         for descriptor, _ in self._epoll.poll(timeout_s):

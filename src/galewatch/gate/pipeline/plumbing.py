@@ -33,7 +33,7 @@ history has heard of the real cause."""
 
 class Plumbing:
     def __init__(self, local_machine: LocalMachine) -> None:
-        self._local_machine, self._tasks = local_machine, asyncio.TaskGroup()
+        self.local_machine, self.tasks = local_machine, asyncio.TaskGroup()
         self.peers = Peers(local_machine, self._take, self._note_close)
         self.commands = deque[Message]()
         """They set the order of its work. A dealer's come from the history, and any other's from the
@@ -51,7 +51,7 @@ class Plumbing:
         self.peers.keep_accepting(socket.socket(fileno=int(os.environ[gate_parts.HANDOVER])))
         loop.add_reader(self.peers.fileno(), self._is_readable.set)
         try:
-            async with self._tasks:
+            async with self.tasks:
                 await work(await self._connect())
         except* Exception as raised:
             error = raised.exceptions[0]
@@ -65,11 +65,11 @@ class Plumbing:
     async def _connect(self) -> Start:
         while (start := self._start) is None:
             await self.until(lambda: self._start)
-        self._tasks.create_task(self._keep_beating())
-        self._files, point = MemberFiles(self._local_machine, start.member), start.resume_point
+        self.tasks.create_task(self._keep_beating())
+        self._files, point = MemberFiles(self.local_machine, start.member), start.resume_point
         self.writer = requests.SealWriter(self._files, lambda: list(self.peers.sent.items()))
         self.peers.sent.update(dict(point.sent.get(start.address.number, ())))
-        sender = self._local_machine.cluster.secret, start.address, start.successions
+        sender = self.local_machine.cluster.secret, start.address, start.successions
         for peer in start.to_dial:
             await self.peers.dial(peer, Greeting(*sender, self.peers.sent[peer.address], point.sealed_at))
         await self.until(lambda: all(caller in self.peers for caller in start.callers))
@@ -101,7 +101,7 @@ class Plumbing:
             else:
                 self._tell_history(Reply(request.number, encode(answered)))
 
-        self._tasks.create_task(answer())
+        self.tasks.create_task(answer())
 
     def _take(self, sender: Address, message: Message) -> None:
         if sender == HISTORY and not self._start:

@@ -10,7 +10,6 @@ from collections.abc import Mapping
 
 from galewatch.errors import Unavailable
 from galewatch.gate.transport import Address
-from galewatch.wire.channel import Content
 
 BYTES_PER_SERIES, BYTES_MIN, BYTES_MAX = 1000, 256 << 20, 4 << 30
 """That is room for a hard storm between two seals. Beyond it the dealer forgets its oldest messages, and a
@@ -25,7 +24,7 @@ class _Stretch:
     """The messages from one seal to the next."""
 
     def __init__(self, preambles: Mapping[Address, bytes]) -> None:
-        self.preambles, self.messages, self.size = preambles, defaultdict[Address, list[Content]](list), 0
+        self.preambles, self.messages, self.size = preambles, defaultdict[Address, list[bytes]](list), 0
 
 
 class SentMessages:
@@ -36,11 +35,11 @@ class SentMessages:
         """By the index of the seal that each follows, the oldest first. None stands for the gate's start."""
         self._size, self._room = 0, _room_for(fleet_series)
 
-    def add(self, shard: Address, message: Content, size: int) -> None:
+    def add(self, shard: Address, message: bytes) -> None:
         if newest := next(reversed(self._stretches.values()), None):
             newest.messages[shard].append(message)
-            newest.size += size
-            self._size += size
+            newest.size += len(message)
+            self._size += len(message)
         while self._size > self._room:
             self._forget_oldest()
 
@@ -56,12 +55,12 @@ class SentMessages:
     def _forget_oldest(self) -> None:
         self._size -= self._stretches.pop(next(iter(self._stretches))).size
 
-    def since(self, sealed_at: int | None, shard: Address) -> list[Content]:
+    def since(self, sealed_at: int | None, shard: Address) -> list[bytes]:
         """Returns all that a shard must be sent, if it starts from that seal."""
         if sealed_at not in self._stretches:
             raise Unavailable(f"too much of the log has passed since the last seal to replace {shard} alone")
         first, *later = list(self._stretches.values())[list(self._stretches).index(sealed_at) :]
-        preamble: list[Content] = [first.preambles[shard]] if shard in first.preambles else []
+        preamble: list[bytes] = [first.preambles[shard]] if shard in first.preambles else []
         return preamble + [message for stretch in (first, *later) for message in stretch.messages[shard]]
 
 

@@ -5,7 +5,7 @@ bit here. All of that follows from the world and the audience, so none of it is 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
@@ -39,6 +39,7 @@ class Cutter:
             of: audience.table(self.world.topology, of).astype(narrowest) for of in TARGETS
         }
         """By slot. A blank slot has none."""
+        self._rerouted: defaultdict[Subject, list[int]] | None = None
         if self._reads_across:
             self._readers["service"].fill(audience.everyone)
         for of in TARGETS:
@@ -61,6 +62,21 @@ class Cutter:
         self.routes = DealRoutes(routes)
         """The readers of each of the fleet's series."""
         self._of_services, self._of_instances = self._readers["service"].data, self._readers["instance"].data
+
+    @property
+    def tables(self) -> Mapping[Subject, Bits]:
+        """The readers of each slot."""
+        return self._readers
+
+    def take_rerouted(self) -> dict[Subject, Numbers] | None:
+        """Returns the slots whose readers may have changed since the last call, or None if any may have."""
+        rerouted, self._rerouted = self._rerouted, defaultdict(list)
+        return None if rerouted is None else {of: np.array(slots, np.int64) for of, slots in rerouted.items()}
+
+    def _note_rerouted(self, of: Subject, slots: Iterable[int]) -> None:
+        """Call it for every write to the tables."""
+        if self._rerouted is not None:
+            self._rerouted[of] += slots
 
     def readers(self, of: Target, name: str) -> list[int]:
         """Who gets a target's samples. For one that is not in the inventory: all who may come to."""
@@ -135,7 +151,9 @@ class Cutter:
         )
         for service in changes:
             slots = topology.slots.instances.retired_of(service)
-            self._readers["instance"][[*slots, *topology.ranked(service)]] = self._readers["service"][service]
+            instances = [*slots, *topology.ranked(service)]
+            self._readers["instance"][instances] = self._readers["service"][service]
+            self._note_rerouted("instance", instances)
             for slot in slots:
                 names = catalog.instance_hosts[slot], catalog.instance_ids[slot]
                 found[service].append(
@@ -190,6 +208,7 @@ class Cutter:
         readers = self._of_services[service]
         for instance in joined:
             self._of_instances[instance] = readers
+        self._note_rerouted("instance", joined)
         return dict.fromkeys(consumers_in(readers), Cut(patch, joined))
 
     def _cut_first(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
@@ -199,6 +218,8 @@ class Cutter:
         readers["instance"][instances] = readers["service"].take(
             self.world.catalog.instances["service"].take(instances)
         )
+        self._note_rerouted("service", touched.joined["service"])
+        self._note_rerouted("instance", touched.joined["instance"])
         for consumer, cut in cuts.items():
             bit, cut.is_first = np.uint64(1 << consumer), True
             places = np.flatnonzero(readers["service"].take(services) & bit)
@@ -231,6 +252,7 @@ class Cutter:
         self.audience.add_groups(touched.new_groups)
         for of, slots in freed.items():
             readers[of][slots] = 0
+            self._note_rerouted(of, touched.numbering.freed[of])
         if touched.grew:
             readers.update({of: lengthened(its, catalog.subjects(of)) for of, its in readers.items()})
             self._route()
@@ -243,6 +265,7 @@ class Cutter:
             given = (live[name] for its, name in touched.given if its == target and name in live)
             for slot in (*given, *touched.left[target]):
                 readers[target][slot] = self.reader_bits(target, names[slot])
+                self._note_rerouted(target, [slot])
 
     def _cut_services(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         catalog, slots = self.world.catalog, self.world.targets["service"]
@@ -251,6 +274,7 @@ class Cutter:
             for of, slot, _ in touched.named:
                 if of == "service":
                     of_services[slot] = self.reader_bits(of, catalog.services[slot])
+                    self._note_rerouted(of, [slot])
         changes: dict[int, int] = {}
 
         def keepers(slot: int, name: str) -> tuple[int, ...]:
@@ -277,7 +301,9 @@ class Cutter:
             of_instances[instance] = of_services[slot]
             for consumer in consumers_in(of_services[slot] & ~changes.get(slot, 0)):
                 cuts[consumer].instances.append(instance)
+        self._note_rerouted("instance", touched.joined["instance"])
         if changes:
+            self._note_rerouted("service", changes)
             self._hand_over(changes, cuts, frozenset(touched.joined["service"]))
 
     def _cut_aliases(self, touched: Touched, cuts: Cuts) -> None:

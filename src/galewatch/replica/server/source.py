@@ -5,14 +5,13 @@ Invariant: each pass has the events and edits after the last, and none that the 
 
 import asyncio
 from bisect import bisect_right
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from functools import partial
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
 from galewatch.errors import Malformed, Unavailable
-from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.dealer.opening import read_start
@@ -26,10 +25,12 @@ TRANSFER_S = 30.0
 SENDING_S = 0.001
 """A request or a reply takes several turns of the loop to leave, and should not wait out a pass."""
 
+Frames = TypeVar("Frames")
 
-class SourcePass(NamedTuple):
+
+class SourcePass(NamedTuple, Generic[Frames]):
     update: api.FeedUpdate
-    run: Samples
+    run: Frames
     steady: float
     is_midway: bool
     """The gate's update has too many events for one pass. Its standings come with the last of them."""
@@ -65,18 +66,21 @@ class LogSource:
     async def _pull(self, after: int) -> api.FeedUpdate:
         return await self._gates.ask(api.PULL_FEED, replace(self._session, index=after), TRANSFER_S)
 
-    async def passes(self) -> AsyncIterator[SourcePass]:
-        """Until the feed is closed. One comes each second or so, even if the log stands still.
+    async def passes(self, read: Callable[[list[Entry]], Frames]) -> AsyncIterator[SourcePass[Frames]]:
+        """Yields passes until the feed is closed, with what `read` makes of each one's entries. One comes
+        each second or so, even if the log stands still.
 
         An update takes several only if the caller is behind. While it then works on one pass, a thread
         unpacks the next, and the log sends the one after that.
         """
         while True:
             update, self._rest = self._rest or await self._pull(self._index), None
-            run = _unpack(entries := await self._read_towards(update.index))
+            run = _unpack(read, entries := await self._read_towards(update.index))
             while self._index < update.index:
                 last, entries = entries[-1], await self._read_towards(update.index)
-                unpacking = passes.begin(partial(_unpack, entries), sum(entry.count for entry in entries))
+                unpacking = passes.begin(
+                    partial(_unpack, read, entries), sum(entry.count for entry in entries)
+                )
                 await asyncio.sleep(SENDING_S)
                 due = bisect_right(update.edits, last.last, key=lambda edit: edit.position)
                 midway = api.FeedUpdate(last.index, last.last, last.time, [], {}, [], update.edits[:due])
@@ -102,8 +106,8 @@ class LogSource:
         return entries
 
 
-def _unpack(entries: list[Entry]) -> Samples:
+def _unpack(read: Callable[[list[Entry]], Frames], entries: list[Entry]) -> Frames:
     try:
-        return Samples.read(entries)
+        return read(entries)
     except Malformed as error:
         raise Unavailable(f"an entry cannot be read, and will be set aside ({error})") from None

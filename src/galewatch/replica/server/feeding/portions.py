@@ -7,6 +7,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from galewatch.evidence.frames.picking import RowPicker
+from galewatch.evidence.frames.plans import RowPlan, WantedRows
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.api import FeedUpdate
 from galewatch.policy.slices.slice import Slice
@@ -23,6 +25,7 @@ class Portion(msgspec.Struct, frozen=True, array_like=True):
     """The worker's, as the roster has it."""
     is_midway: bool
     """The pass ended short of the gate's update, so standings and seats may lag until a later one."""
+    plan: RowPlan | None = None
 
 
 class Delivery(NamedTuple):
@@ -36,46 +39,47 @@ class Delivery(NamedTuple):
         return Delivery(self.update.then(later.update), self.runs + later.runs, self.changes + later.changes)
 
 
-_read_portion = msgspec.msgpack.Decoder(Portion).decode
+read_portion = msgspec.msgpack.Decoder(Portion).decode
 
 
-class _End(msgspec.Struct):
-    index: int
+class PickedPortion(NamedTuple):
+    """A portion whose rows have been picked out of their frames."""
+
+    delivery: Delivery
+    session: str | None
+    is_midway: bool
 
 
-class _Heading(msgspec.Struct, array_like=True):
-    """The start of a `Portion`."""
-
-    update: _End
-
-
-def end_of(portion: bytes) -> int:
-    """The index of its last entry."""
-    return msgspec.msgpack.decode(portion, type=_Heading).update.index
+def picked(portion: Portion, picker: RowPicker) -> PickedPortion:
+    """Its plan must have its frames by now. The picker must be given every portion, in order."""
+    run = picker.pick(portion.plan) if portion.plan else None
+    delivery = Delivery(portion.update, [run] if run else [], [*portion.steps])
+    return PickedPortion(delivery, portion.session, portion.is_midway)
 
 
-def delivered(portion: Portion) -> Delivery:
-    return Delivery(portion.update, list(map(Samples.unpack, portion.update.samples)), [*portion.steps])
+def take_delivery(unread: deque[PickedPortion]) -> PickedPortion:
+    """Joins one portion or more. It stops at a change of groups, since a worker must know of a group that
+    left and came back."""
+    delivery = (last := unread.popleft()).delivery
+    while unread and last.delivery.update.groups is None:
+        delivery = delivery.then((last := unread.popleft()).delivery)
+    return last._replace(delivery=delivery)
 
 
-def take_delivery(unread: deque[bytes]) -> tuple[Delivery, Portion]:
-    """Takes one portion or more, and also returns the last. It stops at a change of groups, since a worker
-    must know of a group that left and came back."""
-    delivery = delivered(last := _read_portion(unread.popleft()))
-    while unread and last.update.groups is None:
-        delivery = delivery.then(delivered(last := _read_portion(unread.popleft())))
-    return delivery, last
-
-
-def write_opening(first: Portion, of_slice: Iterable[bytes], graph: Graph) -> Iterator[bytes]:
+def write_opening(
+    first: Portion, wanted: WantedRows, of_slice: Iterable[bytes], graph: Graph
+) -> Iterator[bytes]:
     """Of this moment. The pieces may be read later, on any thread. An empty one ends the slice's."""
     portion = msgspec.Raw(msgspec.msgpack.encode(first))
-    rest = (msgspec.msgpack.encode((portion, store())) for store in [graph.store_later()])
+    rest = (msgspec.msgpack.encode((portion, wanted, store())) for store in [graph.store_later()])
     return chain(of_slice, [b""], parcels.in_pieces(rest))
 
 
-def read_opening(pieces: Iterable[bytes]) -> tuple[Portion, Slice, Graph]:
+def read_opening(pieces: Iterable[bytes]) -> tuple[PickedPortion, RowPicker, Slice, Graph]:
     rest = iter(pieces)
     part = Slice.open(takewhile(bool, rest))
-    first, stored = msgspec.msgpack.decode(parcels.joined(rest), type=tuple[Portion, StoredGraph])
-    return first, part, Graph(stored)
+    first, wanted, stored = msgspec.msgpack.decode(
+        parcels.joined(rest), type=tuple[Portion, WantedRows, StoredGraph]
+    )
+    picker = RowPicker(wanted)
+    return picked(first, picker), picker, part, Graph(stored)

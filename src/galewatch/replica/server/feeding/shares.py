@@ -10,15 +10,14 @@ Invariants:
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
-from typing import cast
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple, cast
 
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.evidence.frames.dealing import Dealing
-from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.opened import OpenedRun
+from galewatch.evidence.frames.planning import RowPlanner
 from galewatch.gate.api import FeedUpdate, WorkerSeat
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.deal import CONSUMERS_MAX
@@ -37,7 +36,8 @@ QUEUED_S_MAX = 20.0
 """A worker that leaves more than either waiting loses its share, and opens a new one."""
 LOADING_S_MAX = 120.0
 """In place of the last, until it first takes any: it loads its evidence before that."""
-TAKEN_BYTES_MAX = 2 << 20
+TAKEN_BYTES_MAX, TAKEN_ROWS_MAX = 2 << 20, 1_500_000
+"""These bound one pull. The rows are all of the frames', among which the worker looks for its own."""
 MOVED_SERVICES_MAX = 5000
 """A worker that gains and loses more at once opens a new share. A move takes Python for each service, during
 which nobody is fed, and an opening does not."""
@@ -45,22 +45,21 @@ which nobody is fed, and an opening does not."""
 _NO_SEAT = WorkerSeat(None, [])
 
 
-@dataclass(slots=True)
-class _Queued:
+class _Queued(NamedTuple):
     """One portion."""
 
     last_index: int
     steady: float
     is_midway: bool
-    encoded: bytes = b""
-    """It is empty until the portion has been packed, which another thread may do."""
+    rows: int
+    encoded: bytes
 
 
 class WorkerShare:
     """What one worker has yet to take."""
 
-    def __init__(self, worker: str, start: int, is_far: bool) -> None:
-        self.worker, self.is_far, self.groups = worker, is_far, list[str]()
+    def __init__(self, worker: str, start: int) -> None:
+        self.worker, self.groups = worker, list[str]()
         self._portions = deque[_Queued]()
         self._start, self._is_midway, self._takes = start, False, 0
 
@@ -68,11 +67,6 @@ class WorkerShare:
     def index(self) -> int:
         """How far it has been dealt."""
         return self._portions[-1].last_index if self._portions else self._start
-
-    @property
-    def is_packing(self) -> bool:
-        """Whether its next portion has been dealt, but cannot be taken yet."""
-        return bool(self._portions) and not self._portions[0].encoded
 
     @property
     def is_overdue(self) -> bool:
@@ -87,10 +81,11 @@ class WorkerShare:
         """None unless the last portion that was taken ends at that very entry."""
         if after != self._start:
             return None
-        taken, room, self._takes = [], TAKEN_BYTES_MAX, self._takes + 1
-        while self._portions and room > 0 and not self.is_packing:
+        taken, size, rows, self._takes = [], 0, 0, self._takes + 1
+        while self._portions and size < TAKEN_BYTES_MAX and rows < TAKEN_ROWS_MAX:
+            rows += self._portions[0].rows
             taken.append(self._pop())
-            room -= len(taken[-1])
+            size += len(taken[-1])
         return taken
 
     def skip_to(self, index: int) -> bool:
@@ -108,15 +103,17 @@ class WorkerShare:
 class _RoutingTable:
     """As many shares as one `Cutter` can serve, and what the present pass has for each."""
 
-    def __init__(self, world: World) -> None:
+    def __init__(self, world: World, sends_frames: bool) -> None:
         self.shares: dict[int, WorkerShare] = {}
         self.cutter = Cutter(world, ByGroup({}))
+        self.planner = RowPlanner(self.cutter, sends_frames)
 
     def reseat(self) -> dict[int, Cut]:
         return self.cutter.reseat(ByGroup({number: share.groups for number, share in self.shares.items()}))
 
-    def begin(self, run: Samples) -> None:
-        self.dealing, self.arrived = Dealing(run, self.cutter), list[str]()
+    def begin(self, run: OpenedRun) -> None:
+        self.planner.begin(run)
+        self.arrived = list[str]()
         self.steps = {number: list[BeliefStep]() for number in self.shares}
 
     def give_all(self, step: BeliefStep) -> None:
@@ -150,16 +147,16 @@ class _RoutingTable:
 
 
 class WorkerShares:
-    def __init__(self, world: World, first: FeedUpdate) -> None:
-        """The world and the update with which a gate's feed opened."""
+    def __init__(self, world: World, first: FeedUpdate, sends_frames: bool = True) -> None:
+        """Takes the world and the update with which a gate's feed opened. Unless it `sends_frames`, each
+        worker must fetch those that its plans name."""
+        self._sends_frames = sends_frames
         self._world, self._graph = world, Graph.of(world.topology)
         world.topology.is_brief, world.topology.has_history = True, False
         self._rewirer = Rewirer(world.topology, self._graph)
         self._tables: list[_RoutingTable] = []
         self._board, self._seats, self._last = FeederCache(), dict(first.seats), _bare(first)
         self._board.take(first)
-        self.pack_later: Callable[[Callable[[], None]], None] | None = None
-        """If it is set, it is given the work on a large pass's rows that another thread can do."""
         self._has_new_groups = self.is_midway = False
         """The last pass ended short of the gate's update. No share may be added until one reaches it."""
 
@@ -170,15 +167,16 @@ class WorkerShares:
     def __iter__(self) -> Iterator[WorkerShare]:
         return (share for table in self._tables for share in table.shares.values())
 
-    def add(self, worker: str, is_far: bool = False) -> WorkerShare:
-        """A share from here on, in place of any that the worker had. One that `is_far` gets fewer bytes."""
+    def add(self, worker: str) -> WorkerShare:
+        """Opens a share from here on, in place of any that the worker had."""
         self.close([share for share in self if share.worker == worker])
         if (table := next((one for one in self._tables if len(one.shares) < CONSUMERS_MAX), None)) is None:
-            self._tables.append(table := _RoutingTable(self._world))
-        share = WorkerShare(worker, self.index, is_far)
+            self._tables.append(table := _RoutingTable(self._world, self._sends_frames))
+        share = WorkerShare(worker, self.index)
         share.groups = self._seats.get(worker, _NO_SEAT).groups
-        table.shares[min(set(range(CONSUMERS_MAX)) - table.shares.keys())] = share
+        table.shares[number := min(set(range(CONSUMERS_MAX)) - table.shares.keys())] = share
         table.reseat()
+        table.planner.admit(number)
         return share
 
     def opening(self, share: WorkerShare) -> Iterator[bytes]:
@@ -187,7 +185,9 @@ class WorkerShares:
         first = replace(_bare(self._last), groups=share.groups)
         table.tell(self._board.everything(first), {number: first})
         portion = Portion(first, [], self._seats.get(share.worker, _NO_SEAT).session, False)
-        return write_opening(portion, table.cutter.opening(number), self._graph)
+        return write_opening(
+            portion, table.planner.opening(number), table.cutter.opening(number), self._graph
+        )
 
     def close(self, shares: Iterable[WorkerShare]) -> None:
         closed = set(shares)
@@ -197,7 +197,7 @@ class WorkerShares:
                 table.reseat()
         self._tables = [table for table in self._tables if table.shares]
 
-    def deal(self, update: FeedUpdate, run: Samples, steady: float, is_midway: bool = False) -> None:
+    def deal(self, update: FeedUpdate, run: OpenedRun, steady: float, is_midway: bool = False) -> None:
         """`run` has the log's events since the last update. `steady` is the steady time at this one."""
         self.close([share for share in self if self._would_move_too_much(share, update)])
         for table in self._tables:
@@ -236,7 +236,7 @@ class WorkerShares:
 
     def _route_before(self, position: int) -> None:
         for table in self._tables:
-            table.dealing.route_before(position)
+            table.planner.route_before(position)
 
     def _commit(self, mover: Mover | None) -> None:
         if not (mover and mover.patches):
@@ -289,24 +289,13 @@ class WorkerShares:
             table.tell(self._board.about(table.arrived, self._world, update), updates)
         if retold:
             table.tell(self._board.everything(update), retold)
-        rows, unpacked = table.dealing.finish(), []
+        plans = table.planner.finish()
         for number, own in (updates | retold).items():
-            share = table.shares[number]
-            steps = cast(list[BeliefStep], msgspec.Raw(msgspec.msgpack.encode(table.steps[number])))
-            portion = Portion(own, steps, self._seats.get(share.worker, _NO_SEAT).session, self.is_midway)
-            share.add(queued := _Queued(own.index, steady, self.is_midway))
-            unpacked.append((queued, portion, number, share.is_far))
-
-        def pack() -> None:
-            """The steps were encoded at once, since they may refer to what the next pass changes."""
-            for queued, portion, number, is_far in unpacked:
-                portion.update.samples.extend(filter(None, [rows.take(number, is_far)]))
-                queued.encoded = msgspec.msgpack.encode(portion)
-
-        if rows.is_worth_a_thread and self.pack_later:
-            self.pack_later(pack)
-        else:
-            pack()
+            share, plan = table.shares[number], plans.get(number)
+            session = self._seats.get(share.worker, _NO_SEAT).session
+            encoded = msgspec.msgpack.encode(Portion(own, table.steps[number], session, self.is_midway, plan))
+            rows = plan.range.rows if plan and plan.range else 0
+            share.add(_Queued(own.index, steady, self.is_midway, rows, encoded))
 
 
 def _bare(update: FeedUpdate) -> FeedUpdate:

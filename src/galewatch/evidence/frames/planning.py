@@ -1,0 +1,188 @@
+"""Stands beside the whole `World`, and makes the plans by which consumers pick their rows. It does no IO.
+
+It unpacks only the *doubtful* rows: those that a patch may have overtaken, or whose details a consumer needs.
+If such a row turns out to mean what its number says, it is left to be picked like any other.
+
+Invariant: a consumer gets exactly the rows that `route_rows` would give it, were that shown every row.
+"""
+
+from bisect import bisect_left
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.evidence.event import NO_HOST, NO_INSTANCE
+from galewatch.evidence.frames.dealing import route_rows
+from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.opened import OpenedRun, frames_in, gathered
+from galewatch.evidence.frames.plans import FrameRange, ReadBlock, RowPlan, Stretch, WantedRows
+from galewatch.evidence.frames.provenance import LABELLED
+from galewatch.evidence.frames.samples import PackedSamples, Samples
+from galewatch.native.fold import IS_UP
+from galewatch.native.library import Integers
+from galewatch.native.pick import KINSHIPS, PODS, TARGETS, BlockBits, Marks, PackedFrames, SeriesBits
+from galewatch.policy.catalog import STRAY, lengthened
+from galewatch.policy.schema import Subject
+from galewatch.policy.slices.audience import consumers_in
+from galewatch.policy.slices.cutter import Cutter
+
+_ALL_BITS = 2**64 - 1
+_BEYOND_ALL = 2**63 - 1
+
+
+class RowPlanner:
+    def __init__(self, cutter: Cutter, sends_frames: bool) -> None:
+        """Plans carry their frames if it `sends_frames`, which suits consumers in the same process."""
+        self._cutter, self._sends_frames = cutter, sends_frames
+        self._told = {of: table.copy() for of, table in cutter.tables.items()}
+        """The readers of each slot, as consumers will have them after the stretches so far."""
+        self._read_blocks()
+        self._stretches, self._withheld = list[Stretch](), list[Integers]()
+        self._named: dict[int, list[PackedSamples]] = {}
+        self.begin(OpenedRun.read([]))
+
+    def _read_blocks(self) -> None:
+        cutter = self._cutter
+        policy, unread = cutter.world.policy, cutter.audience.unread(cutter.world.policy)
+        self._routes, self._blocks, stated = cutter.routes, list[ReadBlock](), []
+        for block in cutter.world.catalog.blocks:
+            is_read = block.is_declared_in(policy) and block.signal not in unread
+            is_stated = is_read and policy.signals[block.signal].role != "sample"
+            self._blocks.append(ReadBlock(block.of, block.start, block.stop, is_read and not is_stated))
+            stated.append(BlockBits(block.start, block.stop, is_stated))
+        self._needs_names = SeriesBits(True, stated)
+
+    # Consumers that join
+
+    def admit(self, consumer: int) -> None:
+        """Takes a consumer that the cutter has just seated to have the right bits already."""
+        for of, table in self._cutter.tables.items():
+            told = self._told_like(of, table)
+            told ^= (told ^ table) & told.dtype.type(1 << consumer)
+
+    def opening(self, consumer: int) -> WantedRows:
+        """Returns the bits of a consumer that has just been admitted."""
+        bits = {
+            of: np.packbits(table & table.dtype.type(1 << consumer) != 0, bitorder="little").tobytes()
+            for of, table in self._cutter.tables.items()
+        }
+        return WantedRows(self._blocks, bits)
+
+    def _told_like(self, of: Subject, table: NDArray[Any]) -> NDArray[Any]:
+        """Returns what has been told, at least as long and as wide as the table."""
+        told = self._told[of]
+        told = told.astype(np.promote_types(told.dtype, table.dtype), copy=False)
+        told = self._told[of] = lengthened(told, len(table))
+        return told
+
+    # Runs
+
+    def begin(self, run: OpenedRun, unlabelled_through: int = 0) -> None:
+        """Takes the next frames. Those up to the index `unlabelled_through` have no variants of labels."""
+        self._run, self._packed, self._unlabelled_through = run, frames_in(run.content), unlabelled_through
+        self._firsts = [frame.entry.first for frame in run.frames]
+        self._taken = self._routed = 0
+
+    def route_before(self, end: int) -> None:
+        """Settles who gets the rows before a position. Call it before any edit there."""
+        start, stop = self._routed, bisect_left(self._firsts, end, self._routed)
+        if start == stop:
+            return
+        self._routed, packed = stop, self._packed.select(slice(start, stop))
+        self._stretches.append(self._stretch_to(packed.end))
+        frames = self._run.frames[start:stop]
+        if len(positions := self._doubtful_among(frames, packed)):
+            self._route_by_name(self._rows_at(positions, frames, packed))
+
+    def _stretch_to(self, end: int) -> Stretch:
+        cutter, blocks, changes = self._cutter, self._blocks, {}
+        if cutter.routes is not self._routes:
+            self._read_blocks()
+        rerouted = cutter.take_rerouted()
+        for of, table in cutter.tables.items():
+            if rerouted is not None and not len(rerouted.get(of, ())):
+                continue
+            told, candidates = self._told_like(of, table), slice(None) if rerouted is None else rerouted[of]
+            are_changed = (told[candidates] ^ table[candidates]) & told.dtype.type(cutter.audience.everyone)
+            slots = np.flatnonzero(are_changed)
+            slots = slots if rerouted is None else rerouted[of].take(slots)
+            told[candidates] = table[candidates]
+            if len(slots):
+                changes[of] = slots.astype(np.uint32).tobytes(), table.take(slots).astype(np.uint64).tobytes()
+        return Stretch(None if self._blocks == blocks else self._blocks, changes, end)
+
+    def _doubtful_among(self, frames: list[Frame], packed: PackedFrames) -> Integers:
+        """Returns the positions of the doubtful rows."""
+        world, base = self._cutter.world, frames[0].entry.first
+        marks, catalog = np.zeros(packed.end - base, np.bool_), world.catalog
+        packed.mark_by_series(self._needs_names, marks, base)
+        if len(
+            stale := packed.select(np.array([frame.catalog_version < catalog.version for frame in frames]))
+        ):
+            stale.mark_absent(world.present, marks, base)
+            stale.mark_matching(PODS, _ALL_BITS, NO_INSTANCE, marks, base)
+        if packed.table["optional"].any():
+            packed.mark_matching(KINSHIPS, LABELLED, LABELLED, marks, base)
+            packed.mark_matching(TARGETS, IS_UP, IS_UP, marks, base)
+        for frame in frames:  # Any number of an earlier epoch may have gone to another subject.
+            if frame.catalog_version < catalog.epoch_start or frame.entry.index <= self._unlabelled_through:
+                marks[frame.entry.first - base :][: frame.entry.count] = True
+        return np.flatnonzero(marks) + base
+
+    def _rows_at(self, positions: Integers, frames: list[Frame], packed: PackedFrames) -> Samples:
+        """Returns these rows as they were sent, with the frames that have any of them."""
+        columns, optional = gathered([packed], positions)
+        first_rows = positions.searchsorted(packed.table["first"])
+        frames = [frames[at] for at in np.flatnonzero(np.diff(first_rows, append=len(positions))).tolist()]
+        spans = [(frame.entry.first, frame.entry.time) for frame in frames]
+        return Samples(*columns, spans, {}, is_resolved=False, frames=frames).with_rows(columns, *optional)
+
+    def _route_by_name(self, sent: Samples) -> None:
+        is_labelled = sent.frames[0].entry.index > self._unlabelled_through
+        labelled = sent if is_labelled else sent.labelled_through(self._unlabelled_through)
+        run, readers, stated = route_rows(labelled, self._cutter)
+        are_named = _are_changed_or_special(sent, run)
+        are_named[stated] = True
+        readers[~are_named] = 0
+        self._withheld.append(sent.positions.compress(are_named & (sent.series != STRAY)))
+        for consumer, piece in run.deal(readers, self._cutter.audience.everyone).items():
+            self._named.setdefault(consumer, []).append(piece)
+
+    def finish(self) -> dict[int, RowPlan]:
+        self.route_before(_BEYOND_ALL)
+        return self.take()
+
+    def take(self) -> dict[int, RowPlan]:
+        """Returns each consumer's plan since the last call, or none at all if there is nothing to tell.
+        With it a consumer's bits are those of this moment."""
+        frames, self._taken = self._run.frames[self._taken : self._routed], self._routed
+        last = self._stretch_to(0)
+        stretches = self._stretches + [last] * bool(last.readers or last.blocks is not None)
+        if not stretches:
+            return {}
+        frame_range, contents = None, []
+        if frames:
+            first, final, rows = frames[0].entry, frames[-1].entry, sum(frame.entry.count for frame in frames)
+            frame_range = FrameRange(first.index, final.index, first.first, final.last + 1, rows)
+            contents = [self._run.content] if self._sends_frames else []
+        withheld, named = b"".join(positions.tobytes() for positions in self._withheld), self._named
+        self._stretches, self._withheld, self._named = [], [], {}
+        return {
+            consumer: RowPlan(
+                consumer, frame_range, stretches, withheld, named.get(consumer, []), [*contents]
+            )
+            for consumer in consumers_in(self._cutter.audience.everyone)
+        }
+
+
+def _are_changed_or_special(sent: Samples, resolved: Samples) -> Marks:
+    """Says for each row whether a consumer that picked it from its frame would get something else."""
+    are_named: Marks = (sent.series != resolved.series) | (sent.series == STRAY)
+    are_named |= resolved.variants != (0 if sent.variants is None else sent.variants)
+    are_named |= resolved.pods != (0 if sent.pods is None else np.where(sent.pods == NO_HOST, 0, sent.pods))
+    if sent.kinships is not None:
+        are_named |= sent.kinships >= LABELLED
+    if sent.targets is not None:
+        are_named |= sent.targets & IS_UP != 0
+    return are_named

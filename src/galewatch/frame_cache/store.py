@@ -1,0 +1,80 @@
+"""The chunks that a cache holds."""
+
+import asyncio
+import os
+import weakref
+from bisect import bisect_right, insort
+from collections import deque
+from dataclasses import dataclass
+from functools import partial
+
+from galewatch import memfd
+from galewatch.frame_cache.api import Chunk
+from galewatch.frame_cache.sources import opened
+from galewatch.log import passes
+
+KEPT_S = 20.0
+"""A worker that is further behind starts afresh. For a new shard, older frames are fetched again."""
+BYTES_MAX = 3 << 29
+CHUNKS_MAX = 2000
+"""Each may hold a descriptor."""
+OPENED_ROW_BYTES = 10
+
+
+class OpenedFile:
+    """A file in memory with a chunk's opened frames. It is closed once nothing refers to it."""
+
+    def __init__(self, chunk: Chunk) -> None:
+        self.descriptor = memfd.create("frames")
+        weakref.finalize(self, os.close, self.descriptor)
+        with open(self.descriptor, "wb", closefd=False) as file:
+            file.write(opened(chunk.frames))
+
+
+@dataclass(eq=False)
+class Held:
+    chunk: Chunk
+    since: float
+    size: int
+    """The chunk and its opened frames take about so many bytes together."""
+    opening: asyncio.Future[OpenedFile] | None = None
+    """It begins when a process of this machine first asks for the chunk."""
+
+    def opened(self) -> asyncio.Future[OpenedFile]:
+        if self.opening is None:
+            rows = sum(frame.count for frame in self.chunk.frames)
+            self.opening = passes.begin(partial(OpenedFile, self.chunk), rows)
+        return self.opening
+
+
+def _first_index(held: Held) -> int:
+    return held.chunk.first_index
+
+
+class ChunkStore:
+    def __init__(self) -> None:
+        self._by_index, self._by_age, self.size = list[Held](), deque[Held](), 0
+
+    def covering(self, index: int) -> Held | None:
+        """Where chunks overlap it may miss one, which is then fetched again."""
+        place = bisect_right(self._by_index, index, key=_first_index)
+        return held if place and (held := self._by_index[place - 1]).chunk.last_index >= index else None
+
+    def add(self, chunk: Chunk, now: float) -> Held:
+        held = Held(
+            chunk, now, sum(len(frame.payload) + OPENED_ROW_BYTES * frame.count for frame in chunk.frames)
+        )
+        insort(self._by_index, held, key=_first_index)
+        self._by_age.append(held)
+        self.size += held.size
+        self.trim(now)
+        return held
+
+    def trim(self, now: float) -> None:
+        """A process that has mapped a chunk's file keeps it for as long as it likes."""
+        by_age = self._by_age
+        while by_age and (
+            now - by_age[0].since > KEPT_S or self.size > BYTES_MAX or len(by_age) > CHUNKS_MAX
+        ):
+            self._by_index.remove(oldest := by_age.popleft())
+            self.size -= oldest.size
