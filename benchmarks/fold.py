@@ -16,7 +16,7 @@ from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
 
 SERVICES, HOSTS, RUN, START = 40_000, 10_000, 4000, 1.8e9
-ROW_BYTES = 312
+EVENTS_PER_S, ROW_BYTES = 80_000, 128
 
 
 class Unwatched:
@@ -43,13 +43,13 @@ def make_world() -> World:
 
 
 def fold(seen: Observations, series: np.ndarray, values: np.ndarray, start: float = START) -> float:
-    """Returns the seconds taken, at 80,000 events a second of log time."""
+    """Returns the seconds taken, at `EVENTS_PER_S` of log time."""
     runs = []
     for first in range(0, len(series), RUN):
         positions = np.arange(first, min(first + RUN, len(series)))
-        ts = start + positions / 80_000
+        ts, logged = start + positions / EVENTS_PER_S, positions + round((start - START + 60) * EVENTS_PER_S)
         runs.append(
-            Samples(positions + 1, series[positions], ts, values[positions], [(first + 1, ts.item(-1))], {})
+            Samples(logged, series[positions], ts, values[positions], [(logged.item(0), ts.item(-1))], {})
         )
     began = time.thread_time()
     for run in runs:
@@ -69,12 +69,12 @@ def main() -> None:
     world, random = make_world(), np.random.default_rng(0)
     every = random.permutation(np.concatenate([world.series["error_rate"], world.series["latency_ms"]]))
     print(f"the floor: {min(floor_ns(random.permutation(len(every))) for _ in range(3)):.0f} ns an event")
-    for share in 0, 0.01, 0.05, 0.2:
+    for share in 0, 0.01, 0.02, 0.05, 0.2:
         seen = Observations(world, Unwatched())
         fold(seen, np.tile(every, 5), np.zeros(5 * len(every)), START - 15)
         # Every third round is healthy, so that no series fires.
-        spikes = random.random((3, len(every))) < np.array([[1.5], [1.5], [0]]) * share
-        seconds = fold(seen, np.tile(every, 3), spikes.reshape(-1) * 1000.0)
+        spikes = random.random((30, len(every))) < np.array([[1.5], [1.5], [0]] * 10) * share
+        seconds = fold(seen, np.tile(every, 30), spikes.reshape(-1) * 1000.0)
         print(f"{share:.0%} of samples spike: {seconds / spikes.size * 1e9:.0f} ns an event")
     began = time.thread_time()
     saved = seen.save()

@@ -80,7 +80,7 @@ class Exporters:
     def watch_all_rows(self, tables: Tables) -> None:
         for signal, _, table in tables:
             if table.has_scrapes:
-                rows = table.rows[: table.native.used]
+                rows = table.stirring_rows
                 rows = rows[_are_wanting(rows)]
                 series = tables.world.series[signal][rows["slot"]].tolist()
                 for one, scrapes in zip(series, rows[_WATCH].tolist(), strict=True):

@@ -39,8 +39,7 @@ def await_labels(observations: Observations, time: float, undos: Iterable[Need] 
     """
     until, guarded = time + HANDOVER_S, awaited_slots(observations.world, undos, "clear")
     for _, condition, table in observations.tables:
-        table.announce()
-        rows = table.rows[: table.native.used]
+        rows = table.all_rows()
         is_plain = (rows["variant"] == PLAIN) & (rows["pod"] == 0)
         may_be_pooled = (is_plain | (origin_of(rows["variant"]) == Origin.SCRAPE)) & (rows["heard"] > 0)
         rows["flags"][may_be_pooled] |= POOLED
@@ -60,8 +59,7 @@ def await_scopes(observations: Observations, time: float) -> None:
     until, actions = time + HANDOVER_S, observations.world.policy.actions.values()
     guarded = {one.condition for its in actions if its.undoes for one in its.when if one.state == "clear"}
     for _, condition, table in observations.tables:
-        table.announce()
-        rows = table.rows[: table.native.used]
+        rows = table.all_rows()
         is_old = (origin_of(rows["variant"]) == Origin.SCRAPE) & (rows["kinship"] == 0)
         is_new_debt = is_old & (rows["flags"] & (OWES | POOLED | HEIR) == OWES)
         rows["flags"][is_new_debt] |= POOLED

@@ -377,17 +377,20 @@ static bool mark_behind(struct table *t, struct row *row, int was, bool was_behi
 
 // Whether a row has paused before a sample that is dated `ts`. Its usual gap is the second longest of those that
 // it keeps: the longest may have been a pause too, and the shortest may lie between two servers' copies.
-static bool has_paused(const struct table *t, const struct row *row, double ts) {
-    const double *newest = BUFFER_TS(t, row) + DEPTH - 1;
+HOT bool follows_a_pause(const double *newest, double heard, double ts) {
     // The usual gap is no shorter than the shorter of the last two, which settles it for nearly every sample.
     const double least_s = smaller(newest[0] - newest[-1], newest[-1] - newest[-2]);
-    if (newest[-2] > -INFINITY && ts - row->heard <= PAUSE_GAPS * least_s) return false;
+    if (newest[-2] > -INFINITY && ts - heard <= PAUSE_GAPS * least_s) return false;
     double longest_s = 0, usual_s = 0;
     for (int back = 0; back < 2 * DEPTH - 1 && newest[-back - 1] > -INFINITY; back++) {
         const double gap_s = gap_before(newest - back);
         usual_s = larger(usual_s, smaller(gap_s, longest_s)), longest_s = larger(longest_s, gap_s);
     }
-    return ts - row->heard > PAUSE_GAPS * (usual_s ? usual_s : USUAL_SCRAPE_S);
+    return ts - heard > PAUSE_GAPS * (usual_s ? usual_s : USUAL_SCRAPE_S);
+}
+
+static bool has_paused(const struct table *t, const struct row *row, double ts) {
+    return follows_a_pause(BUFFER_TS(t, row) + DEPTH - 1, row->heard, ts);
 }
 
 // A subject whose series come and go, as a GPU's do with each job, has not paused while one followed another.
@@ -582,6 +585,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
 // An alert's rule has no verdict, and does not say of which labels. So none of the series' alerts has one.
 static int take_for_all_alerts(struct table *t, int64_t slot, struct sample s) {
     int news = END;
+    if (calm_row_of(t, slot)) return END;
     FOR_ROWS(row, t, slot) {
         if (!is_alert(row->variant) || silent_after(t, row) < s.time || isnan(row->value[DEPTH - 1])) continue;
         s.variant = row->variant, s.kinship = row->kinship, s.pod = row->pod;
@@ -702,6 +706,44 @@ HOT bool take_routine(struct table *t, struct row *restrict row, const struct sa
     file(t, row, s, s->value);
     set_run(t, row, NEITHER, 0);
     if (row->pod) extend_pod(t, row, s);
+    return true;
+}
+
+// Whether the oldest sample of a calm row's buffer, which is at `ts`, only lengthens its run and its newest stretch.
+HOT bool lengthens_run(const struct calm_row *calm, const struct rule *rule, const double *ts) {
+    if (ts[-1] == -INFINITY) return !calm->has_chunks;
+    const double span_s = healthy_span_s(calm, rule), usual_s = longest_gap(ts - 1);
+    if (calm->is_timed != (span_s != 0) || (span_s && *ts - ts[1 - rule->samples] < span_s)) return false;
+    return *ts - ts[-1] <= PAUSE_GAPS * (usual_s ? usual_s : USUAL_SCRAPE_S);
+}
+
+// Files a sample in a calm row, as `take_routine` would in the full one. Returns false, with nothing changed, unless
+// the sample is healthy, in order and in time.
+HOT bool take_calmly(struct table *t, struct calm_row *restrict calm, const struct sample *s) {
+    const struct rule *rule = t->overrides ? t->overrides + calm->choice : &t->rule;
+    if (!is_healthy(rule, s->value) || calm->variant != s->variant || calm->kinship != s->kinship || s->pod) return false;
+    if (s->target && t->scrapes_at && (!calm->has_chunks || calm->target != s->target)) return false;
+    if (s->sent_ts > s->time || s->time - s->ts > rule->late_s || calm->heard + rule->unknown_after_s < s->time) return false;
+    const uint64_t ts_step = (uint64_t)bits_of(s->ts) - (uint64_t)bits_of(calm->heard), position_step = s->position - calm->position;
+    if (!is_a_step(ts_step) || !is_a_step(position_step)) return false;
+    double dates[CALM_DATES];
+    list_dates(calm, dates);
+    const double *ts = dates + DEPTH;
+    const uint32_t newest_stamp = hash_of(calm->heard);
+    if (newest_stamp == GAP_STAMP || fingerprint(s) == fingerprint_of(newest_stamp, calm->value[DEPTH - 1])) return false;
+    for (int place = 0; place < DEPTH; place++)
+        if (hash_of(ts[place]) == s->stamp) return false;
+    if (s->ts > calm->heard + PAUSE_MIN_S && follows_a_pause(ts + DEPTH - 1, calm->heard, s->ts)) return false;
+    if (*ts == -INFINITY ? calm->by_host != s->by_host : !lengthens_run(calm, rule, ts)) return false;
+
+    calm->taken += *ts > -INFINITY && calm->taken < UINT16_MAX;
+    if (ts[-1] > -INFINITY) calm->longest_gap_s = larger(calm->longest_gap_s, *ts - ts[-1]);
+    memmove(calm->value, calm->value + 1, sizeof calm->value - sizeof *calm->value);
+    memmove(calm->ts_steps + 1, calm->ts_steps, sizeof calm->ts_steps - sizeof *calm->ts_steps);
+    memmove(calm->position_steps + 1, calm->position_steps, sizeof calm->position_steps - sizeof *calm->position_steps);
+    calm->heard = s->ts, calm->position = s->position, calm->value[DEPTH - 1] = s->value;
+    calm->ts_steps[0] = ts_step, calm->position_steps[0] = position_step;
+    t->runs[0]++;
     return true;
 }
 
@@ -863,6 +905,7 @@ static int name_rows(struct table *const *tables, int64_t slot, const struct sam
     int news = END;
     for (; *tables; tables++) {
         const bool names_all = (*tables)->rule.meter || (*tables)->names_all;
+        if (names_all) expand(*tables, slot);
         struct row *row = names_all || (*tables)->owing[slot] ? find(*tables, slot, s) : NULL;
         if (row && !(row->flags & NAMED) && (names_all || row->flags & OWES)) row->flags |= NAMED, news = KEEP_LABELS;
     }
@@ -964,9 +1007,14 @@ HOT int take_routed(const struct cursor *c, const struct route *route, int64_t m
             news |= take_sign_of_life(*t, route->slot, &sample, mark);
             continue;
         }
+        const bool is_answer = sample.scrape_ms && ORIGIN(variant) == PLAIN;
+        struct calm_row *calm = calm_row_of(*t, route->slot);
+        if (calm && !mark && !is_answer && take_calmly(*t, calm, &sample)) continue;
+        expand(*t, route->slot);
         struct row *row = find(*t, route->slot, &sample);
-        if (sample.scrape_ms && ORIGIN(variant) == PLAIN) news |= take_answer(*t, route->slot, row, sample);
+        if (is_answer) news |= take_answer(*t, route->slot, row, sample);
         else if (mark || !row || !take_routine(*t, row, &sample)) news |= take(*t, route->slot, row, sample, mark);
+        if (!is_answer) shrink(*t, route->slot);
     }
     if (known >> LABELLED_SHIFT & 1) news |= name_rows(tables, route->slot, &sample);
     return news;

@@ -52,7 +52,7 @@ void keep_for_captures(const struct table *t, int64_t slot) {
         uint8_t *rows = (uint8_t *)(copy + 1);
         if (record) memcpy(rows, record, sizeof *record), rows += sizeof *record;
         *copy = (struct copy){record != NULL, 0, pack_rows(t, f, slot, rows) - rows};
-        FOR_ROWS(row, t, slot) copy->rows++;
+        copy->rows = count_rows(t, slot);
         f->used = (rows + copy->size - f->copies + 3) & ~3;
     }
 }
@@ -70,7 +70,7 @@ int64_t frozen_count(const struct table *t, const struct frozen *f, const int64_
         if (slot < 0 || slot >= f->slots || f->places[slot] == UNWANTED) return -1;
         if (f->places[slot] != IN_TABLE) rows += ((struct copy *)(f->copies + f->places[slot]))->rows;
         else if (!t->further) rows += t->first[slot] != 0;
-        else FOR_ROWS(row, t, slot) rows++;
+        else rows += count_rows(t, slot);
     }
     return rows;
 }

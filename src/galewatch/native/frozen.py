@@ -64,7 +64,7 @@ class FrozenTable:
         self._table, slots = table, len(table.first)
         self.row_type, self.plan = table.row_type, plan_for_rows(table.row_type, table.rule.samples)
         places = reserved(slots, np.dtype(np.int64)) if wanted is None else wanted.astype(np.int64) - 1
-        most = table.native.used * packed_bytes_max(self.plan) + table.native.records_used * SERIES.itemsize
+        most = table.native.held * packed_bytes_max(self.plan) + table.native.records_used * SERIES.itemsize
         copies = reserved(most + slots * _HEADER_BYTES, np.dtype(np.uint8))
         self._kept_alive = (plan := compiled(self.plan)), names, places, copies
         by_slot = (address(its, np.int64, slots) for its in (names, places))

@@ -80,31 +80,36 @@ int64_t pack_records(const struct plan *plan, const uint64_t *records, int64_t c
     return end - out;
 }
 
+const uint8_t *unpack_record(const struct plan *restrict plan, const uint8_t *in, const uint8_t *end, uint64_t *restrict words) {
+    unsigned bits = 0;
+    for (int64_t at = 0; at < plan->words; at++, bits >>= 1) {
+        const struct guess *g = &plan->guesses[at];
+        if (at % 8 == 0) {
+            if (in == end) return NULL;
+            bits = *in++;
+        }
+        if (!(bits & 1)) {
+            words[g->place] = word_of(g, words, 0);
+            continue;
+        }
+        const int length = in == end ? 1 : __builtin_ctz(*in | 256) + 1;
+        if (length > end - in) return NULL;
+        uint64_t code = 0;
+        if (end - in >= 9) memcpy(&code, in + (length == 9), 8);
+        else memcpy(&code, in, length);
+        if (length < 9) code = code << (64 - 8 * length) >> (64 - 7 * length);
+        words[g->place] = length == 9 || !code ? code : word_of(g, words, code), in += length;
+    }
+    return in;
+}
+
 // False if the `size` bytes end too soon.
 int64_t unpack_records(const struct plan *plan, const uint8_t *in, int64_t size, int64_t count, uint64_t *out) {
     const uint8_t *const end = in + size;
     uint64_t words[plan->words + 1];
     memset(words, 0, sizeof words);
     for (int64_t record = 0; record < count; record++) {
-        unsigned bits = 0;
-        for (int64_t at = 0; at < plan->words; at++, bits >>= 1) {
-            const struct guess *g = &plan->guesses[at];
-            if (at % 8 == 0) {
-                if (in == end) return false;
-                bits = *in++;
-            }
-            if (!(bits & 1)) {
-                words[g->place] = word_of(g, words, 0);
-                continue;
-            }
-            const int length = in == end ? 1 : __builtin_ctz(*in | 256) + 1;
-            if (length > end - in) return false;
-            uint64_t code = 0;
-            if (end - in >= 9) memcpy(&code, in + (length == 9), 8);
-            else memcpy(&code, in, length);
-            if (length < 9) code = code << (64 - 8 * length) >> (64 - 7 * length);
-            words[g->place] = length == 9 || !code ? code : word_of(g, words, code), in += length;
-        }
+        if (!(in = unpack_record(plan, in, end, words))) return false;
         memcpy(out + record * plan->words, words, 8 * plan->words);
     }
     return true;

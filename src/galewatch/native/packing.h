@@ -17,3 +17,6 @@ struct plan {
 
 // `words` has that one more place. Returns the end of what it wrote, and may spoil 8 bytes beyond that.
 uint8_t *pack_record(const struct plan *plan, const uint64_t *words, uint8_t *out);
+
+// The reverse. Returns the end of what it read, or null if that would be beyond `end`.
+const uint8_t *unpack_record(const struct plan *plan, const uint8_t *in, const uint8_t *end, uint64_t *words);

@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.layouts import DEPTH, GUESSED, SERIES, STRETCHES, Records, blank_rows
+from galewatch.native.layouts import CLEAR, DEPTH, GUESSED, SERIES, STRETCHES, Records, blank_rows
 from galewatch.native.library import kernel
 
 Guess = tuple[int, int, int, int, int, int]
@@ -106,6 +106,31 @@ def plan_for_rows(dtype: np.dtype[Any], samples: int) -> Plan:
         row.guess(place, _SUM, later)
         row.guess(place + 1, _DECIMAL)
     return row.plan()
+
+
+@lru_cache(256)
+def compiled_plan_for_rest(dtype: np.dtype[Any]) -> NDArray[np.uint64]:
+    """Returns a `struct plan` for only those words of a row that stand still while it is calm (`calm.h`)."""
+    usual = blank_rows(1, dtype)
+    usual["flags"], usual["base_leads"] = GUESSED, CLEAR
+    row = _Planner(usual)
+    laid = "slot", "variant", "anchor", "heard", "base_last_position", "value", "sent_ts", "position", "stamp"
+    left_out = {place for column in (*laid, "ts") for place in row[column]}
+    first_ts, first_position = row["base_first_ts"][0], row["base_first_position"][0]
+    for place in first_ts, first_position:
+        row.guess(place, _SUM)
+    for column in "base_dated", "born":
+        row.like(column, first_ts)
+    row.like("resumed", row["born"][0])
+    left_out.update(row["trace"][1:2])
+    for first, last, position, counts in _in_groups(row["trace"], len(row["trace"]) // STRETCHES):
+        row.guess(last, _SUM, first_ts)
+        row.guess(first, _SUM, first_ts if last in left_out else last)
+        row.guess(position, _SUM, first_position)
+        row.guess(counts, _HIGH_HALF)
+        first_ts, first_position = first, position
+    guesses = [guess for guess in row.plan() if guess[0] not in left_out]
+    return np.array([len(guesses), *chain.from_iterable(guesses)], np.uint64)
 
 
 SERIES_PLAN = _Planner(np.zeros(1, SERIES)).plan()

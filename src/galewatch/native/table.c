@@ -5,7 +5,7 @@
 #include "msgpack.h"
 #include "table.h"
 
-const int64_t layout_sizes[] = {sizeof(struct row), sizeof(struct series), sizeof(struct table), VARIANTS_MAX};
+const int64_t layout_sizes[] = {sizeof(struct row), sizeof(struct series), sizeof(struct table), VARIANTS_MAX, CALM_WORDS_MAX};
 
 // What some rows of a series say together. They fire when any does, and are clear only when all are.
 struct reading {
@@ -141,12 +141,6 @@ static void put_reading(struct writer *w, struct reading r) {
     put_float(w, r.resolved_ts), put_float(w, r.alerted_ts), put_bool(w, r.may_resume), put_int(w, r.left);
 }
 
-static int64_t count_rows(const struct table *t, int64_t slot) {
-    int64_t count = 0;
-    FOR_ROWS(row, t, slot) count++;
-    return count;
-}
-
 int64_t read_series(const struct table *t, uint8_t *out, int64_t room, int64_t slot, double time) {
     const struct question q = ask(t, slot, time);
     struct writer w = {out, room, 0};
@@ -218,7 +212,9 @@ int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count,
             prefetch_row(t, slots[one], lasted_s ? offsetof(struct row, since) : offsetof(struct row, born));
         }
         out[at] = series_of(t, slots[at])->sampled && !lasted_s ? series_of(t, slots[at])->sampled : -INFINITY;
-        FOR_ROWS(row, t, slots[at])
+        const struct calm_row *calm = lasted_s ? NULL : calm_row_of(t, slots[at]);
+        if (calm) out[at] = larger(out[at], calm->heard);
+        else FOR_ROWS(row, t, slots[at])
             if (ORIGIN(row->variant) != ALERT && (!lasted_s || row->heard >= row->resumed + lasted_s))
                 out[at] = larger(out[at], row->flags & ENDED ? smaller(row->heard, ended_ts) : row->heard);
     }
@@ -301,14 +297,15 @@ int64_t read_health(const struct table *t, const int64_t *slots, int64_t count, 
 int64_t read_near(const struct table *t, const int64_t *slots, int64_t count, int64_t state, int64_t run_min, int64_t *out) {
     for (int64_t at = 0; at < count; at++) {
         out[at] = 0;
-        FOR_ROWS(row, t, slots[at]) out[at] += row->state == state || (row->toward == state && row->run >= run_min);
+        if (calm_row_of(t, slots[at])) out[at] = state == CLEAR;
+        else FOR_ROWS(row, t, slots[at]) out[at] += row->state == state || (row->toward == state && row->run >= run_min);
     }
     return count;
 }
 
 // Whether a series has no row that fires, owes, is turning or is an alert's, and has never lacked room for one.
 int64_t is_calm(const struct table *t, int64_t slot) {
-    FOR_ROWS(row, t, slot)
+    if (!calm_row_of(t, slot)) FOR_ROWS(row, t, slot)
         if (row->flags & (FIRES | OWES) || row->run || ORIGIN(row->variant) == ALERT) return false;
     return !series_of(t, slot)->overflowed;
 }
@@ -326,11 +323,10 @@ int64_t read_next_change(const struct table *t, int64_t slot, double time, doubl
 // Copies the rows of some series, one chain after another. With a null `out` it only counts them.
 int64_t copy_rows(const struct table *t, const int64_t *slots, int64_t count, char *out) {
     int64_t copied = 0;
-    for (int64_t at = 0; at < count; at++)
-        FOR_ROWS(row, t, slots[at]) {
-            if (out) memcpy(out + copied * t->stride, row, t->stride), memset(out + copied * t->stride, 0, sizeof row->next);
-            copied++;
-        }
+    for (int64_t at = 0; at < count; at++) {
+        if (!out) copied += count_rows(t, slots[at]);
+        else FOR_ROWS(row, t, slots[at]) memset(memcpy(out + copied++ * t->stride, row, t->stride), 0, sizeof row->next);
+    }
     return copied;
 }
 
@@ -444,7 +440,10 @@ static int64_t expire(struct table *t, double time, int64_t position, int64_t *o
         if (*block_due >= time) continue;
         *block_due = INFINITY;
         for (int64_t slot = start; slot < start + SLOTS_PER_BLOCK && slot < t->slots; slot++) {
+            const struct calm_row *calm = t->due[slot] < time && !series_of(t, slot)->overflowed ? calm_row_of(t, slot) : NULL;
+            if (calm) t->due[slot] = calm->heard + t->rule.unknown_after_s;
             if (t->due[slot] < time) {
+                expand(t, slot);
                 const bool has_lapsed = next_change(t, slot, was) < time;
                 before_write(t, slot);
                 FOR_ROWS(row, t, slot)
@@ -469,6 +468,7 @@ int64_t expire_tables(struct table *const *tables, int64_t count, double time, i
 // True if a state changed, or the run that a firing one rests on may have.
 static bool settle_series(struct table *t, int64_t slot, int64_t position) {
     bool has_changed = false;
+    expand(t, slot);
     FOR_ROWS(row, t, slot) has_changed |= settle(t, row, position);
     set_due(t, slot);
     return has_changed || t->firing[slot];
@@ -490,6 +490,7 @@ int64_t end_unanswered(
     for (int64_t at = 0; at < count && slots[at] < t->slots && !t->rule.silent_for_s; at++) {
         const int64_t slot = slots[at];
         bool has_changed = false;
+        expand(t, slot);
         FOR_ROWS(row, t, slot) {
             const bool is_answered = row->flags & ANSWERED || row->sent_ts[DEPTH - 1] >= ts;
             row->flags &= ~ANSWERED;
@@ -525,6 +526,7 @@ int64_t add_reset(
         const bool is_newest = !series->resets[1].position || precedes(series->resets[1], deploy);
         const bool is_second = precedes(deploy, series->resets[1]) && (!series->resets[0].position || precedes(series->resets[0], deploy));
         if (!is_newest && !is_second) continue;
+        expand(t, slots[at]);
         FOR_ROWS(row, t, slots[at]) {
             if (row->base.resets_owed == 2) part_with_oldest_reset(t, row);
             if (is_newest || row->base.resets_owed) row->base.resets_owed++;
@@ -550,6 +552,7 @@ int64_t load_rows(struct table *t, const char *rows, int64_t count) {
         const uint32_t number = take_row_number(t);
         struct row *before = row;
         row = memcpy(row_at(t, number), rows + at * t->stride, t->stride);
+        if (before && slot != row->slot) shrink(t, slot);
         slot = row->slot, row->next = 0;
         if (t->first[slot]) before->next = number, t->further++;
         else t->first[slot] = number;
@@ -558,6 +561,7 @@ int64_t load_rows(struct table *t, const char *rows, int64_t count) {
         t->firing[slot] += row->flags & FIRES, t->owing[slot] += !!(row->flags & OWES);
         t->due[slot] = t->blocks_due[slot / SLOTS_PER_BLOCK] = 0;
     }
+    if (row) shrink(t, slot);
     return true;
 }
 
@@ -571,6 +575,7 @@ int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++) {
         if (!t->first[slots[at]] && !t->record_of[slots[at]]) continue;  // A page that is never written takes no memory.
         before_write(t, slots[at]);
+        if (calm_row_of(t, slots[at])) drop_calm_row(t, slots[at]);
         while (t->first[slots[at]]) drop_row(t, &t->first[slots[at]]);
         const uint32_t record = t->record_of[slots[at]];
         if (record) t->records[record] = (struct series){.recovered = t->records_free}, t->records_free = record;

@@ -5,6 +5,8 @@
 // the buffer. The last few samples alone would not do, since a state lasts through any number that lie
 // between the thresholds.
 //
+// Most rows are kept in the smaller form of calm.h. Whoever writes to a slot's rows calls `expand` first.
+//
 // Invariants:
 // - A reading depends only on the rows and on the time that is asked for. No result depends on a row's number.
 // - A row that has fired `OWES` a healthy run. Until its machine is clear, or a successor has shown that run, it
@@ -13,11 +15,14 @@
 
 #pragma once
 
+#include "calm.h"
 #include "machine.h"
 #include "succession.h"
 #include "trace.h"
 
-enum { VARIANTS_MAX = 256, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4 };
+enum { VARIANTS_MAX = 256, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4, CALM_WORDS_MAX = 80 };
+
+#define CALM_MARK 0x80000000u  // Marks the number of a calm row in `table.first`.
 
 // For so long a pod that fell silent while firing is remembered, so that a person can be told.
 #define LOST_POD_KEPT_S 900.0
@@ -95,6 +100,7 @@ struct table {
     int64_t trace_at;  // Where a row's trace begins, or 0 if rows have none.
     int64_t scrapes_at;  // Likewise.
     int64_t stride, used, capacity, free;
+    int64_t held;  // Rows in use, calm ones too. There is always room to expand them all.
     int64_t further;  // Rows in use that are not the first of their series.
     int64_t is_full;  // The fleet had too many of those at its last survey. See evidence/fleet.py.
     int64_t last_found;
@@ -103,6 +109,9 @@ struct table {
     int64_t records_used, records_free;
     struct series *records;  // With room for one a slot. Record 0 stays blank. A free one has the next in `recovered`.
     struct frozen *frozen;  // The captures that are still being read. See frozen.c.
+    struct pool calm_rows, chunks;  // There is room for a calm row in each slot.
+    const struct plan *rest_plan;  // It packs what stands still in a calm row. Null if no row may be calm.
+    struct row *copy;  // Room for one row, where `first_row` puts a calm one.
 
     // By the slot of the series' subject.
     int64_t slots;
@@ -137,10 +146,48 @@ static inline struct row *row_at(const struct table *t, uint32_t number) {
     return number ? (struct row *)(t->rows + number * t->stride) : NULL;
 }
 
-#define FOR_ROWS(name, t, slot) for (struct row *name = row_at(t, (t)->first[slot]); name; name = row_at(t, name->next))
+// Null unless the slot's only row is calm.
+HOT struct calm_row *calm_row_of(const struct table *t, int64_t slot) {
+    return t->first[slot] & CALM_MARK ? (struct calm_row *)t->calm_rows.items + (t->first[slot] & ~CALM_MARK) : NULL;
+}
+
+struct row *copy_calm_row(const struct table *t, int64_t slot, struct row *row);
+void expand_calm_row(struct table *t, int64_t slot);
+void drop_calm_row(struct table *t, int64_t slot);
+void shrink_row(struct table *t, int64_t slot);
+
+HOT void expand(struct table *t, int64_t slot) {
+    if (t->first[slot] & CALM_MARK) expand_calm_row(t, slot);
+}
+
+// Gives a slot's full row its calm form, if it can have one. No pointer to it may be used afterwards.
+HOT void shrink(struct table *t, int64_t slot) {
+    const struct row *row = t->rest_plan && !t->names_all ? row_at(t, t->first[slot]) : NULL;
+    if (row && !row->next && !row->run && row->state == CLEAR) shrink_row(t, slot);
+}
+
+// A calm row is read from a copy, which lasts until another slot of the table is read.
+static inline struct row *first_row(const struct table *t, int64_t slot) {
+    return t->first[slot] & CALM_MARK ? copy_calm_row(t, slot, t->copy) : row_at(t, t->first[slot]);
+}
+
+#define FOR_ROWS(name, t, slot) for (struct row *name = first_row(t, slot); name; name = row_at(t, name->next))
 #define BUFFER_TS(t, row) ((row)->ts + (t)->rule.earlier)
 
+static inline int64_t count_rows(const struct table *t, int64_t slot) {
+    if (calm_row_of(t, slot)) return 1;
+    int64_t count = 0;
+    FOR_ROWS(row, t, slot) count++;
+    return count;
+}
+
 static inline void prefetch_row(const struct table *t, int64_t slot, int64_t bytes) {
+    const char *calm = (const char *)calm_row_of(t, slot);
+    if (calm) {
+        __builtin_prefetch(calm);
+        if (bytes > 64) __builtin_prefetch(calm + 64);
+        return;
+    }
     const char *row = t->rows + t->first[slot] * t->stride;
     int64_t at = 0;
     for (; bytes > 384 && at <= 384; at += 64) __builtin_prefetch(row + at);
@@ -501,12 +548,18 @@ static inline void restart(struct table *t, struct row *row, int state, double t
     empty_buffer(t, row);
 }
 
-static inline bool has_room(const struct table *t) { return t->free || t->used < t->capacity; }
+static inline bool has_room(const struct table *t) { return t->held + 1 < t->capacity; }
 
 static inline uint32_t take_row_number(struct table *t) {
     const uint32_t number = t->free ? t->free : t->used++;
     if (t->free) t->free = row_at(t, number)->next;
+    t->held++;
     return number;
+}
+
+static inline void free_row(struct table *t, uint32_t number) {
+    struct row *row = memset(row_at(t, number), 0, t->stride);
+    row->next = t->free, t->free = number, t->held--, t->last_found = 0;
 }
 
 // At the end of the series' chain. The caller has checked `has_room`, and calls `restart`.
@@ -537,9 +590,8 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     t->firing[slot] -= row->flags & FIRES, t->owing[slot] -= !!(row->flags & OWES);
     if (row->flags & FIRES || is_near(t, row)) hint(t, slot);
     *link = row->next;
-    t->further -= t->first[slot] != 0, t->last_found = 0;
-    memset(row, 0, t->stride);
-    row->next = t->free, t->free = number;
+    t->further -= t->first[slot] != 0;
+    free_row(t, number);
 }
 
 // True if there were any.

@@ -22,6 +22,7 @@ from galewatch.native.arenas import reserved
 from galewatch.native.layouts import (
     ALWAYS,
     CLEAR,
+    DEPTH,
     MACHINE,
     NO_METER,
     OWES,
@@ -31,6 +32,7 @@ from galewatch.native.layouts import (
     row_type,
 )
 from galewatch.native.library import Floats, Integers, address, constants, kernel
+from galewatch.native.packing import compiled_plan_for_rest
 
 EARLIER_MIN, EARLIER_MAX = 4, 60
 """How many timestamps a row keeps beyond its buffer's. It takes one less than a run has, to date the run."""
@@ -38,6 +40,9 @@ RUNS_COUNTED = 4
 UNHEARD, HEALTHY, UNWELL = range(3)
 NEVER_HEARD, ONCE_HEARD, STILL_HEARD = range(3)
 _SLOTS_PER_BLOCK = 64
+_CALM_ROW, _CHUNK = np.dtype("V128"), np.dtype("V64")
+_CHUNKS_PER_ROW = 3
+"""There is room for so many. A row that finds none left stays full."""
 _FEW = 16
 """For so many items a loop is quicker than a call into NumPy."""
 _pack_slot = struct.Struct("q").pack
@@ -83,6 +88,10 @@ class _Rule(ctypes.Structure):
     )
 
 
+class _Pool(ctypes.Structure):
+    _fields_ = ("items", c_void_p), *((name, c_int64) for name in ("used", "capacity", "free"))
+
+
 class _NativeTable(ctypes.Structure):
     _fields_ = (
         ("rule", _Rule),
@@ -96,6 +105,7 @@ class _NativeTable(ctypes.Structure):
                 "used",
                 "capacity",
                 "free",
+                "held",
                 "further",
                 "is_full",
                 "last_found",
@@ -106,6 +116,8 @@ class _NativeTable(ctypes.Structure):
             )
         ),
         *((name, c_void_p) for name in ("records", "frozen")),
+        *((name, _Pool) for name in ("calm_rows", "chunks")),
+        *((name, c_void_p) for name in ("rest_plan", "copy")),
         ("slots", c_int64),
         *((name, c_void_p) for name in ("first", "record_of", "firing", "owing", "due", "blocks_due")),
         *((name, c_void_p) for name in ("choices", "overrides")),
@@ -134,7 +146,7 @@ def _layout_of(dtype: np.dtype[Any], names: tuple[str, ...]) -> struct.Struct:
     return struct.Struct(layout)
 
 
-*_sizes, VARIANTS_MAX = constants("layout_sizes", 4)
+*_sizes, VARIANTS_MAX, _CALM_WORDS_MAX = constants("layout_sizes", 5)
 if _sizes != [_offset_of("ts", row_type(0)), SERIES.itemsize, ctypes.sizeof(_NativeTable)]:
     raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
 
@@ -178,6 +190,7 @@ _refresh = _of_slots("refresh", c_int64, c_void_p)
 _add_reset = _of_slots("add_reset", c_double, c_int64, c_int64, c_int64, c_void_p)
 _load_rows = _of_table("load_rows", c_void_p, c_int64)
 _is_calm = _of_table("is_calm", c_int64)
+_expand = _of_slots("expand_slots")
 _forget = _of_slots("forget")
 _set_records = _of_slots("set_records", c_void_p)
 _keep_for_captures = _of_slots("frozen_keep")
@@ -187,6 +200,13 @@ def _with_room(records: Records, capacity: int, on_huge_pages: bool = False) -> 
     larger = reserved(capacity, records.dtype, on_huge_pages)
     larger[: len(records)].view(np.uint8)[:] = records.view(np.uint8)
     return larger
+
+
+def _may_be_calm(row: np.dtype[Any], rules: Sequence[Rule]) -> bool:
+    """Tells whether a few healthy samples in a row are all that these rules ask, as `calm.h` assumes."""
+    return row.itemsize <= 8 * _CALM_WORDS_MAX and all(
+        rule.goes_by_count and rule.samples <= DEPTH and not (rule.meter or rule.silent_for_s) for rule in rules
+    )
 
 
 class Listener(Protocol):
@@ -226,7 +246,14 @@ class ConditionTable:
         self.listeners: list[weakref.ref[Listener]] = []
         self._make_buffer(4096)
         self.rows: Records = np.zeros(1, self.row_type)
-        """Row 0 is none, and so is any other that is all zeros but for `next`."""
+        """The full rows. Row 0 is none, and so is any other that is all zeros but for `next`."""
+        self._pools: dict[str, Records] = {"calm_rows": np.zeros(1, _CALM_ROW), "chunks": np.zeros(1, _CHUNK)}
+        self._copy = np.zeros(1, self.row_type)
+        self.native.copy, self.native.calm_rows.used, self.native.chunks.used = self._copy.ctypes.data, 1, 1
+        self._rest_plan = None
+        if _may_be_calm(self.row_type, (rule, *overrides)):
+            self._rest_plan = compiled_plan_for_rest(self.row_type)
+            self.native.rest_plan = self._rest_plan.ctypes.data
         self.first, self._record_of = np.zeros(0, np.uint32), np.zeros(0, np.uint32)
         self._records: Records = np.zeros(1, SERIES)
         self._stirred, self._is_stirred = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
@@ -240,7 +267,7 @@ class ConditionTable:
         self._hold(_FEW)
 
     def set_rules(self, rule: Rule, *overrides: Rule) -> None:
-        """They must need the same rows as those that the table was made for."""
+        """They must have the thresholds and runs of those that the table was made for."""
         self.rule, self.rules = rule, (rule, *overrides)
         earlier = self._earlier
         native = [
@@ -321,6 +348,8 @@ class ConditionTable:
         )
         self.first, self._record_of, self._records, native.slots = first, record_of, records, slots
         self.firing, self.owing = self._lengthened(self.firing, slots), self._lengthened(self.owing, slots)
+        if self._rest_plan is not None and native.calm_rows.capacity <= slots:
+            self._hold_calm_rows(2 * slots + _FEW)
         self._due = np.pad(self._due, more, constant_values=math.inf)
         self._blocks_due = np.zeros(slots // _SLOTS_PER_BLOCK + 1)
         self.changed: Integers = reserved(slots, np.dtype(np.int64))
@@ -345,7 +374,7 @@ class ConditionTable:
 
     def make_room(self) -> None:
         """For one more row."""
-        if not self.native.free and self.native.used == self.native.capacity:
+        if self.native.held + 1 >= self.native.capacity:
             self._hold(2 * max(self.native.capacity, len(self.first)))
 
     def _hold(self, capacity: int) -> None:
@@ -353,6 +382,13 @@ class ConditionTable:
         self.native.rows, self.native.capacity = rows.ctypes.data, capacity
         self._row_bytes = rows.view(np.uint8).data
         self.rows = rows  # Only now may the old ones go: a capture reads them on another thread.
+
+    def _hold_calm_rows(self, capacity: int) -> None:
+        for name, room in ("calm_rows", capacity), ("chunks", _CHUNKS_PER_ROW * capacity):
+            pool = getattr(self.native, name)
+            items = _with_room(self._pools[name][: pool.used], room, on_huge_pages=True)
+            pool.items, pool.capacity = items.ctypes.data, room
+            self._pools[name] = items
 
     def _checked(self, slot: int) -> int:
         if not 0 <= slot < len(self.first):
@@ -455,7 +491,7 @@ class ConditionTable:
         return newest
 
     def lost(self, time: float) -> Integers:
-        slots, rows = np.flatnonzero(self.owing), self.rows[: self.native.used]
+        slots, rows = np.flatnonzero(self.owing), self.stirring_rows
         if self.has_scrapes:
             slots = np.union1d(slots, rows["slot"][rows["scrapes_failed_to"] > 0])
         return slots.compress(self._column(_read_lost, slots, np.int64, time))
@@ -465,10 +501,27 @@ class ConditionTable:
         slots = np.flatnonzero(self.firing)
         return slots.compress(self._column(_read_behind, slots, np.int64, time, for_s))
 
+    @property
+    def stirring_rows(self) -> Records:
+        """A view of the full rows, among blank ones. It has every row that is not clear, is in a run, owes,
+        stands in, is an alert's or a pod's, or knows of a failed scrape."""
+        return self.rows[: self.native.used]
+
+    def all_rows(self) -> Records:
+        """Expands every calm row, and returns a view through which all rows can be changed."""
+        self.announce()
+        self._on(_expand, np.flatnonzero(self.first))
+        return self.stirring_rows
+
+    def first_full_row(self, slot: int) -> int:
+        """Expands the slot's row if it is calm. Returns its place in `rows`, or 0."""
+        _expand(self.address, _pack_slot(self._checked(slot)), 1)
+        return self.first.item(slot)
+
     def rows_of(self, slot: int) -> Iterator[np.void]:
         """Views, through which a row can be changed. `refresh` must follow."""
         self.announce([slot])
-        number = self.first[slot]
+        number = self.first_full_row(slot)
         while number:
             yield (row := self.rows[number])
             number = row["next"]
@@ -476,7 +529,7 @@ class ConditionTable:
     def fields_of(self, slot: int, names: tuple[str, ...]) -> list[tuple[Any, ...]]:
         """Reads some fields of each of a slot's rows, in a tenth of the time that NumPy takes for so few."""
         unpack = _layout_of(self.row_type, ("next", *names)).unpack_from
-        found, number, stride = [], self.first.item(slot), self.row_type.itemsize
+        found, number, stride = [], self.first_full_row(slot), self.row_type.itemsize
         while number:
             fields = unpack(self._row_bytes, number * stride)
             number = fields[0]
@@ -542,7 +595,7 @@ class ConditionTable:
 
     def unwell(self) -> Integers:
         """The slots with a row that is not clear, or is turning."""
-        rows = self.rows[: self.native.used]
+        rows = self.stirring_rows
         return np.unique(rows["slot"][(rows["state"] != CLEAR) | (rows["run"] > 0)]).astype(np.int64)
 
     def set_hint_run(self, run: int) -> None:
@@ -620,6 +673,11 @@ class ConditionTable:
         self._on(_copy_rows, slots, address(out, np.uint8, size))
         return out[:size].view(self.row_type)
 
+    def first_rows(self, slots: Integers) -> Records:
+        """Returns a copy of the first row of each of these slots that has any."""
+        rows = self.copy_rows(slots)
+        return rows[np.diff(rows["slot"].astype(np.int64), prepend=-1) != 0] if self.native.further else rows
+
     def parted_rows(self, slot: int) -> bytes:
         """Copies of one slot's rows that owe no reset and name no slot, for `with_late_sample`."""
         return self._written(_read_parted_rows, self._checked(slot))
@@ -627,7 +685,10 @@ class ConditionTable:
     def reload(self, rows: Records) -> None:
         """Replaces its rows. Each series that has some must keep some."""
         self.announce()
-        self.native.used, self.native.free, self.native.further, self.native.last_found = 1, 0, 0, 0
+        native = self.native
+        native.used = native.calm_rows.used = native.chunks.used = 1
+        native.free = native.calm_rows.free = native.chunks.free = 0
+        native.held = native.further = native.last_found = 0
         self.first[:] = self.firing[:] = self.owing[:] = 0
         self.load(rows, remembered := self.remembered(), self.records(remembered))
 
@@ -635,7 +696,7 @@ class ConditionTable:
         """Fills some empty slots with rows, which are in order of slot, and gives some their records."""
         rows = np.ascontiguousarray(converted(rows, self.row_type))
         self.announce(rows["slot"])
-        if (used := self.native.used + len(rows)) > self.native.capacity:
+        if (used := self.native.held + 1 + len(rows)) > self.native.capacity:
             self._hold(2 * max(used, len(self.first)))
         is_beyond = len(slots) and slots.max() >= len(self.first)
         if is_beyond or not _load_rows(self.address, rows.ctypes.data, len(rows)):

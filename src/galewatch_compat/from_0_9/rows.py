@@ -86,7 +86,7 @@ def forget_earlier_intervals(tables: Tables, acted_on: Iterable[Need], sealed_at
         for signal in world.signals_of(kind):
             was_firing[world.series_about(signal, world.policy.actions[kind].target, target)] = True
     for signal, _, table in tables:
-        rows = table.rows
+        rows = table.all_rows()
         changed = np.flatnonzero(
             _is_presumed(rows) & (rows["since"] > sealed_at) & (rows["state"] != UNKNOWN)
         )

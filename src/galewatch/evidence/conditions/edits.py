@@ -165,7 +165,7 @@ def _copy(old: ConditionTable, new: ConditionTable) -> None:
 
 def _disinherit(table: ConditionTable, position: int) -> None:
     """Leaves each heir with only its own samples, for a condition that may no longer have heirs."""
-    used = table.rows[: table.native.used]
+    used = table.stirring_rows
     slots = np.unique(used["slot"][used["base_stands_in"] > 0]).astype(np.int64)
     if not len(slots):
         return

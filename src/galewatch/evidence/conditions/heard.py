@@ -28,5 +28,5 @@ def merged(by_shard: Iterable[Mapping[str, float | None]]) -> LastHeard:
 
 def _newest(table: ConditionTable) -> float:
     """A series' record remembers the rows that have been dropped for their silence."""
-    both = table.rows[: table.native.used], table.records(table.remembered())
-    return float(max(its["heard"].max(initial=0) for its in both))
+    full_rows, records = table.stirring_rows["heard"], table.records(table.remembered())["heard"]
+    return float(max(dates.max(initial=0) for dates in (full_rows, records, table.sampled(table.occupied()))))

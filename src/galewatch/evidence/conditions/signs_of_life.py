@@ -36,7 +36,7 @@ def awaited_targets(tables: Tables, unsure_facts: Iterable[int]) -> dict[Target,
     ]
     for signal, _, table in tables:
         if table.native.has_had_alerts and not table.rule.meter:
-            rows = table.rows[: table.native.used]
+            rows = table.stirring_rows
             subjects.append((signal, rows["slot"][origin_of(rows["variant"]) == Origin.ALERT]))
     for signal, slots in subjects:
         if (of := world.policy.signals[signal].of) == "instance":

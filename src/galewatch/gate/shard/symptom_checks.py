@@ -88,7 +88,7 @@ def ailed_ts(found: Premises) -> float:
 
 
 def _ailed_ts(table: ConditionTable, slot: int, variants: Container[tuple[int, int]] | None) -> float:
-    rule, number, newest = table.rule_at(slot), table.first.item(slot), -math.inf
+    rule, number, newest = table.rule_at(slot), table.first_full_row(slot), -math.inf
     while number:
         row = table.rows[number]
         samples = zip(row["ts"][-DEPTH:].tolist(), row["value"].tolist(), strict=True)

@@ -130,7 +130,7 @@ class Summaries:
                 continue
             slots = np.flatnonzero(table.first)
             slots = slots if only is None else slots[np.isin(self.world.series[signal][slots], only)]
-            series, rows = self.world.series[signal][slots], table.rows[table.first[slots]]
+            series, rows = self.world.series[signal][slots], table.first_rows(slots)
             is_sampled = origin_of(rows["variant"]) != Origin.ALERT
             has_past = np.isfinite(rows["value"][:, -DEPTH]) & is_sampled
             ours["blind_to"][slots[has_past & (ours["heard"][slots] == -math.inf)]] = observations.time
