@@ -31,7 +31,8 @@ from galewatch.evidence.deploys.census import Censuses
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.histories import Histories
 from galewatch.evidence.deploys.holes import Hole
-from galewatch.evidence.deploys.rollouts import Rollouts
+from galewatch.evidence.deploys.moves import Moves
+from galewatch.evidence.deploys.rollouts import Rollouts, bears_on_versions
 from galewatch.evidence.exporters import Exporters, tell_rows
 from galewatch.evidence.facts.absent import Absentees
 from galewatch.evidence.facts.book import FactBook
@@ -93,6 +94,7 @@ class Observations(Readings):
         """Makes the parts that last as long as a policy."""
         policy, observations, changes = self.world.policy, self._observations, self._changes
         self._book, self.facts, self.deploys = book, book.facts, Deploys(observations, changes)
+        self._moves = Moves(observations, self.deploys)
         self._statements = Statements(
             observations, changes, book, self.deploys, self._waiting, self._absent, self._partitions
         )
@@ -102,10 +104,13 @@ class Observations(Readings):
             for premise in action.when
             if premise.state == "clear" and action.undoes is None
         }
-        self._wanted_clear = [signal for signal in policy.signals if signal in wanted_clear]
+        self._wanted_clear: dict[Subject, list[str]] = {}
+        """The signals that some action other than an undo wants clear, by the sort of their subjects."""
         self._stated_signals: dict[Subject, list[str]] = {}
         """The signals of facts and deploys, by the sort of their subjects."""
         for signal, declared in policy.signals.items():
+            if signal in wanted_clear:
+                self._wanted_clear.setdefault(declared.of, []).append(signal)
             if declared.role != "sample":
                 self._stated_signals.setdefault(declared.of, []).append(signal)
         self.changed = lengthened(self.changed, self.world.catalog.size, 0)
@@ -334,6 +339,7 @@ class Observations(Readings):
         every reading should be taken afresh."""
         old, histories = self.world, self.histories
         self.finish_verdicts()
+        histories.detach_from_tables(world.policy)
         doubts = signal_changes.facts_in_doubt(self.facts, old, world, self.time)
         signal_changes.carry_unlisted(self._waiting, self._absent, old.policy, world.policy, self.time)
         if old.deploy_signal and world.deploy_signal and old.deploy_signal != world.deploy_signal:
@@ -347,7 +353,7 @@ class Observations(Readings):
         self.answers = {
             entry: answered for entry, answered in self.answers.items() if split_entry(entry)[0] in queried
         }
-        self.world, self.histories = world, Histories(world, self.rations)
+        self.world, self.histories = world, Histories(self.tables, self.numbers, self.rations)
         kept = (one for one in self.facts.items() if old.signal_of(one[0]) not in gone)
         self._equip(FactBook(world, self._exporters, kept))
         self.tables.set_time(self.time)
@@ -373,18 +379,38 @@ class Observations(Readings):
         for of, slots in touched.joined.items():
             if slots:
                 tables.join(of, slots)
-        for signal in self._wanted_clear:
-            for series in world.series[signal][touched.joined[world.policy.signals[signal].of]].tolist():
-                self._changes.note(series, position)  # It starts clear, and no healthy sample will say so.
+        for of, signals in self._wanted_clear.items():
+            for signal in signals if touched.joined[of] else ():
+                for series in world.series[signal][touched.joined[of]].tolist():
+                    self._changes.note(
+                        series, position
+                    )  # It starts clear, and no healthy sample will say so.
         self.censuses.follow(touched)
         if touched.relabelled:
             self._changes.note_all(edits.follow_labels(tables, touched.relabelled, position), position)
-        Rollouts(self, self._changes, self.deploys, touched, position, time).follow()
+        if bears_on_versions(touched):
+            Rollouts(self, self._changes, self.deploys, self._moves, touched, position, time).follow()
         self._statements.follow_departures(touched, position, time)
         for of, slots in touched.left.items():
             if slots:
                 self._forget(of, slots, position)
         self._statements.follow_arrivals(touched, position, time)
+
+    def follow_calm_move(
+        self, service: int, left: list[int], joined: list[int], position: int, time: float
+    ) -> bool:
+        """Does what `follow` would, for a patch that has only moved one service's instances.
+
+        It returns False unless the move is calm (`deploys/moves.py`). The caller must then call `follow`.
+        """
+        if "instance" in self._stated_signals or "instance" in self._wanted_clear:
+            return False
+        self.tables.join("instance", joined)  # If `follow` does this again, nothing changes.
+        if not self._moves.take_if_calm(service, left, joined, position, time):
+            return False
+        self.censuses.follow_instances(left + joined)
+        self._forget("instance", left, position)
+        return True
 
     def _forget(self, of: Subject, slots: list[int], position: int) -> None:
         """Whatever leaves the inventory is new if it comes back."""
@@ -393,7 +419,7 @@ class Observations(Readings):
             self.changed[series] = 0
             self.labels.pop(series, None)
         for signal in self._stated_signals.get(of, ()):
-            self.clusters.forget(stated := self.world.series[signal][slots].tolist())
+            self.clusters.forget(stated := list(map(self.world.series[signal].item, slots)))
             for series in stated:
                 if self.facts.pop(series, None) or self.histories.forget(series):
                     self._changes.note(series, position)

@@ -32,7 +32,7 @@ FEW_SERIES = 4
 class Readings:
     def __init__(self, tables: Tables, rations: Rations, numbers: FleetNumbers) -> None:
         self.world, self.tables, self.numbers = tables.world, tables, numbers
-        self.histories = Histories(tables.world, rations)
+        self.histories = Histories(tables, numbers, rations)
         self.time = 0.0
         """The log time at which series are read, unless another is given."""
         self.changed = np.zeros(0, np.int64)

@@ -141,16 +141,6 @@ static bool take_steps(const struct row *row, struct calm_row *calm) {
     return true;
 }
 
-// Some compilers' `memcmp` goes byte by byte.
-static bool are_same(const struct table *t, const struct row *row, const struct row *copy) {
-    uint64_t differences = 0, words[2];
-    for (int64_t at = 0; at < t->stride; at += sizeof *words) {
-        memcpy(words, (const char *)row + at, sizeof *words), memcpy(words + 1, (const char *)copy + at, sizeof *words);
-        differences |= words[0] ^ words[1];
-    }
-    return !differences;
-}
-
 // Tries the form with no chunks. `copy` is room for a row.
 static bool fits_without_chunks(const struct table *t, const struct row *row, struct calm_row *calm, struct row *copy) {
     const struct stretch *trace = trace_of(t, row);
@@ -162,7 +152,7 @@ static bool fits_without_chunks(const struct table *t, const struct row *row, st
     if (!calm->taken && (BUFFER_TS(t, row)[oldest] != row->born || (int64_t)calm->link != row->position[oldest])) return false;
     lay_blank_rest(t, calm, copy), lay_samples(t, calm, copy);
     copy->slot = row->slot;
-    return are_same(t, row, copy);
+    return are_same(row, copy, t->stride);
 }
 
 void shrink_row(struct table *t, int64_t slot) {
@@ -179,7 +169,7 @@ void shrink_row(struct table *t, int64_t slot) {
     if (!fits_without_chunks(t, row, &calm, copy)) {
         calm.taken = 0, calm.longest_gap_s = 0, calm.target = scrapes_of(t, row).target, calm.has_chunks = true;
         lay_samples(t, &calm, memcpy(copy, row, t->stride));
-        if (!are_same(t, row, copy) || !(calm.link = pack_rest(t, row))) return;
+        if (!are_same(row, copy, t->stride) || !(calm.link = pack_rest(t, row))) return;
     }
     t->first[slot] = CALM_MARK | take_item(&t->calm_rows, sizeof calm);
     *calm_row_of(t, slot) = calm, t->held++;

@@ -30,10 +30,6 @@ int64_t thaw(struct table *t, struct frozen *f) {
     return *link = f->next, 0;
 }
 
-static const struct series *unless_blank(const struct table *t, int64_t slot) {
-    return t->record_of[slot] && memcmp(series_of(t, slot), t->records, sizeof *t->records) ? series_of(t, slot) : NULL;
-}
-
 static uint8_t *pack_rows(const struct table *t, const struct frozen *f, int64_t slot, uint8_t *out) {
     uint64_t words[f->plan->words + 1];
     FOR_ROWS(row, t, slot) {
@@ -47,7 +43,7 @@ static uint8_t *pack_rows(const struct table *t, const struct frozen *f, int64_t
 void keep_for_captures(const struct table *t, int64_t slot) {
     for (struct frozen *f = t->frozen; f; f = f->next) {
         if (slot < 0 || slot >= f->slots || f->places[slot] != IN_TABLE) continue;
-        const struct series *record = unless_blank(t, slot);
+        const struct series *record = record_unless_blank(t, slot);
         struct copy *copy = (struct copy *)(f->copies + (f->places[slot] = f->used));
         uint8_t *rows = (uint8_t *)(copy + 1);
         if (record) memcpy(rows, record, sizeof *record), rows += sizeof *record;
@@ -87,7 +83,7 @@ int64_t frozen_take(
         if (f->places[soon] == IN_TABLE) prefetch_row(t, soon, t->stride);
         const void *record = NULL;
         if (f->places[slot] == IN_TABLE) {
-            record = unless_blank(t, slot), end = pack_rows(t, f, slot, end);
+            record = record_unless_blank(t, slot), end = pack_rows(t, f, slot, end);
         } else if (f->places[slot] != UNWANTED) {
             const struct copy *copy = (struct copy *)(f->copies + f->places[slot]);
             if (copy->has_record) record = copy + 1;

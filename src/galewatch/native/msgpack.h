@@ -16,7 +16,8 @@ struct writer {
 static inline void put(struct writer *w, uint8_t tag, uint64_t bits, int bytes) {
     if (w->size + 1 + bytes <= w->room) {
         w->out[w->size] = tag;
-        for (int at = 0; at < bytes; at++) w->out[w->size + bytes - at] = bits >> 8 * at;
+        const uint64_t swapped = __builtin_bswap64(bits);
+        memcpy(w->out + w->size + 1, (const char *)&swapped + 8 - bytes, bytes);
     }
     w->size += 1 + bytes;
 }
@@ -46,4 +47,12 @@ static inline void put_word(struct writer *w, const char *word) {
 static inline void put_array(struct writer *w, int64_t count) {
     if (count < 16) put(w, 0x90 + count, 0, 0);
     else put(w, 0xdd, count, 4);
+}
+
+// So many bytes must follow, by `put_raw`.
+static inline void put_bytes_header(struct writer *w, int64_t size) { put(w, 0xc6, size, 4); }
+
+static inline void put_raw(struct writer *w, const void *bytes, int64_t size) {
+    if (w->size + size <= w->room) memcpy(w->out + w->size, bytes, size);
+    w->size += size;
 }

@@ -336,97 +336,6 @@ int64_t read_machines(const struct table *t, const char *rows, int64_t count, st
     return count;
 }
 
-// A `Trace` of evidence/deploys/traces.py.
-struct past {
-    double heard, interval_s, fired_ts, born;
-    int64_t pod, variant;
-    bool has_ended, is_alert, by_host;
-    int count;
-    struct stretch trace[STRETCHES + DEPTH];  // So many, the oldest first.
-};
-
-enum { DROPPED = -1 };  // In place of a pod.
-
-static void put_past(struct writer *w, const struct past *past) {
-    put_array(w, 10), put_array(w, past->count);
-    for (const struct stretch *one = past->trace; one < past->trace + past->count; one++) {
-        put_array(w, 7), put_float(w, one->first), put_float(w, one->last), put_int(w, one->position);
-        put_float(w, one->gap_s), put_int(w, one->count), put_int(w, one->leads), put_int(w, one->state);
-    }
-    put_float(w, past->heard), put_int(w, past->pod), put_float(w, past->interval_s), put_bool(w, past->has_ended);
-    put_float(w, past->fired_ts), put_bool(w, past->is_alert), put_int(w, past->variant);
-    put_float(w, past->born), put_bool(w, past->by_host);
-}
-
-static void put_trace(struct writer *w, const struct table *t, const struct row *row) {
-    struct past past, *out = &past;
-    struct stretch trace[STRETCHES + DEPTH] = {0};  // The newest first, with empty places anywhere.
-    struct machine m = row->base;
-    if (t->trace_at) memcpy(trace + DEPTH, trace_of(t, row), STRETCHES * sizeof *trace);
-    for (int place = 0; place < DEPTH && ORIGIN(row->variant) != ALERT; place++) {
-        take_place(&m, t, row, place);
-        const double ts = BUFFER_TS(t, row)[place];
-        if (ts > -INFINITY && !isnan(row->value[place])) trace[DEPTH - 1 - place] = stretch_of(&m, ts, row->position[place]);
-    }
-    if (row->heard == -INFINITY && m.stands_in)  // It fires in the place of an instance that left.
-        trace[0] = (struct stretch){row->born, row->born, m.proof_last, 0, t->rule.samples, FIRING, FIRING};
-    out->count = 0;
-    for (int place = STRETCHES + DEPTH - 1; place >= 0; place--)
-        if (trace[place].count) out->trace[out->count++] = trace[place];
-    out->pod = row->pod, out->is_alert = ORIGIN(row->variant) == ALERT;
-    out->has_ended = row->flags & ENDED, out->variant = row->variant, out->by_host = row->flags & BY_HOST;
-    out->heard = out->is_alert ? -INFINITY : row->heard;
-    out->fired_ts = is_uncleared(&m) ? m.fired_ts : INFINITY;
-    out->interval_s = longest_gap(BUFFER_TS(t, row) + DEPTH - 1);
-    out->born = row->born;
-    put_past(w, out);
-}
-
-// Of the rows that silence has ended, only the very last stretch is known.
-static void put_parting(struct writer *w, struct stretch last) {
-    const struct stretch earlier = {
-        .first = -INFINITY, .last = nextafter(last.first, 0), .count = 1, .leads = MIXED, .state = FORGOTTEN,
-    };
-    put_past(w, &(struct past){
-        .heard = last.last, .interval_s = last.gap_s, .fired_ts = INFINITY, .born = -INFINITY, .pod = DROPPED,
-        .has_ended = true, .count = 2, .trace = {earlier, last},
-    });
-}
-
-// The trace of each of some rows that `copy_rows` gave.
-int64_t read_pasts(const struct table *t, uint8_t *out, int64_t room, const char *rows, int64_t count) {
-    struct writer w = {out, room, 0};
-    put_array(&w, count);
-    for (int64_t at = 0; at < count; at++) put_trace(&w, t, (const struct row *)(rows + at * t->stride));
-    return w.size;
-}
-
-// For each series, its traces.
-int64_t read_pasts_at(const struct table *t, uint8_t *out, int64_t room, const int64_t *slots, int64_t count) {
-    struct writer w = {out, room, 0};
-    put_array(&w, count);
-    for (int64_t at = 0; at < count; at++) {
-        const struct series *series = series_of(t, slots[at]);
-        const bool has_parting = series->sampled > 0 && series->parting.count;
-        put_array(&w, count_rows(t, slots[at]) + has_parting);
-        FOR_ROWS(row, t, slots[at]) put_trace(&w, t, row);
-        if (has_parting) put_parting(&w, series->parting);
-    }
-    return w.size;
-}
-
-// Copies of a series' rows that owe no reset and name no slot.
-int64_t read_parted_rows(const struct table *t, uint8_t *out, int64_t room, int64_t slot) {
-    const int64_t size = count_rows(t, slot) * t->stride;
-    if (size > room) return size;
-    copy_rows(t, &slot, 1, (char *)out);
-    for (int64_t at = 0; at < size; at += t->stride) {
-        struct row *row = (struct row *)(out + at);
-        row->slot = row->base.resets_owed = 0;
-    }
-    return size;
-}
-
 // Changes. Each writes the slots whose readings may have changed to `out`, and returns how many.
 
 // Moves the table's time on, when the log is at `position`.
@@ -573,6 +482,7 @@ int64_t set_records(struct table *t, const int64_t *slots, int64_t count, const 
 // Their subjects have left.
 int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++) {
+        stir(t, slots[at]);
         if (!t->first[slots[at]] && !t->record_of[slots[at]]) continue;  // A page that is never written takes no memory.
         before_write(t, slots[at]);
         if (calm_row_of(t, slots[at])) drop_calm_row(t, slots[at]);
@@ -581,6 +491,13 @@ int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
         if (record) t->records[record] = (struct series){.recovered = t->records_free}, t->records_free = record;
         t->record_of[slots[at]] = 0;
     }
+    return 0;
+}
+
+// The same for one subject in some tables, which end with a null.
+int64_t forget_in_tables(struct table *const *tables, int64_t slot) {
+    for (; *tables; tables++)
+        if (0 <= slot && slot < (*tables)->slots) forget(*tables, &slot, 1);
     return 0;
 }
 

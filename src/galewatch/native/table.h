@@ -142,6 +142,10 @@ struct table {
 // The `ts` of the sample that made a series fire, or infinity.
 double fired_since(const struct table *t, int64_t slot, double time);
 
+// These are in table.c.
+int64_t is_calm(const struct table *t, int64_t slot);
+int64_t copy_rows(const struct table *t, const int64_t *slots, int64_t count, char *out);
+
 static inline struct row *row_at(const struct table *t, uint32_t number) {
     return number ? (struct row *)(t->rows + number * t->stride) : NULL;
 }
@@ -196,6 +200,20 @@ static inline void prefetch_row(const struct table *t, int64_t slot, int64_t byt
 }
 
 static inline const struct series *series_of(const struct table *t, int64_t slot) { return t->records + t->record_of[slot]; }
+
+// Some compilers' `memcmp` goes byte by byte. `size` is a multiple of eight.
+static inline bool are_same(const void *record, const void *other, int64_t size) {
+    uint64_t differences = 0, words[2];
+    for (int64_t at = 0; at < size; at += sizeof *words) {
+        memcpy(words, (const char *)record + at, sizeof *words), memcpy(words + 1, (const char *)other + at, sizeof *words);
+        differences |= words[0] ^ words[1];
+    }
+    return !differences;
+}
+
+static inline const struct series *record_unless_blank(const struct table *t, int64_t slot) {
+    return t->record_of[slot] && !are_same(series_of(t, slot), t->records, sizeof *t->records) ? series_of(t, slot) : NULL;
+}
 
 static inline struct series *series_to_write(struct table *t, int64_t slot) {
     if (!t->record_of[slot]) {

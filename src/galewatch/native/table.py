@@ -5,7 +5,6 @@ Series are known here by the slots of their subjects.
 
 import ctypes
 import math
-import mmap
 import struct
 import weakref
 from array import array
@@ -33,6 +32,7 @@ from galewatch.native.layouts import (
 )
 from galewatch.native.library import Floats, Integers, address, constants, kernel
 from galewatch.native.packing import compiled_plan_for_rest
+from galewatch.native.writer import Writer
 
 EARLIER_MIN, EARLIER_MAX = 4, 60
 """How many timestamps a row keeps beyond its buffer's. It takes one less than a run has, to date the run."""
@@ -205,7 +205,8 @@ def _with_room(records: Records, capacity: int, on_huge_pages: bool = False) -> 
 def _may_be_calm(row: np.dtype[Any], rules: Sequence[Rule]) -> bool:
     """Tells whether a few healthy samples in a row are all that these rules ask, as `calm.h` assumes."""
     return row.itemsize <= 8 * _CALM_WORDS_MAX and all(
-        rule.goes_by_count and rule.samples <= DEPTH and not (rule.meter or rule.silent_for_s) for rule in rules
+        rule.goes_by_count and rule.samples <= DEPTH and not (rule.meter or rule.silent_for_s)
+        for rule in rules
     )
 
 
@@ -244,7 +245,7 @@ class ConditionTable:
         self.native.trace_at = _offset_of("trace", self.row_type) if has_trace else 0
         self.address = ctypes.addressof(self.native)
         self.listeners: list[weakref.ref[Listener]] = []
-        self._make_buffer(4096)
+        self._written = Writer(self.address).written
         self.rows: Records = np.zeros(1, self.row_type)
         """The full rows. Row 0 is none, and so is any other that is all zeros but for `next`."""
         self._pools: dict[str, Records] = {"calm_rows": np.zeros(1, _CALM_ROW), "chunks": np.zeros(1, _CHUNK)}
@@ -390,17 +391,17 @@ class ConditionTable:
             pool.items, pool.capacity = items.ctypes.data, room
             self._pools[name] = items
 
-    def _checked(self, slot: int) -> int:
+    def checked(self, slot: int) -> int:
         if not 0 <= slot < len(self.first):
             raise IndexError(f"slot {slot} is beyond the table's {len(self.first)}")
         return slot
 
     def _on(self, function: Any, slots: Integers, *arguments: Any) -> int:
         if len(slots) > _FEW:
-            self._checked(slots.view(np.uint64).max().item())
+            self.checked(slots.view(np.uint64).max().item())
         else:
             for slot in slots.tolist():
-                self._checked(slot)
+                self.checked(slot)
         count: int = function(self.address, address(slots, np.int64, len(slots)), len(slots), *arguments)
         return count
 
@@ -418,17 +419,8 @@ class ConditionTable:
             return _pack_slot(slots[0])
         for slot in slots:
             if not 0 <= slot < size:
-                self._checked(slot)
+                self.checked(slot)
         return array("q", slots).tobytes()
-
-    def _make_buffer(self, size: int) -> None:
-        self._buffer, self._room = mmap.mmap(-1, size, mmap.MAP_PRIVATE), size  # It is the quickest to slice.
-        self._buffer_at = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer))
-
-    def _written(self, function: Any, *arguments: Any) -> bytes:
-        while (size := function(self.address, self._buffer_at, self._room, *arguments)) > self._room:
-            self._make_buffer(size * 5 // 4)
-        return self._buffer[:size]
 
     # Reading. Readings and traces come as MessagePack.
 
@@ -439,7 +431,7 @@ class ConditionTable:
         return self.rules[self.choice_at(slot)]
 
     def read(self, slot: int, time: float) -> bytes:
-        return self._written(_read_series, self._checked(slot), time)
+        return self._written(_read_series, self.checked(slot), time)
 
     def read_pods(self, slots: Sequence[int], time: float) -> bytes:
         """A list for each slot."""
@@ -447,14 +439,14 @@ class ConditionTable:
 
     def read_variants(self, slot: int, time: float) -> bytes:
         """In the order of `copy_rows`."""
-        return self._written(_read_variants, self._checked(slot), time)
+        return self._written(_read_variants, self.checked(slot), time)
 
     def is_calm(self, slot: int) -> bool:
         """Whether it surely neither fires, nor may soon, nor has a recovery still to prove."""
-        return bool(_is_calm(self.address, self._checked(slot)))
+        return bool(_is_calm(self.address, self.checked(slot)))
 
     def next_change(self, slot: int, time: float) -> float:
-        _read_next_change(self.address, self._checked(slot), time, ctypes.byref(out := c_double()))
+        _read_next_change(self.address, self.checked(slot), time, ctypes.byref(out := c_double()))
         return out.value
 
     def sampled(self, slots: Integers, ended_ts: float = math.inf, lasted_s: float = 0.0) -> Floats:
@@ -515,7 +507,7 @@ class ConditionTable:
 
     def first_full_row(self, slot: int) -> int:
         """Expands the slot's row if it is calm. Returns its place in `rows`, or 0."""
-        _expand(self.address, _pack_slot(self._checked(slot)), 1)
+        _expand(self.address, _pack_slot(self.checked(slot)), 1)
         return self.first.item(slot)
 
     def rows_of(self, slot: int) -> Iterator[np.void]:
@@ -651,12 +643,10 @@ class ConditionTable:
         self.announce([joined])
         self.make_room()
         return bool(
-            _stand_in(self.address, self._checked(left), self._checked(joined), variant, time, position)
+            _stand_in(self.address, self.checked(left), self.checked(joined), variant, time, position)
         )
 
     def forget(self, slots: list[int]) -> None:
-        if self.listeners:
-            self._tell(np.array(slots, np.int64))
         _forget(self.address, self._listed(slots), len(slots))
 
     # Copies
@@ -680,7 +670,7 @@ class ConditionTable:
 
     def parted_rows(self, slot: int) -> bytes:
         """Copies of one slot's rows that owe no reset and name no slot, for `with_late_sample`."""
-        return self._written(_read_parted_rows, self._checked(slot))
+        return self._written(_read_parted_rows, self.checked(slot))
 
     def reload(self, rows: Records) -> None:
         """Replaces its rows. Each series that has some must keep some."""

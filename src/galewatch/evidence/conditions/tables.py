@@ -22,6 +22,7 @@ from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
 from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
 from galewatch.native.packing import Plan, unpack
+from galewatch.native.parting import SubjectTables
 from galewatch.native.table import ConditionTable, Rule
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Action, Policy, Subject
@@ -180,6 +181,10 @@ class Tables:
         """The signals that have tables, by the sort of their subjects."""
         for signal in self.by_signal:
             self.signals_of[world.policy.signals[signal].of].append(signal)
+        self._of_subjects = {
+            of: SubjectTables([table for signal in signals for table in self.by_signal[signal].values()])
+            for of, signals in self.signals_of.items()
+        }
         self.route()
 
     def _own_symptoms_of(self, kind: str) -> Iterator[list[ConditionTable]]:
@@ -203,6 +208,9 @@ class Tables:
         self.routes, self._numbers = Routes(world.catalog.size), dict[str, int]()
         self._series_by_table: dict[ConditionTable, Integers] = {}
         self._targets, self.slots = self.routes.by_series["table"], self.routes.by_series["slot"]
+        self._target_view = self._targets.data
+        self._routings: dict[Subject, list[tuple[memoryview, int, int]]] = {of: [] for of in self.signals_of}
+        """For each signal: its series by slot, and their routes with their subjects and without."""
         for signal, series in world.series.items():
             if signal not in self.by_signal:
                 self._targets[series] = STATED
@@ -215,6 +223,9 @@ class Tables:
             self._numbers[signal] = self.routes.add_signal(meter_first, series)
             self._targets[series] = np.where(
                 world.present[series], self._numbers[signal], self._absent_routes[signal]
+            )
+            self._routings[world.policy.signals[signal].of].append(
+                (series.data, self._numbers[signal], self._absent_routes[signal])
             )
 
     def _absent(self, signal: str) -> int:
@@ -264,24 +275,23 @@ class Tables:
 
     def join(self, of: Subject, slots: list[int]) -> None:
         """Routes new subjects' samples to their tables. For a patch's few, a loop is quicker than NumPy."""
-        for signal in self.signals_of[of]:
-            series, route = self.world.series[signal], self._numbers[signal]
+        targets = self._target_view
+        for series, route, _ in self._routings[of]:
             for slot in slots:
-                self._targets[series.item(slot)] = route
-            for name, table in self.by_signal[signal].items() if self.has_overrides else ():
+                targets[series[slot]] = route
+        for signal in self.signals_of[of] if self.has_overrides else ():
+            for name, table in self.by_signal[signal].items():
                 if len(table.rules) > 1:
                     table.choices[slots] = choices_of(self.world, name, slots)
 
     def leave(self, of: Subject, slots: list[int]) -> list[int]:
         """Forgets some subjects' rows, and returns the series that those were of."""
-        left = []
-        for signal in self.signals_of[of]:
-            numbers, route = self.world.series[signal], self._absent_routes[signal]
-            for slot in slots:
-                left.append(series := numbers.item(slot))
-                self._targets[series] = route
-            for table in self.by_signal[signal].values():
-                table.forget(slots)
+        left, targets, forget = [], self._target_view, self._of_subjects[of].forget
+        for slot in slots:
+            forget(slot)
+            for numbers, _, route in self._routings[of]:
+                left.append(series := numbers[slot])
+                targets[series] = route
         return left
 
     def expire(self, time: float, position: int) -> Iterator[int]:

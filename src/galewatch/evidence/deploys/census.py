@@ -335,21 +335,25 @@ class Censuses:
     def follow(self, touched: Touched) -> None:
         if not self._kept:
             return
-        world, catalog, kept = self._observations.world, self._observations.world.catalog, self._targets
+        world = self._observations.world
         for of in TARGETS:
             for slot in touched.left[of] + touched.joined[of]:
-                for need in world.needs_on_all([(of, catalog.names(of)[slot])]):
-                    self._drop(need)
-        slots = [
-            slot
-            for slot in (*touched.left["instance"], *touched.joined["instance"], *touched.reversioned)
-            if catalog.services[catalog.instance_services[slot]] in kept
-            or catalog.hosts[catalog.instance_hosts[slot]] in kept
-        ]
-        for signal, declared in world.policy.signals.items() if slots else ():
-            for series in world.series[signal].take(slots).tolist() if declared.of == "instance" else ():
-                self._heed([series])
-                self.moved(series)
+                if (name := world.catalog.names(of)[slot]) in self._targets:
+                    for need in world.needs_on_all([(of, name)]):
+                        self._drop(need)
+        self.follow_instances([*touched.left["instance"], *touched.joined["instance"], *touched.reversioned])
+
+    def follow_instances(self, slots: list[int]) -> None:
+        """Takes instances that have come or gone, or have another version."""
+        world, catalog, kept = self._observations.world, self._observations.world.catalog, self._targets
+        for slot in slots if kept else ():
+            service, host = catalog.instance_services[slot], catalog.instance_hosts[slot]
+            if catalog.services[service] not in kept and catalog.hosts[host] not in kept:
+                continue
+            for signal, declared in world.policy.signals.items():
+                if declared.of == "instance":
+                    self._heed([series := world.series[signal].item(slot)])
+                    self.moved(series)
 
     def _drop(self, need: Need) -> None:
         if self._kept.pop(need, None) is not None:

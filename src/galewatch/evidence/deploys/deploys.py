@@ -16,7 +16,6 @@ from galewatch.evidence.deploys import repeats, timeline
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing, presumed_census
 from galewatch.evidence.deploys.histories import longest_window_s, rollback_symptoms
 from galewatch.evidence.deploys.holes import Hole, with_hole
-from galewatch.evidence.deploys.instance_periods import InstanceHistoryReader, opened, with_late_sample
 from galewatch.evidence.deploys.ledger import (
     BLANK,
     EMPTY,
@@ -41,6 +40,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.readings import Readings
 from galewatch.evidence.retraction import Retraction
+from galewatch.policy.topology import Census
 
 POLL_S, IDLE_POLL_S = 1.0, 10.0
 """Healthy samples are not announced, so a verdict that awaits some is retaken: sooner if anything fires."""
@@ -66,7 +66,7 @@ class Deploys:
         self.is_noting_a_repeat = False
         """True while the watcher is told of a notice that can matter only if it follows a rollback."""
         self.shares = rollback_symptoms(policy)
-        self.pasts = InstanceHistoryReader(observations, self.shares)
+        self.pasts = observations.histories.pasts
         self._symptom_signals = {policy.conditions[name].signal for name in self.shares}
         self.signals = [
             name
@@ -74,6 +74,7 @@ class Deploys:
             if one.role == "sample" and one.of in ("instance", "service")
         ]
         """Those whose samples speak of a version."""
+        self.instance_signals = [name for name in self.signals if policy.signals[name].of == "instance"]
         self._service_signals = [name for name in self.signals if policy.signals[name].of == "service"]
         self._instance_tables = [
             table for signal, _, table in observations.tables if policy.signals[signal].of == "instance"
@@ -228,7 +229,7 @@ class Deploys:
             return False
         if time - self._world.policy.unknown_after_s <= ts <= instance_period.left and not math.isnan(value):
             sample = self._observations.numbers.fleet_number(series), variant, ts, value, position
-            instance_period = with_late_sample(instance_period, sample, self._observations)
+            instance_period = self.pasts.with_late_sample(instance_period, sample)
             ledger = replace(
                 ledger, departed=(*instance_periods[:at], instance_period, *instance_periods[at + 1 :])
             )
@@ -256,9 +257,7 @@ class Deploys:
         """Before a new policy, whose tables may read them otherwise."""
         for series, ledger in self._histories.ledgers.items():
             if any(one.late for one in ledger.departed):
-                filed = (
-                    opened(one, self._observations).packed() if one.late else one for one in ledger.departed
-                )
+                filed = (self.pasts.opened(one).packed() if one.late else one for one in ledger.departed)
                 self._histories.ledgers[series] = replace(ledger, departed=tuple(filed))
 
     def strays(self, samples: Samples, start: int, stop: int) -> None:
@@ -311,14 +310,15 @@ class Deploys:
 
     def review(self, time: float, position: int | None) -> None:
         """With no position it takes all, and tells nobody. That is for an edit: all is read afresh then."""
-        for series in self._histories.take_due(time, is_rationed=position is not None):
-            ledger = self._histories.ledgers[series]
+        histories = self._histories
+        for series, service in histories.take_due(time, is_rationed=position is not None).items():
+            ledger, history = histories.ledgers[series], histories.by_series.peek(series)
             is_urgent = ledger.review_at <= max(URGENTLY, ledger.rests_until)
-            self._histories.ledgers[series] = ledger = replace(ledger, review_at=math.inf)
-            if (history := self._histories.by_series.get(series)) and not self.is_unseen(series):
+            histories.ledgers[series] = ledger = replace(ledger, review_at=math.inf)
+            if history and not _is_closed(history, time) and not self.is_unseen(series):
                 history, ledger = self._judged(series, history, ledger, time, is_urgent)
                 self._store(series, history, position)
-            self._histories.put(series, self._pruned(series, ledger, time))
+            histories.put(series, self._pruned(service, history, ledger, time), service)
 
     def _judged(
         self, series: int, history: History, ledger: VersionLedger, time: float, is_urgent: bool
@@ -373,38 +373,62 @@ class Deploys:
         """Its series of each signal that a rollback rests on."""
         return [self._world.series_about(signal, "service", service) for signal in self._symptom_signals]
 
-    def _pruned(self, series: int, ledger: VersionLedger, time: float) -> VersionLedger:
-        """The last instances of a version that no dated notice has replaced are kept until one does."""
+    def _pruned(self, service: str, history: History, ledger: VersionLedger, time: float) -> VersionLedger:
+        """Forgets the instances that came or went long ago, and sets the review that will forget the rest."""
         if not (ledger.departed or ledger.joined):
             return ledger
-        service, topology = self._world.subject_name(series, "service"), self._world.topology
-        history, census = (
-            self._histories.of(service),
-            topology.census(slot := topology.targets["service"][service]),
-        )
-        dated = max((at for at, one in enumerate(history) if one.sent_ts is not None), default=0)
-        unreplaced = {None, *(one.version for one in history if one.ts > time - KEPT_S)}
-        unreplaced |= {one.version for one, later in pairwise(history) if later.ts > time - KEPT_S}
-        gone = (unreplaced | {one.version for one in history[dated:]}) - {v and bounded(v) for v in census}
-        last_left = {one.version: one.left for one in ledger.departed if one.version in gone}
+        topology, history = self._world.topology, history or self._histories.of(service)
+        lists_instances = topology.lists_instances(slot := topology.targets["service"][service])
+        last_left = _last_of_unreplaced(history, ledger, topology.census(slot), time)
         departed = tuple(
-            one for one in ledger.departed if one.left + KEPT_S > last_left.get(one.version, time)
+            [
+                period
+                for period in ledger.departed
+                if period.left + KEPT_S > last_left.get(period.version, time)
+            ]
         )
-        unjudged = [] if topology.lists_instances(slot) else _unjudged(history, time)
-        joined = {
-            its: since
-            for its, since in ledger.joined.items()
-            if since + KEPT_S > time or any(start <= since <= start + self.window_s for start in unjudged)
-        }
-        early = {its: traces for its, traces in ledger.early.items() if its in joined}
-        moved = *joined.values(), *(one.left for one in departed)
-        lapses = [its for when in moved if (its := max(when, history[-1].ts) + KEPT_S) > time]
+        unjudged = [] if lists_instances or len(history) == 1 else _unjudged(history, time)
+        joined, early, lapses = {}, EMPTY, [period.left for period in departed]
+        for instance, since in ledger.joined.items():
+            if since + KEPT_S > time or (
+                unjudged and any(at <= since <= at + self.window_s for at in unjudged)
+            ):
+                joined[instance] = since
+                lapses.append(since)
+        if ledger.early:
+            early = {instance: traces for instance, traces in ledger.early.items() if instance in joined}
+        newest, soonest = history[-1].ts, math.inf
+        for moved in lapses:
+            if time < (lapse := max(moved, newest) + KEPT_S) < soonest:
+                soonest = lapse
         # A review also takes recent verdicts again, which is not worth the memory that it would free.
-        rest_s = KEPT_S if history[-1].ts + KEPT_S > time else PRUNE_EVERY_S
-        review_at = min(ledger.review_at, max(min(lapses, default=math.inf), time + rest_s))
+        rest_s = KEPT_S if newest + KEPT_S > time else PRUNE_EVERY_S
+        review_at = min(ledger.review_at, max(soonest, time + rest_s))
         return replace(
             ledger, departed=departed, joined=joined or EMPTY, early=early or EMPTY, review_at=review_at
         )
+
+
+def _last_of_unreplaced(
+    history: History, ledger: VersionLedger, census: Census, time: float
+) -> dict[str | None, float]:
+    """Finds when the last instance left of each version that is gone, but that no dated notice has long
+    replaced. Those instances are kept until one has."""
+    last_left = {period.version: period.left for period in ledger.departed}
+    for listed in census:
+        last_left.pop(listed and bounded(listed), None)
+    if not last_left:
+        return last_left
+    dated = max((at for at, notice in enumerate(history) if notice.sent_ts is not None), default=0)
+    unreplaced = {None, *(notice.version for notice in history if notice.ts > time - KEPT_S)}
+    unreplaced |= {notice.version for notice, later in pairwise(history) if later.ts > time - KEPT_S}
+    unreplaced |= {notice.version for notice in history[dated:]}
+    return {version: left for version, left in last_left.items() if version in unreplaced}
+
+
+def _is_closed(history: History, time: float) -> bool:
+    """Tells whether no review would take any of its verdicts again."""
+    return not any(_is_open(notice.before, time) for notice in history[1:]) and awaits_no_verdict(history)
 
 
 def is_settled(history: History, time: float) -> bool:
@@ -412,6 +436,21 @@ def is_settled(history: History, time: float) -> bool:
     return all(
         one.before and (one.before.is_unanimous or not _is_open(one.before, time)) for one in history[1:]
     )
+
+
+def awaits_no_verdict(history: History) -> bool:
+    """Tells whether each of its periods has been judged as it now stands."""
+    first = history[0]
+    for notice in history[1:]:
+        verdict = notice.before
+        if verdict is None or (verdict.version, verdict.start, verdict.end) != (
+            first.version,
+            first.ts,
+            notice.ts,
+        ):
+            return False
+        first = first if notice.version == first.version else notice
+    return True
 
 
 def _periods(history: History) -> list[tuple[DeployNotice, DeployNotice]]:

@@ -9,6 +9,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.tables import Tables
+from galewatch.evidence.deploys.instance_periods import InstanceHistoryReader, read_departures_alike
 from galewatch.evidence.deploys.ledger import (
     BLANK,
     InstancePeriod,
@@ -30,9 +31,9 @@ from galewatch.evidence.deploys.timeline_store import TimelineStore
 from galewatch.evidence.deploys.unasked import Unasked
 from galewatch.evidence.deploys.unlisted import Unlisted
 from galewatch.evidence.rations import Rations
+from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.schema import Condition, Policy
-from galewatch.policy.world import World
 
 T = TypeVar("T")
 Waiting = TypeVar("Waiting", DeployNotice, VersionRollout)
@@ -65,8 +66,9 @@ def longest_window_s(policy: Policy) -> float:
 class Histories:
     """Each service's timeline and ledger, by its deploy series. One with nothing to tell has no entry."""
 
-    def __init__(self, world: World, rations: Rations) -> None:
-        self.world, self.rations = world, rations
+    def __init__(self, tables: Tables, numbers: FleetNumbers, rations: Rations) -> None:
+        self.world, self.rations = tables.world, rations
+        self.pasts = InstanceHistoryReader(tables, numbers, rollback_symptoms(tables.world.policy))
         self.by_series = TimelineStore()
         self.ledgers: dict[int, VersionLedger] = {}
         self.unlisted = Unlisted(rations)
@@ -98,35 +100,45 @@ class Histories:
                     found[self.world.subject_name(series, "service")] = arrivals[-1]
         return found
 
-    def put(self, series: int, ledger: VersionLedger) -> None:
-        if ledger.review_at not in (math.inf, self.ledgers.get(series, BLANK).review_at):
-            heapq.heappush(self._reviews, (ledger.review_at, self.world.subject_name(series, "service")))
-        if ledger == BLANK:
-            self.ledgers.pop(series, None)
-        else:
+    def put(self, series: int, ledger: VersionLedger, service: str = "") -> None:
+        """Whoever has the name of the series' service at hand may give it."""
+        if ledger.review_at != math.inf and ledger.review_at != self.ledgers.get(series, BLANK).review_at:
+            service = service or self.world.subject_name(series, "service")
+            heapq.heappush(self._reviews, (ledger.review_at, service))
+        if ledger.departed or ledger != BLANK:
             self.ledgers[series] = ledger
+        else:
+            self.ledgers.pop(series, None)
 
     def forget(self, series: int) -> bool:
         """Whether it had a timeline."""
         self.ledgers.pop(series, None)
         return self.by_series.pop(series, None) is not None
 
-    def take_due(self, time: float, is_rationed: bool) -> list[int]:
-        """The series whose reviews have come. A partition has only so many at once."""
+    def take_due(self, time: float, is_rationed: bool) -> dict[int, str]:
+        """Returns the services whose reviews have come, by series. A partition has only so many at once."""
         while self._reviews and self._reviews[0][0] <= time:
             review = heapq.heappop(self._reviews)
             heapq.heappush(self._overdue.setdefault(partition_of("service", review[1]), []), review)
-        due: dict[int, None] = {}
+        due: dict[int, str] = {}
         for partition, heap in list(self._overdue.items()):
             end = len(due) + (self.rations.most(partition, "reviews") if is_rationed else len(heap))
             while heap and len(due) < end:
                 review_at, service = heapq.heappop(heap)
                 series = service in self.world.topology and self.series_of(service)
                 if series and self.ledgers.get(series, BLANK).review_at == review_at:
-                    due[series] = None
+                    due[series] = service
             if not heap:
                 del self._overdue[partition]
-        return list(due)
+        return due
+
+    def detach_from_tables(self, new: Policy) -> None:
+        """Call it before the tables follow a new policy, which may read the departed's rows otherwise."""
+        old = self.world.policy
+        is_same = rollback_symptoms(old) == rollback_symptoms(new) and read_departures_alike(old, new)
+        for series, ledger in () if is_same else self.ledgers.items():
+            if ledger.departed:
+                self.ledgers[series] = self.pasts.detached(ledger)
 
     def carry(self, old: Histories, tables: Tables) -> None:
         """Takes over what was kept under another policy."""
@@ -160,7 +172,7 @@ class Histories:
                 _notice_renamed(_waits_renamed(one, waits), names, heirs, same_alerts)
                 for one in old.by_series.get(series, ())
             )
-            ledger = _leftovers_renamed(old.ledgers.get(series, BLANK), waits)
+            ledger = _leftovers_renamed(self.pasts.detached(old.ledgers.get(series, BLANK)), waits)
             departed = tuple(_stay_renamed(one, names, same_layout) for one in ledger.departed)
             early = {slot: _renamed(its, names) for slot, its in ledger.early.items()}
             ledger = replace(ledger, departed=departed, early=early)

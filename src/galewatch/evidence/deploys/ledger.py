@@ -20,6 +20,8 @@ from galewatch.evidence.retraction import Retraction
 RULE_WINDOW_S = 300.0
 """The longest that recording rules usually take a rate over."""
 LINGERING_MAX = 256
+DEPARTED_MIN = 64
+"""A ledger keeps so many instances that have left, or twice as many as the service had."""
 KEPT_S = 300.0
 """For so long after an instance has come or gone, or a version was replaced, late news of it counts."""
 
@@ -82,20 +84,24 @@ class InstancePeriod(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     early: dict[str, list[Trace]] = {}
     """By condition: of its samples from before it was listed."""
     past: bytes = b""
-    """Once it has left: `traces`, `signs`, `series` and `rows`, packed. Those are then empty."""
+    """Once it has left: `traces`, `signs`, `series` and `rows`, encoded. Those are then empty."""
     late: bytes = b""
     """Samples that came after it had left, and are not in its rows yet. See `instance_periods.opened`."""
     id: str = ""
     """The instance's. Empty if an earlier release stored the stay."""
+    parting: bytes = b""
+    """In place of `past`: its rows as they were, packed. Only tables with the same rules can read them."""
 
     def packed(self) -> "InstancePeriod":
         """In a third of the memory."""
-        past = pack_past(self.traces, self.signs, self.series, self.rows)
+        past = _encode((self.traces, self.signs, self.series, self.rows))
         return msgspec.structs.replace(
             self, past=past, traces=EMPTY, signs=NO_TRACES, series=EMPTY, rows=EMPTY
         )
 
     def unpacked(self) -> "InstancePeriod":
+        """The reverse. `InstanceHistoryReader.unpacked` also takes one that has a `parting`."""
+        assert not self.parting
         if not self.past:
             return self
         traces, signs, series, rows = _decode_past(self.past)
@@ -109,13 +115,6 @@ _decode_past = msgspec.msgpack.Decoder(
     tuple[dict[str, list[Trace]], list[Trace], dict[str, int], dict[str, bytes]]
 ).decode
 _encode = msgspec.msgpack.Encoder().encode
-
-
-def pack_past(
-    traces: dict[str, list[Trace]], signs: list[Trace], series: dict[str, int], rows: dict[str, bytes]
-) -> bytes:
-    """Returns the `past` of an instance period that has these fields."""
-    return _encode((traces, signs, series, rows))
 
 
 class Lingering(NamedTuple):

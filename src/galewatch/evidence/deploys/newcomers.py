@@ -11,7 +11,6 @@ from itertools import takewhile
 import numpy as np
 
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.deploys.instance_periods import opened
 from galewatch.evidence.deploys.ledger import BLANK, InstancePeriod
 from galewatch.evidence.deploys.releases import changes, without_echoes
 from galewatch.evidence.deploys.traces import Stretch, traces_of
@@ -37,9 +36,7 @@ def may_be_of_older_version(found: Premises, symptoms: Symptoms) -> bool:
     joined = {slot: since for slot, since in came if start <= since <= end}
     may_be_move = len(joined) == 1 and all(one.version != deploys[-1].version for one in ledger.shown)
     replaced = [
-        opened(one, found.observations)
-        for one in ledger.departed
-        if may_be_move and one.left in joined.values()
+        histories.pasts.opened(one) for one in ledger.departed if may_be_move and one.left in joined.values()
     ]
     return bool(joined) and any(
         _are_spared(found, one, joined, symptoms.dated) and not _is_ordinary_move(found, one, replaced)

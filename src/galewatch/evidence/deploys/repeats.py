@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys import timeline
-from galewatch.evidence.deploys.instance_periods import opened
 from galewatch.evidence.deploys.ledger import BLANK, NO_ROLLOUT, VersionLedger
 from galewatch.evidence.deploys.releases import DeployNotice, History, Shares, Verdict, is_mere_repeat
 from galewatch.evidence.deploys.traces import Trace, traces_of
@@ -106,7 +105,7 @@ def has_fired_since(
     """Whether a rollback's symptom may have, on any instance that the service has or lately had."""
     (ts, position), world = since, observations.world
     if ledger.departed or ledger.early:
-        departed = (opened(one, observations) for one in ledger.departed if one.left >= ts)
+        departed = (observations.histories.pasts.opened(one) for one in ledger.departed if one.left >= ts)
         kept = [*ledger.early.values(), *(its for one in departed for its in (one.traces, one.early))]
         if _show_firing(ts, (traces for its in kept for traces in its.values())):
             return True

@@ -15,22 +15,18 @@ from msgspec.structs import replace
 from galewatch.evidence.changes import Changes
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, ConditionReading
 from galewatch.evidence.deploys.census import listing, presumed_census
-from galewatch.evidence.deploys.deploys import Deploys, is_settled
-from galewatch.evidence.deploys.instance_periods import first_sample
+from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.ledger import (
     BLANK,
-    EMPTY,
     KEPT_S,
     NO_ROLLOUT,
-    NO_TRACES,
-    InstancePeriod,
     Lingering,
     ResidualErrors,
     Shown,
     VersionLedger,
     last_few,
-    pack_past,
 )
+from galewatch.evidence.deploys.moves import Moves
 from galewatch.evidence.deploys.releases import (
     DeployNotice,
     History,
@@ -39,7 +35,6 @@ from galewatch.evidence.deploys.releases import (
     bounded,
     enough_for_rollback,
     longest,
-    resets,
     version_at,
 )
 from galewatch.evidence.deploys.timeline import STINTS_MAX, is_mostly_ready
@@ -50,8 +45,6 @@ from galewatch.evidence.readings import Readings
 from galewatch.native.table import ConditionTable
 from galewatch.policy.topology import Census, Count, Move, Touched
 
-DEPARTED_MIN = 64
-"""A ledger keeps so many instances that have left, or twice as many as the service had."""
 UNREADY_PERIODS_MAX = 32
 CUT_SHORT_MIN = 6
 """Even with one healthy sample in five past the threshold, six in a row are no chance."""
@@ -85,6 +78,21 @@ def _has_spoken(pod: ConditionReading) -> bool:
     return pod.heard > -math.inf or math.isfinite(pod.alerted_ts)
 
 
+def bears_on_versions(touched: Touched) -> bool:
+    """Tells whether `Rollouts` has anything to follow. It has nothing if only hosts or tenants move."""
+    return bool(
+        touched.moves
+        or touched.joined["service"]
+        or touched.old_versions
+        or touched.reversioned
+        or touched.old_census
+        or touched.rollouts
+        or touched.host_readiness
+        or touched.relabelled
+        or touched.displaced
+    )
+
+
 class Rollouts:
     """Follows one patch."""
 
@@ -93,13 +101,14 @@ class Rollouts:
         observations: Readings,
         changes: Changes,
         deploys: Deploys,
+        moves: Moves,
         touched: Touched,
         position: int,
         time: float,
     ) -> None:
         self._observations, self._touched, self._position, self._time = observations, touched, position, time
         self._world, self._topology, self._deploys = observations.world, observations.world.topology, deploys
-        self._changes = changes
+        self._changes, self._moves = changes, moves
         self._rollouts = set(touched.rollouts)
 
     @cached_property
@@ -115,6 +124,9 @@ class Rollouts:
         }
         return {service for service, _ in touched.renamed.keys() - theirs}
 
+    def _is_realiased(self, service: int) -> bool:
+        return bool(self._touched.renamed) and self._world.catalog.services[service] in self._realiased
+
     @cached_property
     def _new_services(self) -> set[int]:
         return set(self._touched.joined["service"])
@@ -124,8 +136,8 @@ class Rollouts:
         reversioned: dict[int, list[int]] = {}
         for one in touched.reversioned:
             reversioned.setdefault(self._world.catalog.instance_services[one], []).append(one)
-        for slot, move in self._moves(reversioned).items():
-            if move.service not in slots:
+        for slot, move in self._moves_by_service(reversioned).items():
+            if move.service not in slots or (slot not in reversioned and self._take_if_calm(slot, move)):
                 continue
             passing, history = reversioned.get(slot, []), None
             is_well = not self._deploys.any_fires(move.left + passing)
@@ -143,6 +155,19 @@ class Rollouts:
         if signal and touched.displaced:
             self._follow_displaced()
 
+    def _take_if_calm(self, service: int, move: Move) -> bool:
+        touched = self._touched
+        if move.service in touched.old_versions or service in self._rollouts:
+            return False
+        if touched.joined["service"] and service in self._new_services:
+            return False
+        before = touched.old_census.get(service)
+        if before is None and touched.readiness:
+            before = self._topology.census(service)
+        return self._moves.take_if_calm(
+            service, move.left, move.joined, self._position, self._time, before, self._is_realiased
+        )
+
     def _follow_displaced(self) -> None:
         """Their late samples may now be dropped, or be filed under another instance."""
         histories, ids = self._observations.histories, defaultdict[str, set[str]](set)
@@ -152,7 +177,9 @@ class Rollouts:
             ledger = histories.ledgers.get(series := histories.series_of(service) or 0, BLANK)
             departed = tuple(
                 replace(one, is_lost=True)
-                if one.id in its and self._time <= one.left + LATE_S and _has_labels(one.unpacked().traces)
+                if one.id in its
+                and self._time <= one.left + LATE_S
+                and _has_labels(histories.pasts.unpacked(one).traces)
                 else one
                 for one in ledger.departed
             )
@@ -164,7 +191,12 @@ class Rollouts:
         series = histories.series_of(service) or 0
         was = histories.by_series.get(series, ()), histories.ledgers.get(series, BLANK)
         history, ledger = after_relabelling(
-            *was, self._observations.tables, self._deploys.shares, service, old
+            was[0],
+            histories.pasts.detached(was[1]),
+            self._observations.tables,
+            self._deploys.shares,
+            service,
+            old,
         )
         if ledger != was[1]:
             histories.put(series, ledger)
@@ -172,7 +204,7 @@ class Rollouts:
             histories.by_series[series] = history
             self._changes.note(series, self._position)
 
-    def _moves(self, reversioned: Iterable[int]) -> dict[int, Move]:
+    def _moves_by_service(self, reversioned: Iterable[int]) -> dict[int, Move]:
         """By slot, for each service of which the patch says anything."""
         touched, slots, names = self._touched, self._world.targets["service"], self._world.catalog.services
         moves = {slots[move.service]: move for move in touched.moves if move.service in slots}
@@ -266,94 +298,20 @@ class Rollouts:
     def _with_moves(
         self, ledger: VersionLedger, service: int, move: Move, reversioned: list[int], history: History | None
     ) -> VersionLedger:
-        """Keeps the traces of instances that leave, or leave their version, for the notices to come."""
-        topology, touched, time = self._topology, self._touched, self._time
-        ended, came = move.left + reversioned, move.joined + reversioned
-        numbers = self._observations.fleet_instances(ended + came)
-        joined, passed, early = ledger.joined.copy(), ledger.passed.copy(), ledger.early.copy()
-        totals = {}
-        before = touched.old_census.get(service)
-        for listed, count in (topology.census(service) if before is None else before).items():
-            totals[listed and bounded(listed)] = count.total
-        departed, reported = list(ledger.departed), ledger.reported
-        most = 2 * max(sum(totals.values()), len(ended), departed[-1].among if departed else 0)
-        pasts = self._deploys.pasts.of("instance", ended) if ended else []
-        for slot, number, (traces, signs, series) in zip(ended, numbers, pasts, strict=False):
-            has_left, rows = slot not in touched.reversioned, {}
-            for name, table, _ in self._deploys.pasts.judged["instance"] if has_left else ():
-                rows[name] = table.parted_rows(slot)
-            listed = topology.instance_version(slot) if has_left else touched.reversioned[slot]
-            departed.append(
-                InstancePeriod(
-                    number,
-                    version := listed and bounded(listed),
-                    is_named=topology.is_listed(slot),
-                    is_ready=topology.is_ready(slot),
-                    since=joined.pop(number, -math.inf),
-                    left=time,
-                    among=max(totals.get(version, 0), len(move.left) * (version is None)),
-                    traces=EMPTY,
-                    signs=NO_TRACES,
-                    series=EMPTY,
-                    rows=EMPTY,
-                    passed_at=passed.pop(number, -math.inf),
-                    is_lost=has_left and self._is_lost(service, slot, traces),
-                    early=early.pop(number, EMPTY),
-                    past=pack_past(traces, signs, series, rows),
-                    id=self._world.catalog.instance_ids[slot],
-                )
-            )
-            reported = first_sample((*traces.values(), signs), reported)
-        for number in numbers[len(ended) :]:
-            joined[number] = time
-        if (heard := self._early_traces(service, move) if move.joined else None) or reversioned:
-            in_fleet, heard = self._observations.fleet_instances, heard or {}
-            passed.update(dict.fromkeys(in_fleet(reversioned), time))
-            early.update(zip(in_fleet(list(heard)), heard.values(), strict=True))
-        is_news = heard or (history and self._bears_on_verdict(history, came))
-        return replace(
+        before = self._touched.old_census.get(service, self._topology.census(service))
+        totals = {listed and bounded(listed): count.total for listed, count in before.items()}
+        old_versions = {slot: self._touched.reversioned[slot] for slot in reversioned}
+        return self._moves.with_moves(
             ledger,
-            early=early or EMPTY,
-            joined=joined or EMPTY,
-            passed=passed or EMPTY,
-            departed=tuple(departed[-max(DEPARTED_MIN, most) :]),
-            reported=reported,
-        ).due_by(time if is_news else time + KEPT_S)
-
-    def _is_lost(self, service: int, slot: int, traces: dict[str, list[Trace]]) -> bool:
-        """Returns whether the late samples of an instance that has left may go astray."""
-        for of_condition in traces.values():
-            for trace in of_condition:
-                if trace.by_host and not self._on_its_host(service, slot):
-                    return True
-        if not (self._touched.renamed and _has_labels(traces)):
-            return False
-        return self._world.catalog.services[service] in self._realiased
-
-    def _early_traces(self, service: int, move: Move) -> dict[int, dict[str, list[Trace]]]:
-        """Of those that join, by slot and condition."""
-        if not (
-            self._topology.lists_instances(service)
-            and (unlisted := self._observations.histories.unlisted).may_have(move.service)
-        ):
-            return {}
-        symptoms: dict[str, dict[str, ConditionTable]] = {}
-        for name, table, signal in self._deploys.pasts.judged["instance"]:
-            symptoms.setdefault(signal, {})[name] = table
-        found: dict[int, dict[str, list[Trace]]] = {}
-        for signal, tables in symptoms.items():
-            is_query = bool(self._world.policy.signals[signal].query)
-            for slot in move.joined:
-                whose = signal, move.service, self._world.catalog.instance_ids[slot]
-                if its := unlisted.traces(whose, slot, tables, self._time, is_query):
-                    found.setdefault(slot, {}).update(its)
-        return found
-
-    def _bears_on_verdict(self, history: History, came: list[int]) -> bool:
-        """Whether some that now come may have run a version that was lately replaced."""
-        if (newest := history[-1]).ts + LATE_S <= self._time or is_settled(history, self._time):
-            return False
-        return any(bounded(one or "") != newest.version for one in map(self._topology.instance_version, came))
+            service,
+            move.left,
+            move.joined,
+            totals,
+            history,
+            self._time,
+            old_versions,
+            self._is_realiased,
+        )
 
     def _with_readiness(self, ledger: VersionLedger, service: int, before: Census) -> VersionLedger:
         """Records until when each version served, so that a late notice finds what a timely one would."""
@@ -488,7 +446,7 @@ class Rollouts:
                 echoes += [ResidualErrors(name, trace.fired_ts, until, condition=condition)] * (
                     was is None and slot not in self._touched.reversioned
                 )
-                successors += self._on_its_host(service, slot) if trace.by_host else []
+                successors += self._moves.on_its_host(service, slot) if trace.by_host else []
         if not (lingering or echoes or ledger.lingering):
             return ledger
         versions = {
@@ -511,12 +469,6 @@ class Rollouts:
         catalog = self._world.catalog
         return catalog.instance_ids[slot], f"@{catalog.hosts[catalog.instance_hosts[slot]]}"
 
-    def _on_its_host(self, service: int, slot: int) -> list[int]:
-        """The service's instances that are now on the host of this one."""
-        catalog = self._world.catalog
-        slots = self._topology.instances_of("host", catalog.instance_hosts[slot]).tolist()
-        return [one for one in slots if catalog.instance_services[one] == service]
-
     # Its instances' series
 
     def _reset(self, move: Move, reversioned: list[int]) -> None:
@@ -528,12 +480,9 @@ class Rollouts:
 
         was, now = self._touched.reversioned, self._topology.instance_version
         passing = [slot for slot in reversioned if version(was[slot]) != version(now(slot))]
-        moments = resets(history)[-1:] if None in map(now, move.joined) else []
-        for signal in self._deploys.signals if moments or passing else ():
-            for moment in moments:
-                self._deploys.reset(self._series(signal, move.joined), moment, position)
-            if series := self._series(signal, passing):
-                self._changes.reset(series, (self._time, position), position)
+        self._moves.reset_unversioned(move.joined, history, position)
+        for signal in self._deploys.instance_signals if passing else ():
+            self._changes.reset(self._series(signal, passing), (self._time, position), position)
 
     def _pass_on_failures(self, move: Move) -> None:
         """An instance that leaves while firing counts as failing in the place of one that joins on the same

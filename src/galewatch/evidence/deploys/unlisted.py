@@ -104,6 +104,10 @@ class Unlisted:
         self._gaps: dict[tuple[int, str], Gap] = {}
         """By partition and service."""
 
+    @property
+    def has_any(self) -> bool:
+        return bool(self._gaps or self._newcomers)
+
     def may_have(self, service: str) -> bool:
         """Whether `traces` could find anything for one of its instances."""
         return bool(self._gaps or self._newcomers.get(partition_of("service", service)))

@@ -22,7 +22,6 @@ from galewatch.evidence.deploys.instance_periods import (
     InstanceHistoryReader,
     all_traces,
     first_heard,
-    opened,
 )
 from galewatch.evidence.deploys.ledger import KEPT_S, InstancePeriod, VersionLedger
 from galewatch.evidence.deploys.look_back import look_back_s, metered_since, without_residual_errors
@@ -117,7 +116,7 @@ class VersionJudge:
         }
         self._instance_periods, successors = present, {one.slot: one for one in present}
         for one in reversed(ledger.departed):
-            successors[one.slot] = _with_late_samples(opened(one, observations), successors.get(one.slot))
+            successors[one.slot] = _with_late_samples(pasts.opened(one), successors.get(one.slot))
             self._instance_periods.append(successors[one.slot])
         self._first_since = {slot: one.since for slot, one in successors.items()}
         # The earliest sample that was filed under an instance before it was listed. If it named only a host,

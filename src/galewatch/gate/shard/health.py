@@ -55,9 +55,19 @@ class PoolHealth:
         for of, name in touched.relabelled:
             if of == self._labelled and name in world.targets[of]:
                 slots += world.instances_of(name) if self._of == "instance" else [world.targets[of][name]]
-        self._pool_of[left := np.array(touched.left[self._of], np.int64)] = _UNCOUNTED
-        self.before_change(left)
-        self._choose(np.array(slots, np.int64))
+        self._replace(touched.left[self._of], slots)
+
+    def follow_instances(self, left: list[int], joined: list[int]) -> None:
+        """Takes a patch that has only moved instances."""
+        if self._of == "instance":
+            self._replace(left, joined)
+
+    def _replace(self, left: list[int], chosen: list[int]) -> None:
+        if left:
+            self._pool_of[left] = _UNCOUNTED
+            self.before_change(np.array(left, np.int64))
+        if chosen or len(self._pool_of) < self._world.catalog.subjects(self._of):
+            self._choose(np.array(chosen, np.int64))
 
     def _choose(self, slots: Integers) -> None:
         """Works out which of these subjects it counts."""

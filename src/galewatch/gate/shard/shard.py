@@ -478,6 +478,28 @@ class Shard:
             for series in world.series_about(signal, "service", service):
                 needs.update(filter(self.watches.__contains__, world.needs_reading(series)))
 
+    def is_unwatched(self, service: str) -> bool:
+        """Tells whether `before_patch` would find nothing in a patch that only moves its instances."""
+        return self.vetoed is None and not (self._reads_across or self._watched_on("service", service))
+
+    def follow_calm_move(self, service: int, left: list[int], joined: list[int]) -> bool:
+        """As `Observations.follow_calm_move`, for a service that `is_unwatched`."""
+        topology = self.observations.world.topology
+        if (
+            self._undos_of_instances
+            or service in topology.version_by_label
+            or service in topology.unconfirmed
+        ):
+            return False
+        self._is_patching = True
+        is_calm = self.observations.follow_calm_move(
+            service, left, joined, self._clock.position, self._clock.time
+        )
+        self._is_patching = False
+        for health in self._health.values() if is_calm else ():
+            health.follow_instances(left, joined)
+        return is_calm
+
     def follow(self, touched: Touched, look: LastLook) -> None:
         """A need with no watch stays as it was, unless the evidence says that its series moved."""
         world, position = self.observations.world, self._clock.position
