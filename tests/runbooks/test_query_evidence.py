@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys import instance_periods, unlisted
+from galewatch.evidence.deploys import unlisted
 from galewatch.evidence.event import Event
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer
@@ -105,8 +105,8 @@ def test_one_scrape_is_one_sample_also_of_an_instance_that_has_left_or_is_not_li
     if has_left:
         stay = replace(observations.deploys.pasts.of_instances([0])[0], rows={"failing": b""})
         for one in samples:
-            stay = instance_periods.with_late_sample(stay, (stay.series["failing"], *one), observations)
-        traces = instance_periods.opened(stay, observations).traces
+            stay = observations.deploys.pasts.with_late_sample(stay, (stay.series["failing"], *one))
+        traces = observations.deploys.pasts.opened(stay).traces
     else:
         packed = b"".join(unlisted._SAMPLE.pack(*one) for one in samples)
         new = unlisted.Newcomer(("errors", "cart", "cart-0"), "h0", gateway.time, packed)

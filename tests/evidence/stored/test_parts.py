@@ -93,7 +93,7 @@ def decoded(part):
 
 def slice_of(whole):
     stage = Stage(inventory=fleet(services=["cart"], on=["h0", "h1", "h2"]))
-    stage.observations.numbers = ByName(stage, whole)
+    stage.observations = Observations(stage.world, stage.notes, numbers=ByName(stage, whole))
     return stage
 
 
@@ -138,7 +138,7 @@ def test_a_slice_with_its_own_numbers_writes_the_same_part_as_the_whole():
     sliced = live(slice_of(whole), ["cart"])
     assert sliced.series("error_rate", "h1") != whole.series("error_rate", "h1")
     (ledger,), (notices,) = (its := decoded(parts(whole)[number])).ledgers.values(), its.notices.values()
-    assert all([ledger.departed[0].past, ledger.joined, ledger.retractions, notices[-1].before.proofs])
+    assert all([ledger.departed[0].parting, ledger.joined, ledger.retractions, notices[-1].before.proofs])
     assert parts(sliced)[number] == parts(whole)[number]
 
 

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import LATE_S
-from galewatch.evidence.deploys import deploys, instance_periods, rollouts, unanimous
+from galewatch.evidence.deploys import deploys, instance_periods, moves, unanimous
 from galewatch.evidence.deploys.unanimous import Review, unanimous_verdict
 from galewatch.evidence.deploys.verdicts import VersionJudge
 from galewatch.policy.inventory import Patch
@@ -93,7 +93,7 @@ def test_judging_a_unanimous_verdict_again_after_a_move_would_find_no_failure(mo
         return [(one.failing, one.heard, () if one.only_waits else one.doubted) for one in verdicts(seed)]
 
     lazy = list(map(conclusions, range(SEEDS)))
-    for module in deploys, rollouts:
+    for module in deploys, moves:
         monkeypatch.setattr(module, "is_settled", lambda *_: False)
     assert list(map(conclusions, range(SEEDS))) == lazy
 

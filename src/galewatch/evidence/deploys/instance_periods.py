@@ -1,7 +1,7 @@
 """Reads instances' pasts from the tables, for the ledger and for verdicts.
 
-Most instances that leave are never asked about again. So their rows are only packed, and their late samples are
-only noted until a verdict needs them.
+Most instances that leave are never asked about again. So their rows are only packed, and their late samples
+are only noted, until a verdict needs them.
 """
 
 import math
@@ -151,8 +151,14 @@ def read_departures_alike(old: Policy, new: Policy) -> bool:
 
     def tables_of(policy: Policy) -> object:
         return [
-            (signal, policy.signals[signal], name, policy.conditions.get(name))
-            + (rules_for(policy, signal, name), needs_trace(policy, signal, name))
+            (
+                signal,
+                policy.signals[signal],
+                name,
+                policy.conditions.get(name),
+                rules_for(policy, signal, name),
+                needs_trace(policy, signal, name),
+            )
             for signal, names in conditions_by_signal(policy).items()
             if policy.signals[signal].of == "instance"
             for name in names

@@ -1,0 +1,136 @@
+"""The short way of a calm move leaves the state that the rules of rollouts would."""
+
+import random
+from collections import Counter
+
+import msgspec
+import pytest
+
+from galewatch.evidence.deploys.moves import Moves
+from galewatch.evidence.event import Event
+from galewatch.policy.inventory import Patch
+from tests.evidence.stage import Stage, edited, fleet
+
+HOSTS = [f"h{number}" for number in range(8)]
+SHAPES = "hosts", "listed", "unversioned"
+
+
+class Churn:
+    """One service whose instances come, go and sometimes fail, with a deploy now and then."""
+
+    def __init__(self, seed, shape, takes_short_way):
+        self.stage, self._rng, self._shape = (
+            Stage(inventory=fleet(hosts=len(HOSTS))),
+            random.Random(seed),
+            shape,
+        )
+        self._takes_short_way, self._version, self._made, self._failing = takes_short_way, "v1", 0, set()
+        self._instances = [self._new_instance(host) for host in HOSTS[:3]]
+        self._patch(is_move=False)
+
+    def _new_instance(self, host):
+        self._made += 1
+        version = {"version": self._version} if self._shape == "listed" else {}
+        return {"id": f"p{self._made}", "host": host, "ready": self._rng.random() < 0.85} | version
+
+    def _patch(self, is_move):
+        stage, service = self.stage, {"id": "cart", "group": "g", "tenant": "t", "version": self._version}
+        hosts = [instance["host"] for instance in self._instances]
+        service |= {"hosts": hosts} if self._shape == "hosts" else {"instances": self._instances}
+        stage.head += 1
+        touched = stage.world.apply(msgspec.convert({"services": [service]}, Patch), stage.time)
+        moved = 0, touched.left["instance"], touched.joined["instance"], stage.head, stage.time
+        may_skip = self._takes_short_way and is_move and touched.moves and not touched.grew
+        if not (may_skip and stage.observations.follow_calm_move(*moved)):
+            stage.observations.follow(touched, stage.head, stage.time)
+        stage.edit()
+
+    def step(self):
+        rng, stage, instances = self._rng, self.stage, self._instances
+        events = [
+            Event(stage.time, signal, "cart", instance["host"], value=value)
+            if self._shape == "hosts" or self._made % 7 == 0
+            else Event(stage.time, signal, "cart", instance=instance["id"], value=value)
+            for instance in instances
+            for signal, value in [
+                ("error_rate", 0.9 if instance["id"] in self._failing or rng.random() < 0.04 else 0.0),
+                ("latency_ms", 20.0),
+            ]
+        ]
+        stage.append(events)
+        stage.expire(rng.choice([1, 5, 5, 20]))
+        free, chosen = (
+            sorted(set(HOSTS) - {instance["host"] for instance in instances}),
+            rng.choice(instances),
+        )
+        match rng.choices(
+            ["move", "grow", "shrink", "flip", "fail", "deploy", "notice", ""], [9, 2, 2, 2, 1, 1, 1, 9]
+        ):
+            case ["move"]:
+                instances[instances.index(chosen)] = self._new_instance(rng.choice(free))
+                self._patch(is_move=True)
+            case ["grow"] if len(instances) < 6:
+                instances.append(self._new_instance(rng.choice(free)))
+                self._patch(is_move=True)
+            case ["shrink"] if len(instances) > 1:
+                instances.remove(chosen)
+                self._patch(is_move=True)
+            case ["flip"]:
+                chosen["ready"] = not chosen["ready"]
+                self._patch(is_move=False)
+            case ["fail"]:
+                self._failing.add(chosen["id"])
+            case ["deploy"] if rng.random() < 0.5:
+                self._version = f"v{self._made}"
+                self._patch(is_move=False)
+            case ["notice"]:
+                stage.deploy(self._version, gap_s=0, ago_s=rng.choice([0, 30]))
+
+
+def states(seed, shape, takes_short_way):
+    churn, found = Churn(seed, shape, takes_short_way), []
+    for _ in range(120):
+        churn.step()
+        found.append((churn.stage.saved(), len(churn.stage.notes.moves)))
+    return found
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_a_calm_move_leaves_the_same_state_by_either_way(shape, monkeypatch):
+    ways, take_if_calm = Counter(), Moves.take_if_calm
+
+    def counted(*arguments):
+        ways[is_calm := take_if_calm(*arguments)] += 1
+        return is_calm
+
+    for seed in range(12):
+        monkeypatch.setattr(Moves, "take_if_calm", counted)
+        short = states(seed, shape, takes_short_way=True)
+        assert states(seed, shape, takes_short_way=False) == short
+        monkeypatch.setattr(Moves, "take_if_calm", lambda *_: False)
+        assert states(seed, shape, takes_short_way=False) == short
+    assert min(ways[True], ways[False]) > 100
+
+
+def departed_after(*edits):
+    """Returns the past of an instance that left after two bad samples, as it reads after these edits."""
+    stage = Stage()
+    stage.errors(0, 0, 0, 0, 0.9, 0.9, hosts=["h0"])
+    stage.edit(inventory=fleet(on=["h1", "h2", "h3"]))
+    for policy in edits:
+        stage.edit(policy)
+    stage.restart()
+    histories = stage.observations.histories
+    (period,) = histories.ledgers[histories.series_of("cart")].departed
+    return bool(period.parting), histories.pasts.opened(period)
+
+
+def test_the_rows_of_an_instance_that_left_stay_packed_until_an_edit_changes_its_tables():
+    is_packed, period = departed_after()
+    assert is_packed
+    assert sum(stretch.count for stretch in period.traces["service_errors"][0].stretches) == 6
+    assert departed_after(edited(("above: 10", "above: 20"))) == (True, period)
+    assert departed_after(edited(("fires: {above: 500}", "samples: 9, fires: {above: 500}"))) == (
+        False,
+        period,
+    )
