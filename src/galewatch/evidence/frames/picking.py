@@ -7,7 +7,7 @@ import numpy as np
 from galewatch.errors import Malformed
 from galewatch.evidence.event import NO_HOST
 from galewatch.evidence.frames.opened import frames_in, gathered
-from galewatch.evidence.frames.plans import FrameRange, ReadBlock, RowPlan, Stretch, WantedRows
+from galewatch.evidence.frames.plans import FleetShape, FrameRange, RowPlan, Stretch, WantedRows
 from galewatch.evidence.frames.samples import Samples
 from galewatch.native.library import Integers
 from galewatch.native.pick import PODS, BlockBits, PackedFrames, SeriesBits, follow_readers
@@ -17,17 +17,18 @@ from galewatch.policy.catalog import lengthened
 class RowPicker:
     def __init__(self, wanted: WantedRows) -> None:
         self._bits = {of: np.frombuffer(bits, np.uint8).copy() for of, bits in wanted.bits.items()}
-        self._follow_blocks(wanted.blocks)
+        self._follow_shape(wanted.shape)
 
-    def _follow_blocks(self, blocks: list[ReadBlock]) -> None:
-        for block in blocks:
-            self._bits[block.of] = lengthened(self._bits[block.of], (block.stop + 7) // 8)
-        tables = [BlockBits(b.start, b.stop, self._bits[b.of] if b.is_picked else False) for b in blocks]
-        self._wanted = SeriesBits(False, tables)
+    def _follow_shape(self, shape: FleetShape) -> None:
+        bits = self._bits = {
+            of: lengthened(self._bits[of], (count + 7) // 8) for of, count in shape.slots.items()
+        }
+        blocks = [BlockBits(b.start, b.stop, bits[b.of] if b.is_picked else False) for b in shape.blocks]
+        self._wanted = SeriesBits(False, blocks)
 
     def _follow(self, stretch: Stretch, consumer: int) -> None:
-        if stretch.blocks is not None:
-            self._follow_blocks(stretch.blocks)
+        if stretch.shape:
+            self._follow_shape(stretch.shape)
         for of, (slots, readers) in stretch.readers.items():
             follow_readers(self._bits[of], slots, readers, consumer)
 

@@ -16,7 +16,7 @@ from galewatch.evidence.event import NO_HOST, NO_INSTANCE
 from galewatch.evidence.frames.dealing import route_rows
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.opened import OpenedRun, frames_in, gathered
-from galewatch.evidence.frames.plans import FrameRange, ReadBlock, RowPlan, Stretch, WantedRows
+from galewatch.evidence.frames.plans import FleetShape, FrameRange, ReadBlock, RowPlan, Stretch, WantedRows
 from galewatch.evidence.frames.provenance import LABELLED
 from galewatch.evidence.frames.samples import PackedSamples, Samples
 from galewatch.native.fold import IS_UP
@@ -37,20 +37,21 @@ class RowPlanner:
         self._cutter, self._sends_frames = cutter, sends_frames
         self._told = {of: table.copy() for of, table in cutter.tables.items()}
         """The readers of each slot, as consumers will have them after the stretches so far."""
-        self._read_blocks()
+        self._read_shape()
         self._stretches, self._withheld = list[Stretch](), list[Integers]()
         self._named: dict[int, list[PackedSamples]] = {}
         self.begin(OpenedRun.read([]))
 
-    def _read_blocks(self) -> None:
+    def _read_shape(self) -> None:
         cutter = self._cutter
         policy, unread = cutter.world.policy, cutter.audience.unread(cutter.world.policy)
-        self._routes, self._blocks, stated = cutter.routes, list[ReadBlock](), []
+        self._routes, blocks, stated = cutter.routes, list[ReadBlock](), []
         for block in cutter.world.catalog.blocks:
             is_read = block.is_declared_in(policy) and block.signal not in unread
             is_stated = is_read and policy.signals[block.signal].role != "sample"
-            self._blocks.append(ReadBlock(block.of, block.start, block.stop, is_read and not is_stated))
+            blocks.append(ReadBlock(block.of, block.start, block.stop, is_read and not is_stated))
             stated.append(BlockBits(block.start, block.stop, is_stated))
+        self._shape = FleetShape(blocks, {of: len(table) for of, table in cutter.tables.items()})
         self._needs_names = SeriesBits(True, stated)
 
     # Consumers that join
@@ -67,7 +68,7 @@ class RowPlanner:
             of: np.packbits(table & table.dtype.type(1 << consumer) != 0, bitorder="little").tobytes()
             for of, table in self._cutter.tables.items()
         }
-        return WantedRows(self._blocks, bits)
+        return WantedRows(self._shape, bits)
 
     def _told_like(self, of: Subject, table: NDArray[Any]) -> NDArray[Any]:
         """Returns what has been told, at least as long and as wide as the table."""
@@ -96,9 +97,9 @@ class RowPlanner:
             self._route_by_name(self._rows_at(positions, frames, packed))
 
     def _stretch_to(self, end: int) -> Stretch:
-        cutter, blocks, changes = self._cutter, self._blocks, {}
+        cutter, shape, changes = self._cutter, self._shape, {}
         if cutter.routes is not self._routes:
-            self._read_blocks()
+            self._read_shape()
         rerouted = cutter.take_rerouted()
         for of, table in cutter.tables.items():
             if rerouted is not None and not len(rerouted.get(of, ())):
@@ -110,7 +111,7 @@ class RowPlanner:
             told[candidates] = table[candidates]
             if len(slots):
                 changes[of] = slots.astype(np.uint32).tobytes(), table.take(slots).astype(np.uint64).tobytes()
-        return Stretch(None if self._blocks == blocks else self._blocks, changes, end)
+        return Stretch(None if self._shape == shape else self._shape, changes, end)
 
     def _doubtful_among(self, frames: list[Frame], packed: PackedFrames) -> Integers:
         """Returns the positions of the doubtful rows."""
@@ -158,7 +159,7 @@ class RowPlanner:
         With it a consumer's bits are those of this moment."""
         frames, self._taken = self._run.frames[self._taken : self._routed], self._routed
         last = self._stretch_to(0)
-        stretches = self._stretches + [last] * bool(last.readers or last.blocks is not None)
+        stretches = self._stretches + [last] * bool(last.readers or last.shape)
         if not stretches:
             return {}
         frame_range, contents = None, []

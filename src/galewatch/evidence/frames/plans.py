@@ -20,18 +20,24 @@ class ReadBlock(msgspec.Struct, frozen=True, array_like=True):
     """Consumers take its rows by their bits. Otherwise the rows come by name, or nobody reads them."""
 
 
+class FleetShape(msgspec.Struct, frozen=True, array_like=True):
+    blocks: list[ReadBlock]
+    slots: dict[Subject, int]
+    """How many there are of each sort, even if no signal is about that sort."""
+
+
 class WantedRows(msgspec.Struct, frozen=True, array_like=True):
     """All of one consumer's bits, from which it follows plans."""
 
-    blocks: list[ReadBlock]
+    shape: FleetShape
     bits: dict[Subject, bytes]
 
 
 class Stretch(msgspec.Struct, frozen=True, array_like=True):
     """The changes that edits have made since the last stretch, and then the frames up to the next edit."""
 
-    blocks: list[ReadBlock] | None
-    """It is None if they are as before."""
+    shape: FleetShape | None
+    """It is None if it is as before."""
     readers: dict[Subject, tuple[bytes, bytes]]
     """Some slots in four bytes each, and their new readers in eight, with one bit for each consumer."""
     end: int
