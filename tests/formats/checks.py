@@ -93,7 +93,13 @@ def check_what_stands(cluster, told, is_recovered=False):
 
 
 def check_tokens(cluster, told):
-    assert includes(cluster.json("GET", "/v1/tokens"), told["tokens"])
+    """What a release called `operate` is now `admin`, and may still manage tokens."""
+    renamed = [
+        token | {"roles": ["admin" if role == "operate" else role for role in token["roles"]]}
+        for token in told["tokens"]
+    ]
+    listed = cluster.json("GET", "/v1/tokens", token=told["secrets"]["ana"])
+    assert includes(listed, renamed), listed
     answers = {name: cluster.ask("GET", "/v1/head", token=one)[0] for name, one in told["secrets"].items()}
     assert answers == {"ana": 200, "bob": 401, "sender": 403}
 

@@ -51,6 +51,24 @@ def test_an_old_members_backup_is_refused_or_recovers_up_to_the_hand_over(cluste
     assert [one["target"] for one in cluster.json("GET", "/v1/controls")["holds"]] == ["h4"]
 
 
+def test_a_token_that_the_old_release_would_misread_waits_for_the_last_member(cluster):
+    upgrade_three(cluster)
+    scoped = {"name": "ada", "roles": ["operate"], "select": ["team=pay"]}
+    status, answer = cluster.http("POST", "/v1/tokens", scoped)[:2]
+    assert status == 503 and "all five log members" in str(answer)
+    cluster.json("POST", "/v1/tokens", {"name": "root", "roles": ["admin"]})
+    for name in "n4", "n5":
+        asyncio.run(cluster.stop(name))
+        cluster.start(name)
+    cluster.wait_ready()
+    cluster.json("POST", "/v1/tokens", scoped)
+    listed = cluster.json("GET", "/v1/tokens", on="n5")
+    assert [(token["roles"], token.get("select")) for token in listed[1:]] == [
+        (["admin"], None),
+        (["operate"], ["team=pay"]),
+    ]
+
+
 def test_this_releases_command_lifts_a_hold_while_the_old_one_serves(cluster):
     cluster.json("POST", "/v1/hold", {"target": "h4"})
     asyncio.run(cluster.command("release", "h4", "--cluster", cluster.client))

@@ -33,6 +33,20 @@ BUGS = [
         {"for view in views) >= members.majority": "for view in views) >= 1"},
     ),
     Bug(
+        "let a scoped token lift the stops of others if it has none",
+        "teams",
+        "a scope was overstepped",
+        "gate/state/controls.py",
+        {"        if resume.scope is not None:\n": "        if False:\n"},
+    ),
+    Bug(
+        "let a hold by selector cover other teams",
+        "teams",
+        "a scope was overstepped",
+        "gate/state/coverage.py",
+        {"if in_scope(placed.hold.scope, labels):": "if True:"},
+    ),
+    Bug(
         "let a stop replace a colleague's",
         "restraints",
         "the wrong stops stand",

@@ -31,6 +31,7 @@ from galewatch_lab.simulation.sandbox import narrating
 from galewatch_lab.simulation.sites import run_with_sites
 from galewatch_lab.simulation.stage import PROGRESS_S, Stage
 from galewatch_lab.simulation.system_stage import SystemStage, system_stage
+from galewatch_lab.simulation.teams import run_with_teams
 from galewatch_lab.simulation.timeline import Broken, Timeline
 from galewatch_lab.simulation.upgrades import Upgrades
 
@@ -57,6 +58,7 @@ class Scope(enum.StrEnum):
     PATCHES = "patches"
     EPISODES = "episodes"
     SITES = "sites"
+    TEAMS = "teams"
 
 
 _LOG_STAGES = {Scope.LOG: LogStage, Scope.JOINING: JoiningStage, Scope.RETENTION: RetentionStage}
@@ -85,6 +87,7 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         Scope.PATCHES,
         Scope.EPISODES,
         Scope.SITES,
+        Scope.TEAMS,
     ):
         return _restore(timeline, seed, scope)
     with contextlib.ExitStack() as stack:
@@ -127,6 +130,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
             entries = run_episodes(timeline)
         elif scope is Scope.SITES:
             entries = run_with_sites(timeline)
+        elif scope is Scope.TEAMS:
+            entries = run_with_teams(timeline)
         elif scope is Scope.HOLDS:
             entries = run_with_holds(timeline)
         elif scope is Scope.RESTRAINTS:

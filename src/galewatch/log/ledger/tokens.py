@@ -77,7 +77,7 @@ class Grant(TokenChange, frozen=True):
 
     @classmethod
     def of(cls, name: str, digest: str, rights: Sequence[Right], **fields: Any) -> "Grant":
-        earlier = sorted(old for old, right in _RIGHTS_OF_0_9.items() if right in rights)
+        earlier = [old for right in rights for old, same in _RIGHTS_OF_0_9.items() if same == right]
         later = tuple(right for right in rights if right not in _RIGHTS_OF_0_9.values())
         return cls(name, digest, earlier, later_rights=later, **fields)
 
@@ -115,7 +115,7 @@ _RIGHTS_OF_0_9: dict[RoleOf09, Right] = {
     "approve": Right("approve"),
     "operate": Right("admin"),
 }
-EVERY_RIGHT = Right("admin"), Right("read"), Right("send")
+EVERY_RIGHT = Right("send"), Right("read"), Right("admin")
 
 
 class _NewGeneration(Order, frozen=True, tag="generation"):
