@@ -6,19 +6,25 @@ from types import SimpleNamespace
 
 import pytest
 
-from galewatch.gate.state import pages as module
+from galewatch.gate.commons.paging import listing
+from galewatch.gate.commons.paging import pages as module
 from galewatch.gate.state.page_keys import PageKey, Source
-from galewatch.gate.state.pages import PageRequest, Pages, PageState
+from galewatch.gate.state.pages import PageRequest, PageState
 
 NO_RECEIVERS = SimpleNamespace(
-    matching=lambda *_: set(), settings=dict, generation=int, is_from_before_a_copy=lambda _: False
+    has_open_incidents=False,
+    may_route_by_labels=lambda _: False,
+    matching=lambda *_: set(),
+    settings=dict,
+    generation=int,
+    is_from_before_a_copy=lambda _: False,
 )
 
 
 class Book:
     def __init__(self):
         self.state, self.clock = PageState(), SimpleNamespace(steady=0.0, time=0.0)
-        self.pages = Pages(self.state, self.clock, NO_RECEIVERS)
+        self.pages = module.Pages(self.state, self.clock, NO_RECEIVERS)
 
     @property
     def standing(self):
@@ -37,7 +43,7 @@ class Book:
 @pytest.fixture
 def small(monkeypatch):
     monkeypatch.setattr(module, "STANDING_MAX", 4)
-    monkeypatch.setattr(module, "RESOLVED_MAX", 3)
+    monkeypatch.setattr(listing, "RESOLVED_MAX", 3)
 
 
 def test_no_flood_drops_a_standing_page_or_hides_a_new_cause():
@@ -58,7 +64,7 @@ def test_no_flood_drops_a_standing_page_or_hides_a_new_cause():
         book.give(f"h{number}")
     book.wait(1)
     assert not [key for key in book.standing if "unknown" in key]
-    assert len(book.state.listed) - len(book.standing) == module.RESOLVED_MAX
+    assert len(book.state.listed) - len(book.standing) == listing.RESOLVED_MAX
 
 
 def test_an_overflow_page_stands_as_long_as_any_of_its_causes(small):
@@ -67,10 +73,10 @@ def test_an_overflow_page_stands_as_long_as_any_of_its_causes(small):
         book.give(number, f"unknown a-{number}")
     for number in range(5):
         book.give(number)
-    book.pages.delivered(list(range(10)))
-    book.wait(2 * module.KEPT_S)
-    book.pages.delivered(list(range(10)))
-    book.wait(2 * module.KEPT_S)
+    book.pages.listing.delivered(list(range(10)))
+    book.wait(2 * listing.KEPT_S)
+    book.pages.listing.delivered(list(range(10)))
+    book.wait(2 * listing.KEPT_S)
     assert list(book.standing) == ["more unknown"]
     book.give(5)
     assert not book.standing
@@ -81,7 +87,7 @@ def test_a_bad_deploy_is_told_within_a_minute_however_many_came_before_it():
     for number in range(8):
         book.pages.give(
             Source("need", "rollback", f"s{number}"),
-            [PageRequest(PageKey("deploy", detail="too few"), f"s{number}", {}, is_own_incident=True)],
+            [PageRequest(PageKey("deploy", detail="too few"), f"s{number}", {}, is_urgent=True)],
         )
         book.give(f"h{number}", "unstarted")
         book.wait(60)
@@ -113,7 +119,7 @@ def test_pages_restored_at_every_step_and_in_any_order_are_the_same(small, seed)
         for name in "listed", "sources", "news", "given", "to_reword":
             rows = list(getattr(state, name).items())
             setattr(state, name, dict(draw.sample(rows, len(rows))))
-        restored.pages = Pages(state, restored.clock, NO_RECEIVERS)
+        restored.pages = module.Pages(state, restored.clock, NO_RECEIVERS)
         step, target, some = draw.randrange(5), draw.randrange(6), draw.sample(keys, draw.randrange(3))
         seconds = draw.choice([1, 20, 4000])
         for book in kept, restored:
@@ -122,7 +128,7 @@ def test_pages_restored_at_every_step_and_in_any_order_are_the_same(small, seed)
             elif step == 2:
                 book.pages.notify(PageRequest(PageKey(keys[target]), "an event", {}))
             elif step == 3:
-                book.pages.delivered(list(range(book.state.raised + 1)))
+                book.pages.listing.delivered(list(range(book.state.raised + 1)))
             else:
                 book.wait(seconds)
         assert kept.state == restored.state

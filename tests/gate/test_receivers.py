@@ -7,8 +7,7 @@ import pytest
 
 from galewatch.actuators.receivers import setting
 from galewatch.gate import records
-from galewatch.gate.commons.paging import notices
-from galewatch.gate.state import pages
+from galewatch.gate.commons.paging import listing, notices, pages
 from galewatch.gate.state.page_keys import PageKey
 from galewatch_compat.from_0_9.page_keys import type_page_keys
 from tests.gate.rig import Rig, refolded, small_inventory
@@ -169,7 +168,7 @@ def test_a_resolved_page_is_kept_until_each_receiver_has_it():
     rig.fail("h0")
     rig.record(records.Paged([number := rig.pages[KEY].number]))
     rig.heal("h0")
-    rig.wait(2 * pages.KEPT_S)
+    rig.wait(2 * listing.KEPT_S)
     assert KEY in rig.gate.memory.pages.listed
     take(rig, "slow", [number])
     rig.wait(2)

@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
+from galewatch.gate.commons.paging import pages
 from galewatch.gate.gate import Gate
-from galewatch.gate.state import pages
 from tests.gate.rig import refolded
 from tests.gate.test_page_floods import Book
 from tests.gate.test_receivers import (

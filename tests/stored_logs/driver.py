@@ -10,11 +10,10 @@ from galewatch.capture import sections_in
 from galewatch.evidence import rations
 from galewatch.evidence.deploys import instance_periods, timeline, unlisted
 from galewatch.gate.commons import hold_orders
-from galewatch.gate.commons.paging import notices
+from galewatch.gate.commons.paging import listing, notices, pages
 from galewatch.gate.dealer import summarize_inventory
 from galewatch.gate.decider import fences
 from galewatch.gate.gate import Gate
-from galewatch.gate.state import pages
 from galewatch.gateway.api.decisions import ActionState
 from galewatch.gateway.api.overview import PageView
 from galewatch.log.ledger.rounds import ends_round
@@ -31,7 +30,7 @@ _LIMITS = {
     "waiting notices": (vars(notices), "WAITING_MAX"),
     "targets in a piece of the outline": (vars(summarize_inventory), "TARGETS_PER_PIECE"),
     "standing pages": (vars(pages), "STANDING_MAX"),
-    "resolved pages": (vars(pages), "RESOLVED_MAX"),
+    "resolved pages": (vars(listing), "RESOLVED_MAX"),
     **{f"spare {subject} slots": (slots.SPARE_MIN, subject) for subject in slots.SPARE_MIN},
 }
 _RATION_FIELDS = "burst", "per_s", "slack"

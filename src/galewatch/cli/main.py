@@ -35,6 +35,7 @@ COMMANDS = {
     },
     "See": {
         "status": ("watch:status", "Show each machine, and whatever waits for a person."),
+        "incidents": ("incidents:incidents", "List the racks in which many hosts are failing at once."),
         "doctor": ("watch:doctor", "Check that the cluster can see, act and page."),
         "decisions": ("decisions:decisions", "List or search decisions."),
         "orders": ("given_orders:orders", "List who ordered what."),
@@ -43,11 +44,12 @@ COMMANDS = {
     "Operate": {
         "stop": ("orders:stop", "Stop all actions, fleet-wide."),
         "resume": ("orders:resume", "Lift your stop."),
-        "hold": ("orders:hold", "Keep every action off a target, a rack or a selection."),
+        "hold": ("orders:hold", "Keep every action off a target, a rack, a selection or an incident."),
         "release": ("orders:release", "Lift a hold."),
         "mode": ("orders:mode", "Set how one kind of action is carried out."),
-        "approve": ("orders:approve", "Let a pending action run."),
-        "cancel": ("orders:cancel", "Cancel a pending action."),
+        "approve": ("orders:approve", "Let a pending action run, or those of an incident."),
+        "cancel": ("orders:cancel", "Cancel a pending action, or those of an incident."),
+        "retry": ("orders:retry", "Have the agent take a step that did not help once more."),
         "resolve": ("orders:resolve", "Say what became of an action whose outcome is unknown."),
         "act": ("orders:act", "Take an action yourself, under the policy's rules."),
     },

@@ -27,6 +27,14 @@ from galewatch.times import clock
 LISTING_S = 4.0
 """How long `stop` waits for the open attempts. The stop holds already, even if every gate is down."""
 
+_ORDERED = {
+    "approve": ("Approved", "awaits approval of {}"),
+    "cancel": ("Cancelled", "awaits approval of {}"),
+    "retry": ("Asked for another", "has halted after {}"),
+}
+"""For each order that names an incident: what it has done, and what it looks for."""
+_COVERING = "target", "select", "incident"
+
 Of = enum.StrEnum("Of", ["host", "tenant", "service"])
 Mode = enum.StrEnum("Mode", ["live", "approve", "shadow"])
 Ending = enum.StrEnum("Ending", ["done", "failed"])
@@ -44,6 +52,16 @@ SelectOption = Annotated[
 ]
 KindOption = Annotated[str | None, Option(help="Only this kind of action, such as drain_host.")]
 ActionId = Annotated[str, Argument(help="The action's id, from `status` or `decisions`.")]
+AnyActionId = Annotated[str | None, Argument(metavar="[ACTION]", help="The action's id, or give --incident.")]
+IncidentOption = Annotated[int | None, Option(metavar="ID", min=1, help="The members of this incident.")]
+AtMostOption = Annotated[int | None, Option(min=1, help="With --incident: only so many, the oldest first.")]
+KeyOption = Annotated[
+    str, Option(help="Running it again with this key repeats the answer, and does no more.")
+]
+PrefixOption = Annotated[
+    int | None,
+    Option(min=0, help="Only what was waiting at this position, from `incidents --json`. By default, now."),
+]
 
 
 def ask(cluster: Path, token: str | None, method: str, path: str, json: object = None, **options: Any) -> Any:
@@ -121,6 +139,7 @@ def hold(
     target: Held = None,
     rack: RackOption = None,
     select: SelectOption = None,
+    incident: IncidentOption = None,
     of: OfOption = None,
     kind: KindOption = None,
     expires: Annotated[float | None, duration_option("Release it after this long.")] = None,
@@ -129,8 +148,11 @@ def hold(
     token: TokenOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Keep every action, or one kind, off a target, or off whatever matches a selector at each moment."""
-    order = _covered(target or [], rack or [], select or [], of, as_typed) | {"kind": kind, "reason": reason}
+    """Keep every action, or one kind, off a target, what a selector matches, or an incident's members."""
+    order = _covered(target or [], rack or [], select or [], incident, of, as_typed) | {
+        "kind": kind,
+        "reason": reason,
+    }
     held = ask(cluster, token, "POST", "/v1/hold", order | {"expires_s": expires})
     if json:
         say_json(held)
@@ -148,6 +170,7 @@ def release(
     target: Held = None,
     rack: RackOption = None,
     select: SelectOption = None,
+    incident: IncidentOption = None,
     of: OfOption = None,
     kind: KindOption = None,
     placed_by: Annotated[
@@ -159,7 +182,10 @@ def release(
     json: JsonOption = False,
 ) -> None:
     """Lift a hold, by its target or by the same matchers in any order. A veto is a hold on one kind."""
-    order = _covered(target or [], rack or [], select or [], of, Matchers) | {"kind": kind, "reason": reason}
+    order = _covered(target or [], rack or [], select or [], incident, of, Matchers) | {
+        "kind": kind,
+        "reason": reason,
+    }
     order["placed_by"] = placed_by
     try:
         held = ask(cluster, token, "POST", "/v1/release", order)
@@ -176,14 +202,17 @@ def _covered(
     words: list[str],
     racks: list[str],
     select: list[str],
+    incident: int | None,
     of: Of | None,
     read: Callable[[list[str], str], Matchers],
 ) -> dict[str, Any]:
     """In `--select a=b c=d`, the parser takes the second matcher for a target."""
     if select and all("=" in word or "!~" in word for word in words):
         words, select = [], select + words
-    if len(words) + bool(racks or select) != 1:
-        raise InvalidInput("give either one TARGET, or --rack or --select")
+    if len(words) + bool(racks or select) + bool(incident) != 1:
+        raise InvalidInput("give either one TARGET, or --rack or --select, or --incident")
+    if incident:
+        return {"incident": incident, "of": of}
     if len(racks) > 1 or "" in racks:
         raise InvalidInput("--rack takes one rack. For several, use --select 'rack=~r1|r2'")
     if racks and of not in (None, "host"):
@@ -199,17 +228,18 @@ def _subject_is(held: dict[str, Any]) -> str:
 def _other_holds(cluster: Path, token: str | None, order: dict[str, Any]) -> str:
     """Those on the same target or selector, and the selectors that cover that target."""
     holds, target = ask(cluster, token, "GET", "/v1/controls")["holds"], order.get("target")
-    same = [hold for hold in holds if (hold["target"], hold["select"]) == (target, order.get("select"))]
+    same = [hold for hold in holds if all(hold.get(name) == order.get(name) for name in _COVERING)]
     kinds = dict.fromkeys(
         (f"--kind {hold['kind']}" if hold.get("kind") else "every kind") + f" by {hold['author']}"
         for hold in same
     )
     said = f". It is still held for {', '.join(kinds)}" if kinds else ""
     sorts = {hold["of"] for hold in holds if target and hold["select"] and order["of"] in (None, hold["of"])}
+    sorts |= {order["of"] or "host" for hold in holds if target and hold.get("incident")}
     for of in sorted(sorts):
         with contextlib.suppress(InvalidInput, Unavailable):  # It may not be of that sort.
             for hold in ask(cluster, token, "GET", "/v1/why", query={"target": target, "of": of})["holds"]:
-                if hold["select"]:
+                if not hold["target"]:
                     said += f". A hold on the {held_subject(hold)} still covers it"
     return said
 
@@ -237,17 +267,106 @@ def mode(
 
 
 def approve(
-    action: ActionId, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
+    action: AnyActionId = None,
+    incident: IncidentOption = None,
+    kind: KindOption = None,
+    at_most: AtMostOption = None,
+    prefix: PrefixOption = None,
+    key: KeyOption = "",
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
 ) -> None:
-    """Let a pending action run. Its premises are checked again first."""
-    _order_action(cluster, token, action, "approve", {"reason": reason})
+    """Let a pending action run, or an incident's actions of one kind. Each is checked again first."""
+    order = {"kind": kind, "at_most": at_most, "prefix": prefix, "key": key, "reason": reason}
+    _rule_on("approve", action, incident, order, cluster, token, json)
 
 
 def cancel(
-    action: ActionId, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None
+    action: AnyActionId = None,
+    incident: IncidentOption = None,
+    kind: KindOption = None,
+    at_most: AtMostOption = None,
+    prefix: PrefixOption = None,
+    key: KeyOption = "",
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
 ) -> None:
-    """Cancel a pending action, or abort a running one. The agent takes it again only on a new symptom."""
-    _order_action(cluster, token, action, "cancel", {"reason": reason})
+    """Cancel a pending action, or abort a running one. The agent takes it again only on a new symptom.
+
+    With --incident, cancel the members' actions of one kind that await approval.
+    """
+    order = {"kind": kind, "at_most": at_most, "prefix": prefix, "key": key, "reason": reason}
+    _rule_on("cancel", action, incident, order, cluster, token, json)
+
+
+def retry(
+    target: Annotated[str | None, Argument(help="A host, tenant or service, or give --incident.")] = None,
+    incident: IncidentOption = None,
+    kind: Annotated[str, Option(help="The kind of the step, such as power_cycle.")] = "",
+    at_most: AtMostOption = None,
+    prefix: PrefixOption = None,
+    key: KeyOption = "",
+    reason: Reason = "",
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Have the agent take its last step once more, if that failed or did not help. Every rule binds it."""
+    if not kind:
+        raise InvalidInput("say which step to take again, as in --kind power_cycle")
+    if (target is None) == (incident is None):
+        raise InvalidInput("give either one TARGET, or --incident")
+    if target and at_most:
+        raise InvalidInput("--at-most needs --incident")
+    order: dict[str, Any] = {"kind": kind, "prefix": prefix, "key": key, "reason": reason}
+    if incident:
+        _order_members("retry", incident, order | {"at_most": at_most}, cluster, token, json)
+    elif (answer := ask(cluster, token, "POST", "/v1/retry", order | {"target": target})) and json:
+        say_json(answer)
+    else:
+        say(f"The agent will take {kind} of {target} once more, if it is still needed and the rules allow.")
+
+
+def _rule_on(
+    verb: str,
+    action: str | None,
+    incident: int | None,
+    order: dict[str, Any],
+    cluster: Path,
+    token: str | None,
+    json: bool,
+) -> None:
+    if incident and action is None:
+        if not order["kind"]:
+            raise InvalidInput(f"say which actions of the incident to {verb}, as in --kind drain_host")
+        _order_members(verb, incident, order, cluster, token, json)
+    elif action is None or incident:
+        raise InvalidInput("give either the id of one ACTION, or --incident with --kind")
+    elif given := [name for name in ("kind", "at_most", "prefix") if order.pop(name) is not None]:
+        raise InvalidInput(f"--{given[0].replace('_', '-')} needs --incident")
+    else:
+        _order_action(cluster, token, action, verb, order, json)
+
+
+def _order_members(
+    verb: str, incident: int, order: dict[str, Any], cluster: Path, token: str | None, json: bool
+) -> None:
+    answer = ask(cluster, token, "POST", f"/v1/incidents/{incident}/{verb}", order)
+    if json:
+        say_json(answer)
+        return
+    done, state = _ORDERED[verb]
+    kind, count, targets = order["kind"], answer["covered"], answer["targets"]
+    if not count:
+        say(f"Nothing was covered: no member of incident {incident} that you may order {state.format(kind)}.")
+        return
+    more = f" and {count - len(targets):,} more" if count > len(targets) else ""
+    left = f" That leaves {answer['left']:,}." if answer["left"] else ""
+    say(f"{done} {kind} for {count:,}: {', '.join(targets)}{more}.{left}")
 
 
 def resolve(
@@ -261,9 +380,14 @@ def resolve(
     _order_action(cluster, token, action, "resolve", {"state": state, "reason": reason})
 
 
-def _order_action(cluster: Path, token: str | None, action: str, verb: str, body: dict[str, str]) -> None:
+def _order_action(
+    cluster: Path, token: str | None, action: str, verb: str, body: dict[str, str], json: bool = False
+) -> None:
     found = ask(cluster, token, "POST", f"/v1/actions/{quote(action, safe='')}/{verb}", body)
-    say(f"{found['kind']} {found['target']}: ", fate(found))
+    if json:
+        say_json(found)
+    else:
+        say(f"{found['kind']} {found['target']}: ", fate(found))
 
 
 def act(

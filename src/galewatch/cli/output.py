@@ -45,6 +45,12 @@ def say(*parts: object, style: str = "") -> None:
     Console().print(Text.assemble(*map(_text, parts), style=style), soft_wrap=True)
 
 
+def say_lines(lines: Sequence[tuple[str, str]]) -> None:
+    """Prints many lines at once, each in its own style."""
+    if lines:
+        say(Text("\n").join(plain(*line) for line in lines))
+
+
 def say_json(value: object) -> None:
     typer.echo(msgspec.json.encode(value).decode())
 
@@ -63,6 +69,8 @@ def say_table(title: str, headings: Sequence[str], rows: Iterable[Sequence[objec
 
 
 def held_subject(hold: dict[str, Any]) -> str:
+    if hold.get("incident"):
+        return f"members of incident {hold['incident']}"
     if hold.get("select"):
         within = " or ".join(map(", ".join, hold.get("scope") or ()))
         return f"{hold['of']}s with {', '.join(hold['select'])}" + (f" among {within}" if within else "")

@@ -8,6 +8,7 @@ import typer
 from rich.filesize import decimal
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.incidents import say_incidents
 from galewatch.cli.output import fate, held_subject, plain, say, say_json, say_table
 from galewatch.client.checks import Check
 from galewatch.client.client import Client, Json, Rejected
@@ -193,6 +194,10 @@ def _say_overview(overview: Json) -> None:
         f"Configuration version {overview['version']}. Open slots: {counts['open_slots']:,}. "
         f"Blocked: {counts['blocked']:,}. Silent series: {counts['silent_series']:,}."
     )
+    if open_incidents := [found for found in overview.get("incidents", ()) if found["state"] == "open"]:
+        say()
+        say(f"Open incidents: {overview['incident_totals']['open']:,}", style="bold red")
+        say_incidents(open_incidents)
     say_table(
         "Holds",
         ["target", "actions", "by", "reason", "until"],

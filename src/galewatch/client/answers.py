@@ -24,6 +24,8 @@ MARKS: dict[str, str | type] = {
     "GET /v1/samples": "series",
     f"GET /v1/(search|lists/{_ID})": "rows",
     "GET /v1/page": "delivered",
+    f"GET /v1/incidents/{_ID}": "scope",
+    f"POST /v1/retry|POST /v1/incidents/{_ID}/(approve|cancel|retry)": "covered",
     "GET /v1/whoami": "may",
     "POST /v1/actions": "outcome",
     f"GET /v1/actions/{_ID}|POST /v1/actions/{_ID}/(approve|cancel|resolve)": "attempt",

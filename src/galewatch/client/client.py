@@ -9,7 +9,7 @@ import secrets
 from collections import deque
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 from urllib.parse import quote
 
 import aiohttp
@@ -33,10 +33,10 @@ DOCTOR_S = 6.0
 """A gateway takes up to this long over its checks if something hangs."""
 GENERATION_HEADER = "Galewatch-Generation"
 _IN_DOUBT = "The request may or may not have taken effect"
-_NAME_THE_HEAD = "/v1/resume", "/v1/release", "/v1/hold", "/v1/mode", "/v1/actions"
+_NAME_THE_HEAD = re.compile(r"/v1/(resume|release|hold|mode|actions|retry|incidents/[^/]+/[a-z]+)")
 _OF_ONE_GENERATION = re.compile(
     r"/v1/(resume|release|mode|settings|retractions|inventory/accept|actions(/[^/]+/(approve|resolve))?"
-    r"|tokens|machines(/.+)?)"
+    r"|retry|incidents/[^/]+/(approve|retry)|tokens|machines(/.+)?)"
 )
 """The orders that must not outlast a recovery. A stop, a hold, a cancel and a revocation always may."""
 _IDENTITY = "number", "position", "time"
@@ -263,7 +263,7 @@ class Client:
     async def hold(
         self, target: str | None = None, *, select: Sequence[str] | None = None, **fields: Any
     ) -> Json:
-        """Keeps actions off a target, or all that match. `fields` are `of`, `kind`, `expires_s`, `reason`."""
+        """Keeps actions off a target, all that match, or an `incident`. `fields` are as in the HTTP API."""
         body = {"target": target, "select": select, **fields}
         held: Json = await self.call("POST", "/v1/hold", body, repeatable=True)
         return held
@@ -275,6 +275,30 @@ class Client:
         body = {"target": target, "select": select, **fields}
         released: Json = await self.call("POST", "/v1/release", body, repeatable=True)
         return released
+
+    async def incidents(self) -> list[Json]:
+        """Lists the open incidents, and then the closed ones that are remembered."""
+        return list(await self.request("GET", "/v1/incidents", read=as_lines("scope")))
+
+    async def incident(self, incident: int, *, with_members: bool = True) -> Json:
+        found: Json = await self.call(
+            "GET", f"/v1/incidents/{incident}", query={"members": int(with_members)}
+        )
+        return found
+
+    async def order_incident(
+        self, incident: int, verb: Literal["approve", "cancel", "retry"], kind: str, **fields: Any
+    ) -> Json:
+        """Covers the members that wait for it. `fields` are `at_most`, `prefix`, `key` and `reason`."""
+        path, body = f"/v1/incidents/{incident}/{verb}", {"kind": kind, **fields}
+        covered: Json = await self.call("POST", path, body, repeatable=True)
+        return covered
+
+    async def retry(self, kind: str, target: str, **fields: Any) -> Json:
+        """Has the agent take its last step on a target once more. `fields` are `prefix`, `key`, `reason`."""
+        body = {"kind": kind, "target": target, **fields}
+        covered: Json = await self.call("POST", "/v1/retry", body, repeatable=True)
+        return covered
 
     async def action(self, action: str) -> Json:
         state: Json = await self.call("GET", f"/v1/actions/{quote(action, safe='')}")
@@ -331,13 +355,12 @@ class Client:
         """
         # A timed hold may end its sender's longer one sooner.
         is_timed_hold = path == "/v1/hold" and isinstance(json, dict) and json.get("expires_s")
-        order = (
-            json or {} if method != "GET" and (is_timed_hold or _OF_ONE_GENERATION.fullmatch(path)) else None
-        )
+        names_head = is_timed_hold or _OF_ONE_GENERATION.fullmatch(path) or path.startswith("/v1/incidents/")
+        order = json or {} if method != "GET" and names_head else None
         if isinstance(order, dict) and order.get("prefix") is None and order.get("mode") != "shadow":
             head = await self.call("GET", "/v1/head")
             options.setdefault("generation", head.get("generation"))
-            json = order | {"prefix": head["position"]} if path in _NAME_THE_HEAD else json
+            json = order | {"prefix": head["position"]} if _NAME_THE_HEAD.fullmatch(path) else json
         body = None if json is None else msgspec.json.encode(json)
         read = as_answer_to(method, path) if shape is None else as_json(shape)
         return await self.request(method, path, body=body, read=read, **options)

@@ -300,7 +300,7 @@ class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     """For one kind of rollback: other kinds' shares of its own conditions. For a real kind, also what only
     kinds in shadow mode rest on."""
     half_undone: tuple[str, ...] = ()
-    """Those in force whose undo started and failed. They may be taken again."""
+    """Those in force that may be taken again: their undos started and failed, or a person has asked."""
     tried: tuple[str, ...] = ()
     """The kinds that wait for their outcomes, and the steps that have been taken in this episode."""
     admitted: tuple[str, ...] = ()

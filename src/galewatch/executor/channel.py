@@ -184,8 +184,8 @@ class Channel:
             page = PageMessage(
                 listed.key, listed.summary, listed.time, listed.details, listed.number, episode=episode
             )
-            page = self._labelled(page, listed.labels, _link(console, listed.decision))
-            is_for_it = self._is_pager or name in listed.receivers
+            page = self._labelled(page, listed.labels, _link(console, listed.decision, listed.incident))
+            is_for_it = name in listed.sent_to
             if stands := is_for_it and not listed.resolved:
                 standing.append(page)
             if not listed.delivered if self._is_pager else name in listed.owed:
@@ -395,5 +395,7 @@ def _episode_of(page: PageMessage) -> Episode:
     return Episode(int(generation), int(number))
 
 
-def _link(console: str, decision: int) -> str:
+def _link(console: str, decision: int, incident: int = 0) -> str:
+    if incident:
+        return f"{console}/#/incident?id={incident}"
     return f"{console}/#{decision}" if decision else f"{console}/"

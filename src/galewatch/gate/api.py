@@ -18,6 +18,7 @@ from galewatch.gate.output import BudgetUse as BudgetUse
 from galewatch.gate.records import Hold
 from galewatch.gate.state.actions import ActionRecord
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.incident_views import IncidentTotals, IncidentView
 from galewatch.gate.state.memory import OrderAnswer, Retracted
 from galewatch.gate.state.page import Page
 from galewatch.gate.view_changes import CaseQuestion as CaseQuestion
@@ -450,7 +451,7 @@ class RealActions(msgspec.Struct, frozen=True):
 class OverviewWanted(msgspec.Struct, frozen=True):
     index: int
     limit: int = 0
-    """For the overview's `in_force` and `departed`."""
+    """For the overview's `in_force`, `departed` and `incidents`."""
 
 
 class TargetsLookup(msgspec.Struct, frozen=True):
@@ -471,6 +472,9 @@ class Overview(msgspec.Struct, frozen=True):
     """It counts all that belong in those two lists, however few were asked for."""
     budgets: list[BudgetUse]
     pages: list[Page]
+    incidents: list[IncidentView]
+    """The first few, in the order of `GET /v1/incidents`."""
+    incident_totals: IncidentTotals
 
 
 class SiteLookup(msgspec.Struct, frozen=True):

@@ -93,7 +93,12 @@ def dealers_sections(world: World, state: DealerState) -> list[Section]:
 
 def commons_sections(memory: Memory, state: CommonsState) -> list[Section]:
     return [
-        section("memory", capture(DealerState().joined_with(memory), ["receipts"])),
+        section(
+            "memory",
+            capture(
+                DealerState().joined_with(memory), ["receipts", "incidents.members", "incidents.failures"]
+            ),
+        ),
         section("commons", capture(state, ["outages.excused"])),
     ]
 

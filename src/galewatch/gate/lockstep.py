@@ -20,6 +20,7 @@ from galewatch.gate.messages import InstancesMoved, PatchVerdicts
 from galewatch.gate.records import Hold
 from galewatch.gate.result import OutageNews, Result, SentResult
 from galewatch.gate.state.controls import Controls, EndedVeto, Placed
+from galewatch.gate.state.incidents import FailureChanges, Failures, Member
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.page_keys import Source
 from galewatch.gate.state.sequence import Totals
@@ -94,6 +95,9 @@ class Opening(_Message, frozen=True):
     holds: list[HoldRow]
     page_keys: dict[Source, list[str]]
     """The keys that each of its sources of pages gives."""
+    failures: Failures
+    held_members: list[Member]
+    """Its own members of the incidents that are on hold, and all the hosts among those."""
 
 
 class Briefing(_Message, frozen=True):
@@ -102,6 +106,8 @@ class Briefing(_Message, frozen=True):
     outages: OutageNews
     holds: list[Placed]
     """Copies for the new parts of services that are held."""
+    held_members: list[Member] = []
+    """The new ones, as in an `Opening`."""
 
 
 class Answering(_Message, frozen=True):
@@ -118,6 +124,10 @@ class PastBarrier(_Message, frozen=True):
     """These are as in a `Briefing`."""
     hold_order: Hold | None = None
     """The order as the commons has completed it, if it places or releases a hold."""
+    held_members: list[Member] = []
+    """As in an `Opening`, for the incident that the order puts on hold."""
+    chosen: list[str] = []
+    """Its own targets that a retry or an order for an incident covers."""
 
 
 FromCommons = Opening | Briefing | Answering | PastBarrier
@@ -144,6 +154,17 @@ class AtBarrier(_Message, frozen=True):
     objection: Objection | None = None
     in_play: list[Need] = []
     """The needs whose statuses the shards must tell again, if the command calls for that."""
+    candidates: list[tuple[int, str]] = []
+    """The targets that an order for an incident may cover, each after the number of its action."""
+    refusal: OrderAnswer | None = None
+    """Why one of its targets cannot have the retry that is ordered."""
+
+
+class Failing(_Message, frozen=True):
+    """Comes before the `Briefing` while an incident is on hold, so that the hold covers each new member
+    before anything is decided about it. At other times the round's result has these changes."""
+
+    changes: FailureChanges
 
 
 class Obeyed(_Message, frozen=True):
@@ -160,5 +181,5 @@ class _SentClosing(Closing, frozen=True, tag="Closing"):
     result: SentResult
 
 
-ToCommons = Opened | Asking | AtBarrier | Obeyed | _SentClosing
+ToCommons = Opened | Failing | Asking | AtBarrier | Obeyed | _SentClosing
 """These are the types by which the commons decodes."""

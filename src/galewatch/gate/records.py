@@ -337,7 +337,7 @@ class Stop(Switch, frozen=True):
 class Hold(Switch, frozen=True):
     of: Target
     target: str
-    """Empty if it has a selector."""
+    """Empty if it has a selector or an incident."""
     held: bool
     kind: str | None = None
     """The one kind of action that it keeps off the target, if not all."""
@@ -361,6 +361,13 @@ class Hold(Switch, frozen=True):
     """For a rollback's veto: the version that is to stay. Releases before 0.9.0 did not record it."""
     cast_at: float | None = None
     """For a rollback's veto whose service has left the inventory: the log time of its placing."""
+    incident: int | None = None
+    """In place of a target or a selector. It covers whatever has ever joined that incident."""
+
+    @property
+    def is_of_many(self) -> bool:
+        """Tells whether it has a selector or an incident, and so names no target."""
+        return bool(self.select or self.incident)
 
     @property
     def is_veto(self) -> bool:
@@ -373,17 +380,25 @@ class Hold(Switch, frozen=True):
     @property
     def name(self) -> str:
         """All holds and vetoes on the same targets and kinds share it."""
+        if self.incident:
+            return incident_hold_name(self.incident, self.kind)
         if self.select:  # 0.8.0 quoted some values otherwise.
             return repr((self.kind, self.of, canonical(compiled(self.select))))
         return hold_name(self.of, self.target, self.kind)
 
     @property
     def subject(self) -> str:
+        if self.incident:
+            return f"members of incident {self.incident}"
         return f"{self.of}s with {', '.join(self.select)}" if self.select else self.target
 
 
 def hold_name(of: Target, target: str, kind: str | None) -> str:
     return target_key(of, target) if kind is None else repr((kind, of, target))
+
+
+def incident_hold_name(incident: int, kind: str | None) -> str:
+    return repr((kind, "incident", incident))
 
 
 class SetMode(Switch, frozen=True, tag="mode"):
@@ -409,6 +424,24 @@ class Resolve(Order, frozen=True):
     state: Literal["done", "failed"]
     subject: tuple[Target, str] | None = None
     """As in `Approve`."""
+
+
+class Retry(Order, frozen=True):
+    """Has the agent take its last step on a target once more, if that had failed by the prefix."""
+
+    kind: str
+    target: str
+    prefix: int
+
+
+class IncidentOrder(Order, frozen=True, tag="incident_order"):
+    """Approves, cancels or retries one kind of action for the members that were waiting at the prefix."""
+
+    incident: int
+    verb: Literal["approve", "cancel", "retry"]
+    kind: str
+    prefix: int
+    at_most: int | None = None
 
 
 class Retract(Order, frozen=True):
@@ -483,7 +516,7 @@ class Intent(Order, frozen=True):
 
 
 _Plain = Stop | Hold | SetMode | Approve | Resolve | Setting | Intent
-GateOrder = Configure | Change | Enlist | Retract | Request | _Plain
+GateOrder = Configure | Change | Enlist | Retract | Request | Retry | IncidentOrder | _Plain
 """What people order through a gateway, and the gate answers."""
 
 

@@ -11,6 +11,7 @@ import msgspec
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.deploys.losses import Loss
 from galewatch.gate.decisions import Decided
+from galewatch.gate.state.incidents import FailureChanges
 from galewatch.gate.state.page_keys import Source
 from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import EncodedRows
@@ -81,6 +82,7 @@ class Result(msgspec.Struct, omit_defaults=True, gc=False):
     """The bad deploys that will page, unless the next `OutageNews` says that they are covered."""
     losses: list[Loss] = []
     """Those of this round's `SilenceNews.while_firing` that are its own, and that no rollback explains."""
+    failures: FailureChanges = {}
     open_slots: int = 0
     blocked: int = 0
     """These two count all of the decider's needs."""

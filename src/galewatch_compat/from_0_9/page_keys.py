@@ -44,9 +44,9 @@ def _key(text: str) -> list[str]:
 def _request(old: list[Any], action_kind: str = "") -> list[Any]:
     """Earlier releases' requests had fewer fields."""
     key, summary, details = old[:3]
-    covers_others, is_own_incident, stands_for = old[3:] + [False, False, ""][len(old) - 3 :]
+    covers_others, is_urgent, stands_for = old[3:] + [False, False, ""][len(old) - 3 :]
     overflowed = _key(stands_for) if stands_for else None
-    return [_key(key), summary, details, covers_others, is_own_incident, overflowed, action_kind]
+    return [_key(key), summary, details, covers_others, is_urgent, overflowed, action_kind]
 
 
 def _source(text: str) -> tuple[str, str, str]:

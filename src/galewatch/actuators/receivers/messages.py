@@ -1,14 +1,22 @@
 """What receivers are sent, and how it is cut to the sizes that they take."""
 
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 import xxhash
 
 KEY_MAX, TEXT_MAX, DETAILS_MAX = 255, 1024, 32
 """The first two are PagerDuty's limits."""
+SEVERITIES = "critical", "error", "warning", "info"
+"""These are PagerDuty's too. A page that names none has the first."""
 
 Identity = tuple[str, str | int]
 """What a receiver knows a page by: its key, and its episode or else its number."""
+
+
+def most_severe(each: Iterable[Mapping[str, str]]) -> str:
+    """Returns the highest severity in some pages' details."""
+    return min({details.get("severity", SEVERITIES[0]) for details in each}, key=SEVERITIES.index)
 
 
 def episode_name(cluster: str, generation: int, number: int) -> str:

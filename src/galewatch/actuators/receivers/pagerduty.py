@@ -3,7 +3,7 @@
 A page is not repeated: that would open an incident again which a person has resolved.
 """
 
-from galewatch.actuators.receivers.messages import TEXT_MAX, PageMessage, shorten
+from galewatch.actuators.receivers.messages import TEXT_MAX, PageMessage, most_severe, shorten
 from galewatch.actuators.receivers.sender import NotTaken, Sender
 
 SOURCE_MAX = 255
@@ -18,10 +18,12 @@ class PagerDuty(Sender):
         payload = {
             "summary": shorten(page.summary, TEXT_MAX),
             "source": shorten(page.labels.get("target", "Galewatch"), SOURCE_MAX),
-            "severity": "critical",
+            "severity": most_severe([page.details]),
             "custom_details": page.labels | page.short_details(),
         }
         links = [{"href": page.link, "text": "Open in Galewatch"}]
+        if runbook := page.details.get("runbook_url"):
+            links.append({"href": runbook, "text": "Runbook"})
         await self._send("trigger", page, {"payload": payload, "links": links})
 
     async def resolve(self, page: PageMessage) -> None:

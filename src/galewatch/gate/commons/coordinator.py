@@ -1,7 +1,7 @@
 """The coordinator: all that is fleet-wide and is not a count. It runs beside the commons, and does no IO.
 
-It joins the deciders' results into one sequence of decisions and one digest, and keeps the pages, notices and
-outages. It reads no target's state, and does almost nothing for a decision that pages nobody.
+It joins the deciders' results into one sequence of decisions and one digest, and keeps the pages, notices,
+outages and incidents. It reads no target's state, and does almost nothing for a decision that pages nobody.
 
 Invariant: what it makes of a round does not depend on how many deciders there are, or on their order.
 """
@@ -15,9 +15,11 @@ import xxhash
 from galewatch.gate import messages as commands
 from galewatch.gate import records, state_diff
 from galewatch.gate.commons.brakes import Braking
+from galewatch.gate.commons.incidents import Incidents
 from galewatch.gate.commons.order_rows import row_for, with_decision
 from galewatch.gate.commons.outages import Outages, OutageState
 from galewatch.gate.commons.paging.notices import Notices
+from galewatch.gate.commons.paging.pages import Pages
 from galewatch.gate.commons.paging.routing import PageRouting
 from galewatch.gate.commons.paging.silence import page_for_silence
 from galewatch.gate.decisions import UNNUMBERED, Decided
@@ -29,7 +31,7 @@ from galewatch.gate.rulebook.inventory_summary import FleetSummary
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.memory import Memory, OrderAnswer
 from galewatch.gate.state.page_keys import PageKey
-from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import EncodedRows
 from galewatch.policy.schema import Policy
 
@@ -60,10 +62,15 @@ class Coordinator:
         """`lasting` tracks all rows that are no decider's, and `origin` gives a blank gate's checkpoint."""
         self.memory, self.state, self._clock, self._fleet = memory, state, memory.clock, fleet
         self._lasting, self._origin = lasting, origin
-        self.routing = PageRouting(policy, fleet, memory.controls)
+        open_by_key: dict[str, int] = {}
+        self.routing = PageRouting(policy, fleet, memory.controls, open_by_key)
         self.pages = Pages(memory.pages, memory.clock, self.routing)
         self.notices = Notices(memory.pages.notices, memory.controls, self.routing, self.pages)
         self.outages = Outages(state.outages, fleet, memory.clock, memory.controls, self.pages)
+        self.incidents = Incidents(
+            memory.incidents, fleet, memory.clock, self.pages, self.outages, open_by_key
+        )
+        self.pages.of_incidents.describe = self.incidents.describe
         self._silence: SilenceNews | None = None
         """The shards' news in this round, which waits for the deciders to explain its losses."""
         self._counts = 0, 0
@@ -80,9 +87,10 @@ class Coordinator:
 
     def follow_inventory(self, change: commands.InventorySummaryChange) -> None:
         """Call it once the fleet's summary has followed the change."""
+        self.incidents.follow_inventory()
         if (change.details or change.packed) and self.routing.receivers("pages"):
             for piece in *map(commands.open_piece, change.packed), change:
-                self.pages.follow_labels({self._fleet.name_at(of, slot) for of, slot, _ in piece.details})
+                self.pages.reroute_targets({self._fleet.name_at(of, slot) for of, slot, _ in piece.details})
 
     def follow_seats(self, seats: commands.PlacementChanged | commands.WorkerLiveness) -> None:
         self._unsent.seats.append(seats)
@@ -105,6 +113,7 @@ class Coordinator:
         if last_steady // PAGES_EVERY_S != self._clock.steady // PAGES_EVERY_S:
             if not self.memory.controls.is_halted:
                 self.outages.review()
+            self.incidents.review()
             self.pages.review()
 
     def hear_silence(self, silence: SilenceNews) -> None:
@@ -168,6 +177,7 @@ class Coordinator:
         self._given.clear()
 
     def _page(self, results: Sequence[Result]) -> None:
+        self.incidents.follow(result.failures for result in results)
         if silence := self._silence:
             losses, self._silence = (loss for result in results for loss in result.losses), None
             page_for_silence(self.pages, self.memory.controls, silence, losses)
@@ -178,18 +188,21 @@ class Coordinator:
                 self.pages.notify(*requests)
         for finished in sorted(finished for result in results for finished in result.finished):
             self.notices.tell_of(finished)
+        excuses = {service: excused for result in results for service, excused in result.excuses.items()}
         self.outages.follow(
-            {service: excused for result in results for service, excused in result.excuses.items()},
+            excuses,
             {culprit for result in results for culprit in result.remedied},
             [need for result in results for need in result.about_to_page],
         )
+        self.incidents.follow_services(excuses)
+        self.pages.of_incidents.end_round()
 
     def _pass_on(self, results: Sequence[Result]) -> None:
         unsent = self._unsent
         unsent.view_changes += [result.view_changes for result in results if result.view_changes]
         self._counts = sum(map(_OPEN_SLOTS, results)), sum(map(_BLOCKED, results))
-        unsent.paged |= self.pages.changed
-        self.pages.changed = False
+        unsent.paged |= self.pages.listing.changed
+        self.pages.listing.changed = False
 
     def introduce(self, results: Sequence[Result], targets: Sequence[bytes]) -> None:
         """Gives the first outcome all that the view starts from: each decider's first result, and its

@@ -13,7 +13,9 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate import messages as commands
 from galewatch.gate import records, retractions
 from galewatch.gate.commons.hold_orders import HoldOrders
+from galewatch.gate.commons.incident_orders import check_incident
 from galewatch.gate.commons.paging.notices import Notices
+from galewatch.gate.commons.paging.pages import Pages
 from galewatch.gate.commons.sites import SiteOrders
 from galewatch.gate.lockstep import Objection
 from galewatch.gate.rulebook.hold_table import HoldTable
@@ -23,7 +25,7 @@ from galewatch.gate.state import sites
 from galewatch.gate.state.answers import refusal
 from galewatch.gate.state.memory import Memory, OrderAnswer, remember
 from galewatch.gate.state.page_keys import PageKey, Source
-from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import refill
 from galewatch.policy.schema import Policy
 
@@ -53,6 +55,8 @@ class FleetOrders:
             case records.Stop():
                 return self._resume(order)
             case records.Hold():
+                if order.incident and order.held:
+                    check_incident(self._memory.incidents, order.incident)
                 self.last_hold, answer = self._hold_orders.obey(order)
                 return answer
             case records.SetMode():

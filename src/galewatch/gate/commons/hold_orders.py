@@ -49,7 +49,7 @@ class HoldOrders:
         return None
 
     def _why_none_is_lifted(self, order: Hold) -> str:
-        what = order.subject if order.select else f"{order.of} {order.target!r}"
+        what = order.subject if order.is_of_many else f"{order.of} {order.target!r}"
         cause = f"there is no hold on {f'{order.kind} for ' if order.kind else ''}{what}"
         if others := sorted({placed.hold.author for placed in self._controls.holds.get(order.name, ())}):
             whose = f"by {order.placed_by or order.author}, only by {', '.join(others)}"
@@ -57,14 +57,18 @@ class HoldOrders:
         return cause
 
     def _check(self, order: Hold) -> None:
-        if not order.select:
+        if not order.is_of_many:
             if order.target not in self._summary.targets[order.of]:
                 raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
-        elif order.name not in self._controls.holds and self._table.coverage.selector_count >= SELECTORS_MAX:
+        elif (
+            order.select
+            and order.name not in self._controls.holds
+            and self._table.coverage.selector_count >= SELECTORS_MAX
+        ):
             raise InvalidInput(f"{SELECTORS_MAX} selectors are held, which is the limit: release one first")
         if order.kind is not None:
             self._summary.check_kind(order.kind)
-            if (of := self._summary.policy.actions[order.kind].target) != order.of:
+            if (of := self._summary.policy.actions[order.kind].target) != order.of and not order.incident:
                 held = f"`of` is {order.of}" if order.select else f"{order.target} is a {order.of}"
                 raise InvalidInput(f"{order.kind} is taken on a {of}, and {held}")
 

@@ -3,9 +3,10 @@
 from collections.abc import Callable, Iterable
 
 from galewatch.gate import messages as commands
+from galewatch.gate.commons.paging.pages import Pages
 from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.page_keys import PageKey
-from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state.pages import PageRequest
 from galewatch.policy.world import Need
 
 FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0

@@ -18,6 +18,8 @@ def row_for(record: records.Order, answer: OrderAnswer, clock: Clock) -> GivenOr
     if is_first_step or not (described := _describe(order, is_refused=bool(answer.error))):
         return None
     command, target, detail = described
+    if isinstance(order, records.IncidentOrder) and not answer.error:
+        detail += f" for {answer.covered:,}" + (f": {', '.join(answer.targets)}" if answer.targets else "")
     return GivenOrder(
         position=clock.position,
         time=float(clock.time),
@@ -45,13 +47,17 @@ def _describe(order: records.Order, is_refused: bool) -> tuple[str, str | None, 
         case records.Stop():
             return "stop" if order.stopped else "resume", None, ""
         case records.Hold():
-            subject = order.subject if order.select else None
+            subject = order.subject if order.is_of_many else None
             details = [order.kind, subject, order.placed_by and f"of {order.placed_by}"]
             return "hold" if order.held else "release", order.target or None, " ".join(filter(None, details))
         case records.SetMode():
             return "mode", order.kind, order.mode
         case records.Request():
             return "act", order.target, order.kind
+        case records.Retry():
+            return "retry", order.target, order.kind
+        case records.IncidentOrder():
+            return order.verb, f"incident {order.incident}", order.kind
         case records.Approve():
             return "approve" if order.approved else "cancel", _target_of(order), order.action
         case records.Resolve():

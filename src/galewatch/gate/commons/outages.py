@@ -20,13 +20,14 @@ from msgspec.structs import replace
 
 from galewatch.cluster.workers import machine_of
 from galewatch.evidence.causes import Culprit
+from galewatch.gate.commons.paging.pages import Pages
 from galewatch.gate.records import Recovery
 from galewatch.gate.result import Excused, OutageNews
 from galewatch.gate.rulebook.inventory_summary import FleetSummary
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.page_keys import PageKey, Source
-from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state.pages import PageRequest
 from galewatch.gate.state_diff import refill
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need
@@ -87,6 +88,12 @@ class Outages:
         self._waiting: list[Culprit] = []
         """The culprits whose pages wait to be asked about in this round."""
         self._asked: list[Culprit] = []
+
+    def excused_by(self, culprit: Culprit) -> Collection[str]:
+        return self._services.get(culprit, ())
+
+    def culprit_for(self, service: str) -> Culprit | None:
+        return excused.culprit if (excused := self._state.excused.get(service)) else None
 
     def hear(self, worker: str, prefix: int, recoveries: Iterable[Recovery]) -> None:
         """Takes a worker's word that some culprits are well. Two machines' words end an outage."""

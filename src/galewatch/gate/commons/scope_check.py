@@ -29,12 +29,14 @@ def check_scope(order: records.Order, summary: InventorySummary) -> None:
                 raise out_of_scope(order, "it can lift no stop but its own")
         case records.Hold() if order.placed_by not in (None, order.author):
             raise out_of_scope(order, "it can lift no hold or veto but its own")
-        case records.Hold() if order.select:
+        case records.Hold() if order.is_of_many:
             pass  # The hold keeps its scope, and covers only the targets that are within it at each moment.
         case records.Hold():
             # A bare name that fits several types of target is refused later, for being ambiguous.
             _check_target(order, get_args(Target) if order.is_guess else [order.of], order.target, summary)
-        case records.Request():
+        case records.IncidentOrder():
+            pass  # It covers only the members that are within its scope.
+        case records.Request() | records.Retry():
             summary.check_kind(order.kind)
             _check_target(order, [summary.policy.actions[order.kind].target], order.target, summary)
         case records.Approve(subject=(of, target)) | records.Resolve(subject=(of, target)):

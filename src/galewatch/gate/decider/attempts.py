@@ -215,4 +215,5 @@ class Attempts(Component):
         note = f"aborted, because {act.abort}. {note}".strip() if act.abort and effect == "some" else note
         self._endings.end(act, "failed", effect, note, refused=refused, overruled=overruled)
         summary = f"{act.kind} of {act.target} failed" + quoted(note)
-        self._pages.notify(PageRequest(PageKey("failed", act.kind, act.target), summary, {"action": act.id}))
+        key = PageKey("failed", act.kind, act.target)
+        self._pages.notify(PageRequest(key, summary, {"action": act.id}, goes_alone=effect != "none"))

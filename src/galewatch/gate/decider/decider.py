@@ -19,8 +19,10 @@ from galewatch.gate.decider.cases import Case, Cases
 from galewatch.gate.decider.context import Context
 from galewatch.gate.decider.endings import Endings
 from galewatch.gate.decider.excuses import Excuses
+from galewatch.gate.decider.failures import FailureReports
 from galewatch.gate.decider.fences import Fences, Rank
 from galewatch.gate.decider.holds import Holds
+from galewatch.gate.decider.incident_orders import IncidentOrders
 from galewatch.gate.decider.lifecycle import Lifecycle
 from galewatch.gate.decider.memory import DeciderMemory
 from galewatch.gate.decider.need_pages import NeedPages
@@ -96,6 +98,8 @@ class Decider:
         decisions = SlotDecisions(context, self.sequence)
         self.slots = Slots(context, rules, self._asks, lifecycle, decisions, need_pages, self.excuses)
         self.orders = Orders(context, lifecycle, endings)
+        self.incident_orders = IncidentOrders(context, self.orders, self.reviews.retries)
+        self.failures = FailureReports(context)
         self.requests = OperatorRequests(context, rules, self._asks, lifecycle, self.sequence)
 
         self._later_needs: set[Need] = set()
@@ -122,6 +126,7 @@ class Decider:
 
     def _hear_statuses(self, statuses: dict[Need, NeedStatus]) -> None:
         actions, targets = self.summary.policy.actions, self.state.targets
+        self.failures.due.update(statuses)
         for need, told in statuses.items():
             status = self._redeploys.after(told, self.cases[need].status) if told.symptoms else told
             self.cases.hear(need, status)
@@ -176,6 +181,7 @@ class Decider:
     def hear_briefing(self, briefing: lockstep.Briefing) -> None:
         self.excuses.follow(briefing.outages)
         self.holds.place_copies(briefing.holds)
+        self.holds.admit(briefing.held_members)
 
     def consider_due(self) -> None:
         """Judges each due need as far as it can without the commons. Call it before each exchange."""
@@ -284,6 +290,7 @@ class Decider:
         """Makes everything due, after a new policy or a time in which nothing was decided."""
         self.targets.changed.update(self.state.targets)
         self.cases.due.update(self.state.cases)
+        self.failures.review_all()
         for need in [need for need in self.state.bad_deploys if not self.summary.knows(need)]:
             del self.state.bad_deploys[need]
 

@@ -47,8 +47,8 @@ def doubt_about(need: Need, item: Item, summary: InventorySummary, controls: Con
 def _selectors(policy: Policy, controls: Controls, kind: str, of: Target) -> Iterator[Selector]:
     """Yields each selector that bears on an action of this kind, and reads the labels of such a subject."""
     for hold in controls.all_holds:
-        if hold.select and hold.of == of and hold.kind in (None, kind):
-            yield from (hold.select + within for within in hold.scope or [()])
+        if (hold.incident or (hold.select and hold.of == of)) and hold.kind in (None, kind):
+            yield from ((hold.select or ()) + within for within in hold.scope or [()])
     action = policy.actions[kind]
     if action.target != of:
         return

@@ -79,7 +79,7 @@ def _orphaned_holds(old: Policy, new: Policy, states: dict[str, TargetState], co
     for hold in (hold for hold in controls.all_holds if hold.kind in dropped):
         wholes = controls.holds.get(replace(hold, kind=None).name, ())
         if all((whole.hold.expires or math.inf) < (hold.expires or math.inf) for whole in wholes):
-            what = hold.subject if hold.select else f"{hold.of} {hold.target}"
+            what = hold.subject if hold.is_of_many else f"{hold.of} {hold.target}"
             cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
             remedy = f"Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
             yield (hold.name, f"{cause}. {remedy}")

@@ -16,7 +16,15 @@ from galewatch.gate.decider.effects import switched
 from galewatch.gate.decider.fences import Fences
 from galewatch.gate.decider.page_requests import NoticeRequests
 from galewatch.gate.decider.rules import Rules
-from galewatch.gate.decider.target_state import REFUSED, ActiveEffect, OutcomeCheck, PastAction, Spent, Undone
+from galewatch.gate.decider.target_state import (
+    REFUSED,
+    ActiveEffect,
+    OutcomeCheck,
+    PastAction,
+    Spent,
+    TargetState,
+    Undone,
+)
 from galewatch.gate.state.actions import ActionRecord, State
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import Item
@@ -62,6 +70,8 @@ class Endings(Component):
             failure = act.id if ending == "failed" else ""
             past.append(replace(own, finished=clock.now, refused=refused, step=None, failure=failure))
         checks = self._outcome_check_of(act, own, ending, effect, overruled or state.has_left)
+        if state.retried and ending in ("done", "failed") and (checks or not own.step):
+            state = _with_retry_spent(state, act, is_replaced=own.step is not None)
         state = replace(
             state,
             unfinished=None,
@@ -208,6 +218,16 @@ class Endings(Component):
                 settled_at=self._clock.position,
             ),
         )
+
+
+def _with_retry_spent(state: TargetState, act: ActionRecord, is_replaced: bool) -> TargetState:
+    """Ends the retry that an action has answered. If that is a step, it takes the old one's place."""
+    spent = [
+        retried.number for retried in state.retried if (retried.kind, retried.item) == (act.kind, act.item)
+    ]
+    retried = tuple(retried for retried in state.retried if retried.number not in spent)
+    checks = tuple(check for check in state.outcome_checks if not (is_replaced and check.number in spent))
+    return replace(state, retried=retried, outcome_checks=checks)
 
 
 def reverted_version(act: ActionRecord) -> str:

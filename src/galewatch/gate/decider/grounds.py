@@ -77,7 +77,7 @@ class Admissibility(Component):
         if act := state.unfinished:
             return act.kind == kind and act.reverts is None
         if kind in self._summary.undos and (active_effect := state.in_force.get(kind + item)):
-            return not (active_effect.shadow or active_effect.half_undone)
+            return not (active_effect.shadow or active_effect.half_undone or state.is_retried(kind, item))
         if not state.past or (last := state.past[-1]).shadow or last.finished is None:
             return False
         return last.kind == kind and last.item == item and symptoms.dated < last.finished.time

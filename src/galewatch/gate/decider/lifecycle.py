@@ -197,7 +197,8 @@ class Lifecycle(Component):
                 else replace(act, approve_by=None, waiting_since=self._clock.time)
             )
         if act.approve_by is None:
-            return replace(act, approve_by=self._clock.time + self._controls.modes[act.kind].expires_s)
+            approve_by = self._clock.time + self._controls.modes[act.kind].expires_s
+            return replace(act, approve_by=approve_by, awaits_from=self._clock.position)
         return act
 
     def why_not(self, act: ActionRecord) -> str | None:

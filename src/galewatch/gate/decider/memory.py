@@ -6,6 +6,7 @@ from galewatch.gate.lockstep import HoldChanges, HoldRow, Opening, SharedMemory,
 from galewatch.gate.rulebook.hold_table import is_fleet_wide
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import HOLD_TABLES, Controls, Placed
+from galewatch.gate.state.incidents import Failures, HeldMembers
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import Totals
 from galewatch.gate.state_diff import TrackedDict
@@ -22,6 +23,9 @@ class DeciderMemory:
         self.veto_endings: list[VetoEnded | VetoesOverruled] = []
         """Those that the commons has yet to hear of."""
         self._holds = TrackedDict({}, 0, set())
+        self.failures: Failures = {}
+        """Those of its own needs, as the commons has last been told them."""
+        self.held_members: HeldMembers = {}
 
     def open(self, opening: Opening) -> None:
         self.follow(opening.shared)
@@ -29,6 +33,9 @@ class DeciderMemory:
             {row.name: row.standing for row in opening.holds}, 0, set()
         )
         self.controls.set_at = {row.name: row.set_at for row in opening.holds}
+        self.failures.update(opening.failures)
+        for incident, key in opening.held_members:
+            self.held_members.setdefault(key, set()).add(incident)
 
     def follow(self, shared: SharedMemory) -> Controls:
         """Takes over all but the holds, in place. Returns the controls as they were."""

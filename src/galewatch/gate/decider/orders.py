@@ -30,8 +30,9 @@ class Orders(Component):
 
     # The controls
 
-    def follow_controls(self, before: Controls) -> None:
-        """Makes due whatever a change of the controls may bear on. It runs no rule."""
+    def follow_controls(self, before: Controls) -> bool:
+        """Makes due whatever a change of the controls may bear on, and returns whether any kind may have
+        entered or left shadow mode. It runs no rule."""
         controls = self._controls
         if before.stops != controls.stops:
             self._stir_actions()
@@ -39,9 +40,10 @@ class Orders(Component):
             self._cases.wake_blocked_by(STOP_RULE)
         if (before.sites, before.kubeconfig_sites) != (controls.sites, controls.kubeconfig_sites):
             self._stir_actions()
-        if _read_modes(before) != _read_modes(controls):
+        if has_other_modes := _read_modes(before) != _read_modes(controls):
             self._cases.wake_blocked_by(SITE_RULE)
             self._follow_modes(before)
+        return bool(has_other_modes)
 
     def doubt_all(self, cause: str) -> None:
         """Begins a generation. The log may have lost the claim of any unfinished action."""

@@ -53,6 +53,7 @@ class ResultWriter:
             remedied=decider.excuses.take_remedied(),
             about_to_page=decider.excuses.take_about_to_page(),
             losses=decider.losses,
+            failures=decider.failures.take_changes(),
             open_slots=len(cases.open),
             blocked=cases.blocked,
             view_changes=self._take_view_changes(decider),

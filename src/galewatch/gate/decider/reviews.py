@@ -4,6 +4,7 @@ from galewatch.gate.decider.aftermath.aftercare import Aftercare
 from galewatch.gate.decider.aftermath.expiry import Expiry
 from galewatch.gate.decider.aftermath.ladders import Ladders
 from galewatch.gate.decider.aftermath.outcome_checks import OutcomeChecks
+from galewatch.gate.decider.aftermath.retries import Retries
 from galewatch.gate.decider.context import Component, Context
 from galewatch.gate.decider.excuses import Excuses
 from galewatch.gate.decider.lifecycle import Lifecycle
@@ -28,10 +29,9 @@ class TargetReviews(Component):
     ) -> None:
         super().__init__(context)
         self._lifecycle, self._excuses, self._proposer, self._pages = lifecycle, excuses, proposer, pages
-        self._outcome_checks, self._aftercare = (
-            OutcomeChecks(context, Ladders(context, rules)),
-            Aftercare(context),
-        )
+        ladders = Ladders(context, rules)
+        self._outcome_checks, self._aftercare = OutcomeChecks(context, ladders), Aftercare(context)
+        self.retries = Retries(context, ladders)
         self.expiry = Expiry(context)
         self.due: set[str] = set()
         """The targets that have not changed, though a status, an action's progress or the time has."""
@@ -68,6 +68,8 @@ class TargetReviews(Component):
             unhelped, judges_at = self._outcome_checks.review(key)
             later_causes, cares_at = self._aftercare.review(key)
             causes, wake_at = causes + unhelped + later_causes, min(wake_at, judges_at, cares_at)
+        if state.retried:
+            self.retries.review(key)
         if state.excuse:
             wake_at = min(wake_at, self._excuses.review_target(key))
         if has_changed or state.departures or time >= state.wake_at:

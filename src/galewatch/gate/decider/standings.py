@@ -78,6 +78,8 @@ class Standings:
         return msgspec.structs.replace(standing, turns=turns, admitted=(need.kind,) * admits)
 
     def admits_a_step(self, state: TargetState, outcome_check: OutcomeCheck) -> bool:
+        if state.is_retried(outcome_check.kind, outcome_check.item):
+            return False
         return outcome_check.calls_for_more and not self.halt(state, outcome_check)
 
     def halt(self, state: TargetState, outcome_check: OutcomeCheck) -> str:
@@ -189,7 +191,8 @@ class Standings:
             half_undone=tuple(
                 name
                 for name, effect in active_effects.items()
-                if effect.half_undone and effect.by == AGENT and not with_shadows
+                if effect.half_undone or (state.retried and state.is_retried(effect.kind(name), effect.item))
+                if effect.by == AGENT and not with_shadows
             ),
             tried=tried,
             admitted=admitted,
@@ -206,7 +209,12 @@ class Standings:
             for check in outcome_checks
             if check.kind in next_steps and self.admits_a_step(state, check)
         )
-        tried = (check.kind + check.item for check in outcome_checks if check.outcome is None or check.step)
+        tried = (
+            check.kind + check.item
+            for check in outcome_checks
+            if check.outcome is None or check.step
+            if check.shadow or not state.is_retried(check.kind, check.item)
+        )
         return tuple(tried), tuple(admitted)
 
     def shadow_standings(self, key: str) -> dict[str, Standing]:

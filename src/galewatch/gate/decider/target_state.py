@@ -170,6 +170,14 @@ class Undone(msgspec.Struct, frozen=True, gc=False):
     item: Item = WHOLE
 
 
+class Retried(NamedTuple):
+    """An action that a person has asked the agent to take once more. See `aftermath/retries.py`."""
+
+    kind: str
+    item: Item
+    number: int
+
+
 class OutcomeCheck(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """An action that has ended, until it has been judged and nothing more depends on that."""
 
@@ -188,6 +196,8 @@ class OutcomeCheck(msgspec.Struct, frozen=True, array_like=True, omit_defaults=T
     """For an item: the log time of its commit."""
     step: LadderStep | None = None
     """If the agent took it as a step, even though a person has since made it theirs."""
+    judged_at: int = 0
+    """For a step: the position at which it was judged by its symptom."""
 
     @property
     def calls_for_more(self) -> bool:
@@ -236,6 +246,10 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     deserted: tuple[str, ...] = ()
     """The actions since whose commit a failing instance has left the inventory, named as in `in_force`."""
     former_pools: tuple[FormerPool, ...] = ()
+    retried: tuple[Retried, ...] = ()
+
+    def is_retried(self, kind: str, item: Item) -> bool:
+        return bool(self.retried) and any(retried[:2] == (kind, item) for retried in self.retried)
 
     def active_effects(self) -> list[tuple[str, ActiveEffect]]:
         """Each after its kind."""

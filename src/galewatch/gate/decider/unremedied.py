@@ -41,7 +41,7 @@ class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     def requests(self, need: Need) -> list[PageRequest]:
         key, details = self.page_key, {"target": need.target}
-        return [PageRequest(key, self.summary, details, is_own_incident=True)] if key else []
+        return [PageRequest(key, self.summary, details, is_urgent=True)] if key else []
 
 
 class Unremedied(Component):

@@ -1,6 +1,6 @@
 """The commons as a part: it rules on the deciders' asks, judges orders, and joins the deciders' results."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from itertools import chain
 from operator import attrgetter
@@ -14,6 +14,7 @@ from galewatch.gate import messages as commands
 from galewatch.gate.commons.commons import Commons
 from galewatch.gate.commons.coordinator import Coordinator
 from galewatch.gate.commons.fleet_orders import FleetOrders, refusal_of_unknown
+from galewatch.gate.commons.incident_orders import choose_targets
 from galewatch.gate.commons.mishaps import Mishaps
 from galewatch.gate.commons.repeats import earlier_answer, keep_answer
 from galewatch.gate.commons.scope_check import check_scope
@@ -21,16 +22,17 @@ from galewatch.gate.commons.veto_records import VetoRecords
 from galewatch.gate.division import decider_of
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, ControlFlags
 from galewatch.gate.news import News
-from galewatch.gate.parts.lockstep import TARGETED_ORDERS, Barrier, LockstepPart, Task
+from galewatch.gate.parts.lockstep import CHOOSING_ORDERS, TARGETED_ORDERS, Barrier, LockstepPart, Task
 from galewatch.gate.records import Hold
 from galewatch.gate.rulebook.hold_table import is_fleet_wide
 from galewatch.gate.rulebook.inventory_summary import FleetSummary, InventorySummary
 from galewatch.gate.state.answers import OrderAnswers, refusal
 from galewatch.gate.state.controls import Placed
+from galewatch.gate.state.incidents import Failures, Member
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.transport import DEALER, HISTORY, Layout, Send
 from galewatch.policy.schema import Policy, Target
-from galewatch.policy.world import Need
+from galewatch.policy.world import Need, split_key
 
 _read_flags = attrgetter(*ControlFlags.__struct_fields__)
 
@@ -67,12 +69,17 @@ class CommonsPart(LockstepPart):
         )
         self._mishaps = Mishaps(memory, self.coordinator.pages)
         self._follow_policy(opening.policy)
+        self.coordinator.incidents.held = self._held_incidents
         rows = [
             lockstep.HoldRow(name, held, controls.set_at.get(name, 0))
             for name, held in controls.holds.items()
         ]
         shared = self._shared()
         page_keys = [row for row in memory.pages.sources.items() if row[0].sort in ("need", "target")]
+        members = self._shares_of(self._members_of(self._held_incidents()))
+        failures: list[Failures] = [{} for _ in self._deciders]
+        for need, hosts in memory.incidents.failures.items():
+            failures[self._decider_of(need.target)][need] = hosts
         for decider in self._deciders:
             holds = [row for row in rows if self._concerns(decider.number, row.standing[0].hold)]
             own = {
@@ -80,7 +87,10 @@ class CommonsPart(LockstepPart):
                 for source, keys in page_keys
                 if self._decider_of(source.target) == decider.number
             }
-            self._send(decider, lockstep.Opening(shared, holds, own))
+            self._send(
+                decider,
+                lockstep.Opening(shared, holds, own, failures[decider.number], members[decider.number]),
+            )
         yield from ()
 
     def _follow_policy(self, policy: Policy) -> None:
@@ -96,6 +106,23 @@ class CommonsPart(LockstepPart):
 
     def _concerns(self, decider: int, hold: Hold) -> bool:
         return is_fleet_wide(hold) or self._decider_of(hold.target) == decider
+
+    def _held_incidents(self) -> Collection[int]:
+        return self._orders.holds.coverage.held_incidents
+
+    def _members_of(self, incidents: Iterable[int]) -> list[Member]:
+        return [
+            member for id_ in sorted(set(incidents)) for member in self.coordinator.incidents.members_of(id_)
+        ]
+
+    def _shares_of(self, members: list[Member]) -> list[list[Member]]:
+        """Returns each decider's members. All get every host, since a hold there covers its instances."""
+        shares: list[list[Member]] = [[] for _ in self._deciders]
+        for member in members:
+            of, target = split_key(member.key)
+            for share in shares if of == "host" else [shares[self._decider_of(target)]]:
+                share.append(member)
+        return shares
 
     def _follow(self, command: ArbiterCommand) -> bool:
         memory, coordinator = self.memory, self.coordinator
@@ -188,9 +215,16 @@ class CommonsPart(LockstepPart):
     def _settle(self, decides: bool) -> Task[None]:
         if not decides:
             yield from self._exchange(decides=False)
+        incidents, held = self.coordinator.incidents, self._held_incidents()
+        if held:
+            failing: list[lockstep.Failing] = yield from self._gather(self._deciders)
+            incidents.follow(report.changes for report in failing)
+        members = self._shares_of(
+            [member for member in incidents.take_newly_held() if member.incident in held]
+        )
         outages, copies = self.coordinator.outages.take_news(), self._take_copied_holds()
         for decider in self._deciders:
-            self._send(decider, lockstep.Briefing(outages, copies[decider.number]))
+            self._send(decider, lockstep.Briefing(outages, copies[decider.number], members[decider.number]))
         yield from self._exchange(decides)
 
     def _exchange(self, decides: bool) -> Task[None]:
@@ -242,6 +276,9 @@ class CommonsPart(LockstepPart):
         if isinstance(barrier, TARGETED_ORDERS):
             yield from self._leave_to_deciders(barrier)
             return
+        if isinstance(barrier, CHOOSING_ORDERS):
+            self._choose_for_deciders(barrier, reports)
+            return
         self._orders.last_hold = None
         self._judge(barrier, min(filter(None, (report.objection for report in reports)), default=None))
         self._release_deciders(is_accepted=False, hold_order=self._orders.last_hold)
@@ -288,11 +325,30 @@ class CommonsPart(LockstepPart):
             answer = keep_answer(self._answers, order, given)
         self._answer(order, answer)
 
-    def _release_deciders(self, is_accepted: bool, hold_order: Hold | None = None) -> None:
+    def _choose_for_deciders(
+        self, order: records.Retry | records.IncidentOrder, reports: list[lockstep.AtBarrier]
+    ) -> None:
+        chosen: list[str] = []
+
+        def choose() -> OrderAnswer:
+            chosen[:], answer = choose_targets(order, reports, self.summary, self.memory)
+            return answer
+
+        self._obey_once(order, choose)
+        self._release_deciders(is_accepted=bool(chosen), chosen=chosen)
+
+    def _release_deciders(
+        self, is_accepted: bool, hold_order: Hold | None = None, chosen: Iterable[str] = ()
+    ) -> None:
         shared, copies = self._shared(), self._take_copied_holds()
+        held = [hold_order.incident] if hold_order and hold_order.incident and hold_order.held else []
+        members, targets = self._shares_of(self._members_of(held)), [list[str]() for _ in self._deciders]
+        for target in chosen:
+            targets[self._decider_of(target)].append(target)
         for decider in self._deciders:
             order = hold_order if hold_order and self._concerns(decider.number, hold_order) else None
-            self._send(decider, lockstep.PastBarrier(is_accepted, shared, copies[decider.number], order))
+            own = copies[decider.number], order, members[decider.number], targets[decider.number]
+            self._send(decider, lockstep.PastBarrier(is_accepted, shared, *own))
 
     def _obey_once(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> None:
         def obey_within_scope() -> OrderAnswer | None:

@@ -14,7 +14,7 @@ from galewatch.gate.decider.page_requests import PageRequests
 from galewatch.gate.decider.result_writer import ResultWriter
 from galewatch.gate.messages import ArbiterCommand
 from galewatch.gate.news import News
-from galewatch.gate.parts.lockstep import TARGETED_ORDERS, Barrier, LockstepPart, Task
+from galewatch.gate.parts.lockstep import CHOOSING_ORDERS, TARGETED_ORDERS, Barrier, LockstepPart, Task
 from galewatch.gate.rulebook.inventory_summary import FleetSummary, InventorySummary
 from galewatch.gate.state.answers import refusal
 from galewatch.gate.state.memory import OrderAnswer
@@ -121,6 +121,8 @@ class DeciderPart(LockstepPart):
     def _settle(self, decides: bool) -> Task[None]:
         if not decides:
             yield from self._exchange(decides=False)
+        if self.decider.holds.table.coverage.held_incidents:
+            self._send(COMMONS, lockstep.Failing(self.decider.failures.take_changes()))
         (briefing,) = yield from self._gather(_COMMONS)
         self.decider.hear_briefing(briefing)
         if not decides:
@@ -163,12 +165,16 @@ class DeciderPart(LockstepPart):
             decider.orders.doubt_all(barrier.order.cause)  # A drill is about to unset their actuators.
         if isinstance(barrier, commands.Adopt):
             decider = self.decider = decider.successor(barrier.policy, barrier.is_founding)
-        decider.orders.follow_controls(self.memory.follow(past.shared))
+        if decider.orders.follow_controls(self.memory.follow(past.shared)):
+            decider.failures.review_all()
         decider.holds.place_copies(past.holds)
         if isinstance(barrier, commands.Skip) and controls.unseen_stop == self.memory.clock.index:
             decider.wind_down("the gates failed on an entry, and stopped all actions")
         elif past.hold_order:
+            decider.holds.admit(past.held_members)
             decider.holds.obey(past.hold_order)
+        elif isinstance(barrier, CHOOSING_ORDERS):
+            decider.incident_orders.obey(barrier, past.chosen)
         elif isinstance(barrier, TARGETED_ORDERS) and past.is_accepted:
             self._send(COMMONS, lockstep.Obeyed((yield from self._obey(barrier))))
 
@@ -193,6 +199,13 @@ class DeciderPart(LockstepPart):
                 return lockstep.AtBarrier(changes, objection, decider.needs_in_play(new))
             case commands.Inquire(in_play=True):
                 return lockstep.AtBarrier(changes, None, decider.needs_in_play(policy))
+            case records.IncidentOrder():
+                return lockstep.AtBarrier(changes, candidates=decider.incident_orders.candidates(barrier))
+            case records.Retry() if self._owns(barrier.target):
+                try:
+                    decider.incident_orders.check_retry(barrier)
+                except InvalidInput as error:
+                    return lockstep.AtBarrier(changes, refusal=refusal(error))
         return lockstep.AtBarrier(changes)
 
     def _obey(self, order: records.Request | records.Approve | records.Resolve) -> Task[OrderAnswer | None]:

@@ -21,8 +21,11 @@ Task = Generator[None, None, T]
 
 TARGETED_ORDERS = records.Request, records.Approve, records.Resolve
 """The decider that has the target judges these. The commons judges all other orders."""
+CHOOSING_ORDERS = records.Retry, records.IncidentOrder
+"""The deciders say which targets these could cover, and the commons chooses among those."""
 _DECIDERS_ORDERS = (
     *TARGETED_ORDERS,
+    *CHOOSING_ORDERS,
     *(records.Stop, records.Hold, records.SetMode, records.Setting),
 )
 _BARRIERS = (

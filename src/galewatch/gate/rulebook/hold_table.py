@@ -12,18 +12,30 @@ from galewatch.gate.rulebook.inventory_summary import InventorySummary
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, Placed
 from galewatch.gate.state.coverage import Coverage, Labels
+from galewatch.gate.state.incidents import HeldMembers
 from galewatch.policy.schema import Target
+from galewatch.policy.world import target_key
 
 
 def is_fleet_wide(hold: Hold) -> bool:
     """Tells whether a hold may bear on any decider's targets. One on a whole host covers its instances."""
-    return bool(hold.select) or (hold.of == "host" and hold.kind is None)
+    return hold.is_of_many or (hold.of == "host" and hold.kind is None)
 
 
 class HoldTable:
-    def __init__(self, summary: InventorySummary, clock: Clock, controls: Controls) -> None:
+    def __init__(
+        self,
+        summary: InventorySummary,
+        clock: Clock,
+        controls: Controls,
+        held_members: HeldMembers | None = None,
+    ) -> None:
+        """Only a decider asks what an incident's hold covers, and so gives `held_members`."""
         self._summary, self._clock, self._controls = summary, clock, controls
-        self.coverage = Coverage(controls, self.labels_of)
+        members = {} if held_members is None else held_members
+        self.coverage = Coverage(
+            controls, self.labels_of, lambda of, name: members.get(target_key(of, name), ())
+        )
         self._list_expiries()
 
     def obey(self, order: Hold) -> None:

@@ -251,6 +251,9 @@ class FleetSummary:
         slot = self.slot_of(of, target)
         return {"id": target} if slot is None else self._described(of, slot).labels(target)
 
+    def rack_size(self, rack: str) -> int:
+        return self._racks.size_of(rack)
+
     def label(self, of: Target, target: str, label: str) -> str:
         """Returns the value of one of `labels_of`, or nothing if the target lacks it or has left."""
         slot = self.slot_of(of, target) if label else None

@@ -80,6 +80,8 @@ class ActionRecord(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     is_turned_away: bool = False
     """The target answered 409 for good. It is settled only to learn whether a copy of that call had run."""
     approve_by: float | None = None
+    awaits_from: int = 0
+    """The position at which it began to await approval."""
     approved: bool = False
     waiting_since: float = 0
     """The log time of its commit, its approval or its first claim. Its wait for a start counts from here."""

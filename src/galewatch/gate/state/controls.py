@@ -50,13 +50,13 @@ def is_unapproved(hold: Hold) -> bool:
 def is_repeat(old: Hold, new: Hold) -> bool:
     """Tells whether a hold replaces another of the same name."""
     first, second = ((hold.author, hold.until, hold.labels, is_unapproved(hold)) for hold in (old, new))
-    return first == second and (not new.select or old.scope == new.scope)
+    return first == second and (not new.is_of_many or old.scope == new.scope)
 
 
 def _may_lift(release: Hold, hold: Hold) -> bool:
     """A release with a scope lifts only its author's own. By a selector, that must reach no further."""
     is_within = hold.scope is not None and set(hold.scope) <= set(release.scope or ())
-    return hold.author == release.author and (is_within or not hold.select)
+    return hold.author == release.author and (is_within or not hold.is_of_many)
 
 
 def for_a_person(hold: Hold) -> Hold:

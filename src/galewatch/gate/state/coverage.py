@@ -1,4 +1,4 @@
-"""Which hold covers a target: one that names it, or one whose selector matches its labels.
+"""Which hold covers a target: one that names it or its incident, or one whose selector matches its labels.
 
 A hold by selector that has a scope covers only those of the matching targets that are within it now.
 
@@ -8,11 +8,11 @@ on a host. The selectors are indexed instead, so that a target is tried against 
 Nothing here is stored. The index depends on the order in which holds came, and no answer does.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import cached_property
 
 from galewatch.errors import InvalidInput
-from galewatch.gate.records import Hold
+from galewatch.gate.records import Hold, incident_hold_name
 from galewatch.gate.state.controls import Controls, is_unapproved
 from galewatch.gate.state.scopes import in_scope
 from galewatch.matchers import Matcher, Matchers, Regex, compile_regex, compiled
@@ -104,15 +104,27 @@ class _Selectors:
 
 
 class Coverage:
-    def __init__(self, controls: Controls, labels_of: Callable[[Target, str], Labels | None]) -> None:
-        """`labels_of` gives None for a target that the inventory lacks. No selector covers such a one."""
-        self._controls, self._labels_of = controls, labels_of
+    def __init__(
+        self,
+        controls: Controls,
+        labels_of: Callable[[Target, str], Labels | None],
+        incidents_of: Callable[[Target, str], Iterable[int]] = lambda _of, _target: (),
+    ) -> None:
+        """`labels_of` gives None for a target that the inventory lacks, and no selector covers that.
+        `incidents_of` lists the incidents that a target has joined, or at least those that are on hold."""
+        self._controls, self._labels_of, self._incidents_of = controls, labels_of, incidents_of
+        self._incident_holds: dict[str, int] = {}
+        """The incident of each hold that has one, by the hold's name."""
         self._selectors: dict[tuple[Target, str | None], _Selectors] = {}
         for hold in controls.all_holds:
             self.follow(hold)
 
     def follow(self, order: Hold) -> None:
         """Call it when the controls have taken a hold or a release."""
+        if order.incident and order.name in self._controls.holds:
+            self._incident_holds[order.name] = order.incident
+        elif order.incident:
+            self._incident_holds.pop(order.name, None)
         if not order.select:
             return
         name, selectors = order.name, self._selectors.setdefault((order.of, order.kind), _Selectors())
@@ -122,6 +134,10 @@ class Coverage:
             selectors.add(name, compiled(order.select))
         if not selectors.matchers:
             del self._selectors[order.of, order.kind]
+
+    @property
+    def held_incidents(self) -> Collection[int]:
+        return self._incident_holds.values()
 
     @property
     def selector_count(self) -> int:
@@ -137,6 +153,10 @@ class Coverage:
         for hold in named:
             if not hold.is_veto:
                 return hold
+        for incident in sorted(self._incidents_of(of, target)) if self._incident_holds else ():
+            for placed in self._controls.holds.get(incident_hold_name(incident, kind), ()):
+                if in_scope(placed.hold.scope, self._labels_of(of, target) or {}):
+                    return placed.hold
         selectors = self._selectors.get((of, kind))
         if selectors and (labels := self._labels_of(of, target)):
             for name in selectors.matching(labels):

@@ -9,6 +9,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Hold, Stop
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.incidents import IncidentState
 from galewatch.gate.state.pages import PageState
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import Totals
@@ -41,6 +42,10 @@ class OrderAnswer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     lifted: tuple[Stop, ...] = ()
     stops: tuple[Stop, ...] = ()
     """The stops that a resume lifted, and those that it left."""
+    covered: int = 0
+    left: int = 0
+    targets: tuple[str, ...] = ()
+    """How many targets an order for an incident covered, how many its limit left out, and the first few."""
 
     def raise_if_refused(self) -> None:
         if self.error == "invalid":
@@ -71,6 +76,7 @@ class Memory(msgspec.Struct):
     controls: Controls = msgspec.field(default_factory=Controls)
     totals: Totals = msgspec.field(default_factory=Totals)
     pages: PageState = msgspec.field(default_factory=PageState)
+    incidents: IncidentState = msgspec.field(default_factory=IncidentState)
     receipts: dict[str, Receipt] = {}
     patch_receipts: dict[str, Receipt] = {}
     last_numbers: dict[str, int] = {}

@@ -3,9 +3,11 @@
 `settings` are always those of the pager and of each receiver that gets pages, by name.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.actuators.receivers.setting import parse, place_of
 from galewatch.gate.state.actions import number_of
@@ -13,7 +15,17 @@ from galewatch.gate.state.leftovers import UNRECORDED, Episode, Leftover, Opened
 from galewatch.gate.state.page_keys import PageKey
 
 Labels = dict[str, str]
+PAGER = "pager"
 _NO_KEY = PageKey("")
+
+
+class Told(NamedTuple):
+    """What an incident's page has told one receiver."""
+
+    kinds: tuple[str, ...]
+    """The kinds of page that it has named there, and still replaces."""
+    since: float
+    """The steady time at which it last notified anyone there."""
 
 
 class Page(msgspec.Struct, frozen=True):
@@ -42,6 +54,34 @@ class Page(msgspec.Struct, frozen=True):
     number, since a page that is raised again for one team's target opens no incident for another team."""
     about: PageKey = _NO_KEY
     """What `key` is the text of."""
+    for_pager: bool = True
+    replaced_by: dict[str, int] = {}
+    """The incident whose page stands in for this one, at the pager and at each receiver where one does."""
+    goes_alone: bool = False
+    """As in `PageRequest`."""
+    incident: int = 0
+    told: dict[str, Told] = {}
+    """These two are given only in an incident's own page."""
+
+    @property
+    def sent_to(self) -> set[str]:
+        """Its receivers, with the pager if it is for that too."""
+        return {PAGER, *self.receivers} if self.for_pager else set(self.receivers)
+
+    @property
+    def goes_nowhere(self) -> bool:
+        return not (self.for_pager or self.receivers) and self.is_taken_by_all
+
+    def stands_at(self, name: str) -> bool:
+        """Tells whether it is for the pager or a receiver, and has been taken there."""
+        if name == PAGER:
+            return self.for_pager and self.delivered
+        return name in self.receivers and name not in self.owed
+
+    def with_route(self, sent_to: Collection[str], replaced_by: dict[str, int]) -> "Page":
+        """What it owes stays owed, so a page that is over before it has left is still told."""
+        receivers = tuple(sorted(name for name in sent_to if name != PAGER))
+        return replace(self, receivers=receivers, for_pager=PAGER in sent_to, replaced_by=replaced_by)
 
     @property
     def episode(self) -> Episode:
@@ -61,12 +101,12 @@ def opened_by(page: Page | None, settings: dict[str, str]) -> set[Opened]:
     """The alerts and incidents that a listed page accounts for. The log hides if the pager keeps any."""
     if page is None:
         return set()
-    found, told = set(), {*page.receivers, *page.owed}
-    for name in settings.keys() & {"pager", *told}:
+    found, told = set(), {*page.sent_to, *page.owed, *(() if page.delivered else [PAGER])}
+    for name in settings.keys() & told:
         place = place_of(name, settings[name])
         if incident := page.incidents.get(name):
             found.add(Opened(name, place, incident.number, incident.generation))
-        elif name == "pager" or parse(place).type == "alertmanager":
+        elif name == PAGER or parse(place).type == "alertmanager":
             found.add(Opened(name, place, page.number, page.generation))
     return found
 
@@ -96,6 +136,6 @@ def holds_open(
     else:
         is_replaced = episode != page.episode
     if is_replaced:  # The key must not look resolved until its new alert or incident is there.
-        return not page.delivered if name == "pager" else name in page.owed
+        return not page.delivered if name == PAGER else name in page.owed
     # A receiver that is unset may go on under another name.
-    return name == "pager" or name in page.receivers or (name not in settings and has_cause(left))
+    return name in page.sent_to or (name != PAGER and name not in settings and has_cause(left))

@@ -23,6 +23,11 @@ class PageKey(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def text(self) -> str:
         return " ".join(filter(None, (self.topic, self.kind, self.target, self.detail)))
 
+    @property
+    def kind_of_page(self) -> str:
+        """The same for pages that differ only in their targets or actions."""
+        return f"{self.topic} {self.kind}" if self.kind else self.topic
+
     @classmethod
     def of_warning(cls, text: str) -> "PageKey":
         """Reads the key of a gateway's `Warn`, which the log has as text. It never names a target."""

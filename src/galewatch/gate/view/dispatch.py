@@ -172,6 +172,8 @@ class Dispatcher:
             if is_own(one.key) and not may_be_originals(one.opened_in):
                 pages.leftovers[id_] = one
         for page in state.listed.values():
+            if page.goes_nowhere:
+                continue
             if page.resolved and may_be_originals(page.generation):
                 pages.others.append(page.number)
             elif is_own(page.key):

@@ -5,16 +5,17 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from galewatch.gate.records import Hold
 from galewatch.gate.state.page import Page
 from galewatch.gate.state.pages import targets_of
 from galewatch.gate.view.prospects import covers
 from galewatch.gate.view.view import GateView
 from galewatch.policy.schema import Target
-from galewatch.policy.world import target_key
+from galewatch.policy.world import split_key, target_key
 from galewatch.wire.methods import Method
 
 T = TypeVar("T")
-ListName = Literal["deciding", "blocked", "silent", "page", "rack", "host", "tenant", "service"]
+ListName = Literal["deciding", "blocked", "silent", "page", "incident", "rack", "host", "tenant", "service"]
 OF_INVENTORY = "rack", "host", "tenant", "service"
 """These list a rack's or a service's hosts, and a host's or a tenant's services."""
 
@@ -23,7 +24,7 @@ class ListingRequest(msgspec.Struct, frozen=True):
     index: int
     name: ListName
     id: str
-    """The page's key, or the id of what the inventory has."""
+    """The page's key, the incident's id, or the id of what the inventory has."""
     offset: int
     limit: int
 
@@ -36,6 +37,8 @@ class Row(msgspec.Struct, frozen=True):
     """A page does not say which sort its targets are."""
     target: str
     note: str = ""
+    state: str = ""
+    """For a rack's host or an incident's member that is not well: `TargetStatus.word`."""
     labels: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
     """Those of a rack's host, until `with_standings` has used them."""
 
@@ -62,6 +65,11 @@ RACKS: Method[int, list[str]] = Method("racks", int, list[str])
 
 def listed(view: GateView, wanted: ListingRequest) -> Listing:
     """For the lists that need neither the inventory nor the evidence."""
+    if wanted.name == "incident":
+        keys = list(view.incidents.keys.get(int(wanted.id), ()))
+        return Listing(
+            len(keys), [_with_state(view, Row(*split_key(key)), []) for key in wanted.part_of(keys)]
+        )
     if wanted.name == "page":
         targets = targets_of(view.memory.pages, wanted.id)
         return Listing(len(targets), [Row(None, target) for target in wanted.part_of(targets)])
@@ -79,16 +87,19 @@ def listed(view: GateView, wanted: ListingRequest) -> Listing:
 
 
 def with_standings(view: GateView, hosts: Listing) -> Listing:
-    """Notes what is in force on each host, and who holds it."""
-    rows, holds = [], list(view.memory.controls.all_holds)
-    for row in hosts.rows:
-        active_effects = view.standings[target_key("host", row.target)].active_effects()
-        notes = [
-            row.note,
-            *(f"{kind} is in force" for kind, active_effect in active_effects if not active_effect.shadow),
-        ]
-        notes += [
-            f"held by {hold.author}" for hold in holds if covers(hold, "host", row.target, row.labels or {})
-        ]
-        rows.append(Row(row.of, row.target, ", ".join(dict.fromkeys(notes))))
-    return Listing(hosts.total, rows)
+    """Says of each of a rack's hosts whether it is failing, what is in force on it, and who holds it."""
+    holds = view.memory.controls.all_holds
+    return Listing(hosts.total, [_with_state(view, row, holds) for row in hosts.rows])
+
+
+def _with_state(view: GateView, row: Row, holds: list[Hold]) -> Row:
+    of = row.of or "host"
+    status, state = view.incidents.status_of(key := target_key(of, row.target)), view.standings[key]
+    notes = [f"{kind} is in force" for kind, effect in state.active_effects() if not effect.shadow]
+    if (act := state.unfinished) and act.approve_by is None:
+        notes.append(f"{act.kind} is under way")
+    notes += status.notes
+    notes += [
+        f"held by {hold.author}" for hold in holds if covers(view, hold, of, row.target, row.labels or {})
+    ]
+    return Row(row.of, row.target, ", ".join(dict.fromkeys(notes)), status.word)

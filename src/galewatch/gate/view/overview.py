@@ -5,6 +5,7 @@ from operator import attrgetter
 
 from galewatch.gate.api import EffectCounts, Overview, RealActions, WorkerView
 from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.incident_views import IncidentsWanted
 from galewatch.gate.state.roster import RosterWorker
 from galewatch.gate.view.view import GateView
 
@@ -31,6 +32,8 @@ def overview(view: GateView, limit: int = sys.maxsize) -> Overview:
         effects=EffectCounts(+effects.by_kind, effects.shadows, effects.half_done, effects.departures),
         budgets=sorted(use for uses in view.budgets.values() for use in uses),
         pages=list(view.memory.pages.listed.values()),
+        incidents=view.incidents.show(IncidentsWanted(0, limit), view.memory.controls, view.clock.position),
+        incident_totals=view.incidents.totals(),
     )
 
 

@@ -9,6 +9,7 @@ from galewatch.gate.api import Explanation, Prospect
 from galewatch.gate.decider.effects import OTHER_CAUSE, hold_on_other_undo
 from galewatch.gate.records import Hold
 from galewatch.gate.state.coverage import Coverage, Labels
+from galewatch.gate.state.incidents import Member
 from galewatch.gate.state.scopes import in_scope
 from galewatch.gate.view.view import GateView
 from galewatch.matchers import compiled
@@ -33,7 +34,7 @@ def explain(view: GateView, target: str, portrait: Portrait, hosts: Sequence[Por
     """`hosts` are those in turn. A portrait's shard may have a newer policy, with other kinds."""
     labels = {(one.of, one.labels["id"]): one.labels for one in (portrait, *hosts)}
     controls = view.memory.controls
-    coverage = Coverage(controls, lambda of, name: labels.get((of, name)))
+    coverage = Coverage(controls, lambda of, name: labels.get((of, name)), view.incidents.incidents_of)
     needs = [need for need in view.kinds.needs_on_all([(portrait.of, target)]) if need.kind in portrait.needs]
     return Explanation(
         portrait,
@@ -41,12 +42,15 @@ def explain(view: GateView, target: str, portrait: Portrait, hosts: Sequence[Por
         [
             controls.with_prefix(hold)
             for hold in controls.all_holds
-            if covers(hold, portrait.of, target, portrait.labels)
+            if covers(view, hold, portrait.of, target, portrait.labels)
         ],
     )
 
 
-def covers(hold: Hold, of: Target, target: str, labels: Labels) -> bool:
+def covers(view: GateView, hold: Hold, of: Target, target: str, labels: Labels) -> bool:
+    if hold.incident:
+        is_member = Member(hold.incident, target_key(of, target)) in view.memory.incidents.members
+        return is_member and in_scope(hold.scope, labels)
     if hold.of != of:
         return False
     if hold.select:

@@ -18,10 +18,12 @@ from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, State
 from galewatch.gate.state.answers import ANSWERS_KEPT_S, ANSWERS_MAX
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.incidents import IncidentState
 from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.pages import PageState
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.view.effects import EffectIndex
+from galewatch.gate.view.incidents import IncidentIndex
 from galewatch.gate.view.mirror import Mirror, decode_rows
 from galewatch.gate.view_changes import CaseQuestion, ViewChanges
 from galewatch.policy.topology import TARGETS
@@ -37,6 +39,7 @@ class _Memory(msgspec.Struct):
     policy_text: str
     controls: Controls
     pages: PageState
+    incidents: IncidentState
     retractions: dict[int, Retraction]
 
 
@@ -89,6 +92,8 @@ class GateView:
             self.kinds = Needs(outcome.policy, {of: {} for of in TARGETS})
             self.standings = Standings(self.targets, self.kinds, self.memory.controls)
             self.effects = EffectIndex(self.targets, self.kinds)
+            state, pages = self.memory.incidents, self.memory.pages
+            self.incidents = IncidentIndex(state, pages, self.targets, self.blockers, self.kinds)
             self.budgets.clear()  # The arbiter has counted them all again.
         for seats in outcome.seats:
             seats.copy_to(self.roster)
@@ -128,6 +133,7 @@ class GateView:
         rows = decode_rows(step.rows)
         removed, put = self._mirror.follow(rows)
         self.effects.follow(removed.get("arbiter.targets", ()), states := put.get("arbiter.targets", {}))
+        self.incidents.follow(removed, put)
         for state in states.values():
             if (act := state.unfinished) and act != self.live.get(act.id):
                 self.live[act.id] = output.acts[act.id] = act
@@ -153,6 +159,7 @@ class GateView:
                 self.questions[need] = question
             else:
                 self.questions.pop(need, None)
+        self.incidents.follow_hosts(need.target for need in changes.blockers)
         for need, rule in changes.blockers.items():
             if rule is None:
                 self.blockers.pop(need, None)

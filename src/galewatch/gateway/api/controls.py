@@ -90,6 +90,8 @@ class Covering(SwitchOrder):
     target: Id | None = None
     select: Select | None = None
     """In place of `target`: matchers on the inventory's labels, in any order."""
+    incident: Annotated[int, Meta(ge=1, le=2**63 - 1)] | None = None
+    """In place of either: the id of an incident. The hold covers its later members too."""
     of: Target | None = None
     """With `select`, host by default. With `target`, needed only if several share the id."""
     kind: KindName | None = None
@@ -263,15 +265,18 @@ async def post_resume(request: web.Request) -> web.Response:
 async def post_hold(request: web.Request) -> web.Response:
     held = request.path == "/v1/hold"
     given = await read_order(request, HoldOrder if held else ReleaseOrder)
-    if (given.target is None) == (given.select is None):
-        raise InvalidInput("give either `target` or `select`")
+    if [given.target, given.select, given.incident].count(None) != 2:
+        raise InvalidInput("give either `target` or `select` or `incident`")
+    if given.incident and given.of:
+        raise InvalidInput("`of` cannot go with `incident`, whose members are hosts and services")
     read = as_typed if held else Matchers  # An earlier release may have taken an ambiguous selector.
     order = records.Hold(
         given.of or (await _likely_type(given.target, request.app[BACKEND]) if given.target else "host"),
         given.target or "",
         held,
         given.kind,
-        is_guess=not (given.of or given.select),
+        is_guess=not (given.of or given.select or given.incident),
+        incident=given.incident,
         select=canonical(read(given.select, "select")) if given.select else None,
         expires_s=given.expires_s if isinstance(given, HoldOrder) else None,
         placed_by=given.placed_by if isinstance(given, ReleaseOrder) else None,
@@ -281,7 +286,8 @@ async def post_hold(request: web.Request) -> web.Response:
         order = replace(order, saw="prefix")
     answer = await obey(request, order)
     shown = {"of": answer.of or order.of, "target": given.target, "held": held}
-    if_any = {"select": order.select, "expires": answer.expires, "cut_short": answer.cut_short}
+    if_any: dict[str, object] = {"select": order.select, "incident": order.incident}
+    if_any |= {"expires": answer.expires, "cut_short": answer.cut_short}
     reach = await _reach_of(replace(order, scope=scope_of(request)), request.app[BACKEND])
     return json_response(shown | {name: value for name, value in if_any.items() if value} | reach)
 

@@ -20,6 +20,7 @@ from galewatch.evidence.event import Event
 from galewatch.gate.decisions import Decision
 from galewatch.gate.given_order import GivenOrder
 from galewatch.gate.records import Role
+from galewatch.gate.state.incident_views import IncidentView
 from galewatch.gate.view.listings import Listing
 from galewatch.gateway.api import (
     configuration,
@@ -27,6 +28,7 @@ from galewatch.gateway.api import (
     decisions,
     events,
     given_orders,
+    incidents,
     machines,
     retractions,
     tokens,
@@ -176,7 +178,7 @@ OPERATIONS = {
     "GET /v1/lists/{name}": _read(
         f"The targets behind a count, a page or a part of the inventory: {', '.join(lists.NAMES)}",
         Listing,
-        id=("string", "The page's key, or the id of the rack, host, tenant or service."),
+        id=("string", "The page's key, or the id of the incident, rack, host, tenant or service."),
         offset=("integer", "Skip so many."),
         limit=("integer", f"Up to {lists.LIMIT_MAX}."),
     ),
@@ -215,6 +217,24 @@ OPERATIONS = {
     ),
     "POST /v1/actions/{id}/resolve": _order(
         "Resolve an unknown outcome", controls.Resolution, decisions.ActionState
+    ),
+    "POST /v1/retry": _order(
+        "Have the agent take its last step on a target once more", incidents.RetryOrder, incidents.Covered
+    ),
+    "GET /v1/incidents": _read(
+        "Incidents, the open ones first", IncidentView, LINES, limit=("integer", "Only the first so many.")
+    ),
+    "GET /v1/incidents/{id}": _read(
+        "One incident, with its members", IncidentView, members=("integer", "0 leaves the members out.")
+    ),
+    "POST /v1/incidents/{id}/approve": _order(
+        "Approve the members' actions of one kind", incidents.IncidentOrder, incidents.Covered, "approve"
+    ),
+    "POST /v1/incidents/{id}/cancel": _order(
+        "Cancel those of them that await approval", incidents.IncidentOrder, incidents.Covered, "approve"
+    ),
+    "POST /v1/incidents/{id}/retry": _order(
+        "Retry one kind on the members where it has halted", incidents.IncidentOrder, incidents.Covered
     ),
     "GET /v1/settings": _read("The cluster's settings", dict[str, controls.SettingView]),
     "POST /v1/settings": _order(

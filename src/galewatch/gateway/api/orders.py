@@ -121,6 +121,8 @@ def _only_restrains(order: records.GateOrder) -> bool:
     match order:
         case records.Hold(held=True) | records.SetMode(mode="shadow") | records.Approve(approved=False):
             return True
+        case records.IncidentOrder(verb="cancel"):
+            return True
     return False
 
 
@@ -137,7 +139,10 @@ def _from_another_history(request: web.Request, order: records.Order) -> Refusal
         raise InvalidInput(f"{GENERATION_HEADER}: {named!r} is not the number of a generation")
     if named is not None and int(named) != head.latest.generation:
         cause = f"this was ordered in generation {named}, and the cluster is in {head.latest.generation}"
-    elif isinstance(order, records.Switch) and (order.prefix or 0) > head.position:
+    elif (
+        isinstance(order, records.Switch | records.Retry | records.IncidentOrder)
+        and (order.prefix or 0) > head.position
+    ):
         cause = f"prefix {order.prefix} is past the head, {head.position}"
     else:
         return None

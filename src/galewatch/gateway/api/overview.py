@@ -10,6 +10,8 @@ from galewatch.actuators import api as executor_api
 from galewatch.cluster.config import Port
 from galewatch.gate import api
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.incident_views import IncidentTotals, IncidentView
+from galewatch.gate.state.page import PAGER, Page
 from galewatch.gateway.api import neighbours
 from galewatch.gateway.api.controls import ControlsView
 from galewatch.gateway.api.decisions import ActionState
@@ -50,7 +52,7 @@ class Counts(msgspec.Struct):
             shadows=seen.effects.shadows,
             half_done=seen.effects.half_done,
             departed=seen.effects.departed,
-            pages=len(seen.pages),
+            pages=sum(not page.goes_nowhere for page in seen.pages),
             open_slots=seen.open_slots,
             blocked=seen.blocked,
             silent_series=seen.silent_series,
@@ -71,6 +73,13 @@ class PageView(msgspec.Struct):
     time: float
     delivered: bool
     resolved: bool
+    incident: int | None = None
+    """The incident whose page goes to the pager in its place, or whose own page it is."""
+
+    @classmethod
+    def of(cls, page: Page) -> "PageView":
+        incident = page.incident or (None if page.for_pager else page.replaced_by.get(PAGER))
+        return cls(page.key, page.summary, page.details, page.time, page.delivered, page.resolved, incident)
 
 
 class OverviewView(msgspec.Struct):
@@ -92,7 +101,11 @@ class OverviewView(msgspec.Struct):
     budgets_in_use: int
     """Those in use, the fullest first."""
     pages: list[PageView]
-    """Those that stand, and then those resolved in the last hour. The newest come first."""
+    """Those that stand, and then those resolved in the last hour. The newest come first. A page that
+    went to nobody, since an incident's page stands for it everywhere, is left out."""
+    incidents: list[IncidentView]
+    """As in `GET /v1/incidents`."""
+    incident_totals: IncidentTotals
 
 
 @routes.get("/v1/overview")
@@ -109,7 +122,9 @@ async def get_overview(request: web.Request) -> web.Response:
     outages = dict.fromkeys(silent, "No answer from its gateway.") | outages
     seen = await backend.gates.ask_any(api.OVERVIEW, api.OverviewWanted(index, limit))
     unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.number))
-    pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))
+    pages = sorted(
+        (page for page in seen.pages if not page.goes_nowhere), key=lambda page: (page.resolved, -page.number)
+    )
     return json_response(
         OverviewView(
             version=backend.settings.version,
@@ -123,7 +138,9 @@ async def get_overview(request: web.Request) -> web.Response:
             departed=seen.departed,
             budgets=sorted(seen.budgets, key=lambda use: -use.used / max(use.limit, 1))[:limit],
             budgets_in_use=len(seen.budgets),
-            pages=msgspec.convert(pages[:limit], list[PageView], from_attributes=True),
+            pages=list(map(PageView.of, pages[:limit])),
+            incidents=seen.incidents,
+            incident_totals=seen.incident_totals,
         )
     )
 

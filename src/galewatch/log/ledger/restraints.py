@@ -2,7 +2,7 @@
 
 Names are hashed to a few places, each of which has the index of the newest such order. So the head stays
 small, and a stream of orders about other targets seldom makes an executor check again.
-The log knows no labels, so a hold with a selector counts for every place.
+The log knows no labels and no members, so an order for a selector or an incident counts for every place.
 """
 
 import msgspec
@@ -11,7 +11,7 @@ import xxhash
 from galewatch.log.entries import RESTRAINT_PLACES, Entry, Head
 from galewatch.log.ledger.orders import FORMAT
 
-TYPES = b"hold", b"approve", b"resolve"
+TYPES = b"hold", b"approve", b"resolve", b"incident_order"
 
 
 class _About(msgspec.Struct):
@@ -19,6 +19,8 @@ class _About(msgspec.Struct):
     action: str = ""
     select: list[str] | None = None
     held: bool = False
+    incident: int | None = None
+    verb: str = ""
 
 
 def after(newest: tuple[int, ...], entry: Entry) -> tuple[int, ...]:
@@ -26,8 +28,8 @@ def after(newest: tuple[int, ...], entry: Entry) -> tuple[int, ...]:
         about = msgspec.msgpack.decode(memoryview(entry.payload)[len(FORMAT) :], type=_About)
     except ValueError:
         return newest
-    if about.select:
-        return (entry.index,) * RESTRAINT_PLACES if about.held else newest
+    if about.select or about.incident:
+        return (entry.index,) * RESTRAINT_PLACES if about.held or about.verb == "cancel" else newest
     place = _place(about.target or about.action)
     return (*newest[:place], entry.index, *newest[place + 1 :])
 

@@ -2,12 +2,13 @@
 
 from msgspec.structs import replace
 
+from galewatch.gate.commons.paging.pages import Pages
 from galewatch.gate.commons.paging.routing import PageRouting
 from galewatch.gate.records import Paged, setting_digest
 from galewatch.gate.result import FinishedAction
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.page_keys import PageKey
-from galewatch.gate.state.pages import ActionNotice, PageRequest, Pages, without
+from galewatch.gate.state.pages import ActionNotice, PageRequest, without
 
 WAITING_MAX = 20_000
 
@@ -25,7 +26,7 @@ class Notices:
         if not (owed := self._routing.matching("notices", [labels])):
             return
         self._waiting[act.number] = ActionNotice(act.id, act.summary, labels, tuple(sorted(owed)))
-        self._pages.changed = True
+        self._pages.listing.changed = True
         if len(self._waiting) > WAITING_MAX:
             for name in self._waiting.pop(next(iter(self._waiting))).owed:
                 summary = (
@@ -36,18 +37,18 @@ class Notices:
 
     def hear(self, paged: Paged) -> None:
         """An executor's word of what has been delivered, pages too."""
-        self._pages.delivered(paged.numbers)
-        self._pages.resolved_leftovers(paged.leftovers)
-        self._pages.note_troubles(paged.troubles_opened, paged.troubles_ended)
+        self._pages.listing.delivered(paged.numbers)
+        self._pages.listing.resolved_leftovers(paged.leftovers)
+        self._pages.listing.note_troubles(paged.troubles_opened, paged.troubles_ended)
         for one in paged.by_receivers:
             if one.setting == setting_digest(self._controls.setting(one.receiver)):
-                self._pages.taken(one.receiver, one.pages, one.edited)
+                self._pages.listing.taken(one.receiver, one.pages, one.edited)
                 self._taken(one.receiver, one.notices)
 
     def _taken(self, receiver: str, numbers: list[int]) -> None:
         for number in numbers:
             if (notice := self._waiting.get(number)) and receiver in notice.owed:
-                self._pages.changed = True
+                self._pages.listing.changed = True
                 if owed := without(notice.owed, receiver):
                     self._waiting[number] = replace(notice, owed=owed)
                 else:

@@ -1,23 +1,33 @@
 """Works out a message's labels, and so which receivers get it."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 from galewatch.actuators.receivers.setting import Receiver, parse
 from galewatch.gate.records import role_of
 from galewatch.gate.rulebook.inventory_summary import FleetSummary
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.incidents import rack_key
 from galewatch.gate.state.page import Labels
 from galewatch.gate.state.page_keys import PageKey, Source
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.topology import TARGETS
+from galewatch.policy.world import target_key
 
 _SORTS: dict[str, Target] = {of: of for of in TARGETS}
 _CULPRITS: dict[str, Target] = {"dependency": "service", "cycle": "service", "host": "host"}
 
 
 class PageRouting:
-    def __init__(self, policy: Policy, fleet: FleetSummary, controls: Controls) -> None:
-        self.policy, self._fleet, self._controls = policy, fleet, controls
+    def __init__(
+        self, policy: Policy, fleet: FleetSummary, controls: Controls, incidents: Mapping[str, int]
+    ) -> None:
+        """`incidents` gives the open incident of each member and rack, by its key."""
+        self._fleet, self._controls, self._incidents = fleet, controls, incidents
+        self.policy = policy
+
+    @property
+    def has_open_incidents(self) -> bool:
+        return bool(self._incidents)
 
     def generation(self) -> int:
         return self._controls.generation
@@ -47,9 +57,14 @@ class PageRouting:
         left = self.receivers(gets)
         names = set(left)
         for labels in each if left else ():
-            if not (left := {name: one for name, one in left.items() if not one.matches(labels)}):
+            if not (left := {name: other for name, other in left.items() if not other.matches(labels)}):
                 break
         return names.difference(left)
+
+    def may_route_by_labels(self, names: Collection[str]) -> bool:
+        """Tells whether any of these receivers may pass a page on according to its labels."""
+        receivers = self.receivers("pages") if names else {}
+        return any(receivers[name].type in ("alertmanager", "webhook") for name in receivers.keys() & names)
 
     def of_target(self, of: Target, target: str) -> Labels:
         """A label that the message itself gives is missing where it does not apply."""
@@ -76,3 +91,31 @@ class PageRouting:
             case Source("outage", aspect, target) if aspect in _CULPRITS:
                 about = self.of_target(_CULPRITS[aspect], target)
         return about | ({"kind": kind} if kind in actions else {}) | {"page": key.topic.replace(" ", "_")}
+
+    def incident_of(self, key: PageKey, source: Source | None = None, action_kind: str = "") -> int:
+        """Returns the open incident whose page may stand in for what a source or an event says, or 0."""
+        if key.topic == "unknown":
+            return 0
+        match source:
+            case None:
+                return self._incident_of_need(key.kind, key.target)
+            case Source("need", kind, target):
+                return self._incident_of_need(kind, target)
+            case Source("target", "host", host) | Source("outage", "host", host):
+                return self._incidents.get(target_key("host", host), 0)
+            case Source("target", "service", service):
+                return self._incident_of_need(key.kind or action_kind, service)
+            case Source("series", signal, host) if (
+                getattr(self.policy.signals.get(signal), "of", "") == "host"
+            ):
+                return self._incidents.get(target_key("host", host), 0)
+            case Source("outage", "rack", rack):
+                return self._incidents.get(rack_key(rack), 0)
+        return 0
+
+    def _incident_of_need(self, kind: str, target: str) -> int:
+        """What ails a whole service, such as a bad deploy, may have nothing to do with the rack."""
+        action = self.policy.actions.get(kind)
+        if action is None or action.aimed_at not in ("host", "instance"):
+            return 0
+        return self._incidents.get(target_key(action.target, target), 0)

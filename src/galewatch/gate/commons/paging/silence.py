@@ -4,11 +4,12 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from galewatch.evidence.deploys.losses import Loss
+from galewatch.gate.commons.paging.pages import Pages
 from galewatch.gate.news import SilenceNews
 from galewatch.gate.rulebook import series_pages
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.page_keys import PageKey, Source
-from galewatch.gate.state.pages import PageRequest, Pages
+from galewatch.gate.state.pages import PageRequest
 from galewatch.policy.sites.names import at_site, key_at, split_entry
 
 BLIND_SHARE = 0.1

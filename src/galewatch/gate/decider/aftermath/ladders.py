@@ -63,13 +63,28 @@ class Ladders(Component):
                 if outcome_check.step and outcome_check.step.after
                 else f"{what} helped, but its symptom is back"
             )
-        if self._goes_on_after(outcome_check, target):
+        if state.is_retried(outcome_check.kind, outcome_check.item):
+            if self._is_taken_again(outcome_check, target):
+                return None
+        elif self._goes_on_after(outcome_check, target):
             return None
         if halt := self._targets.halt(state, outcome_check):
             return f"The agent takes no step after {what}, because {halt}"
         if outcome_check.outcome == "unknown":
             return f"The agent cannot tell whether {what} helped, so it takes no further step"
         return f"{what} did not help"
+
+    def _is_taken_again(self, outcome_check: OutcomeCheck, target: str) -> bool:
+        """Tells whether a retry that a person has asked for is under way, or is needed."""
+        need, item = Need(outcome_check.kind, target), outcome_check.item
+        act = self._targets[self._summary.key_of(need)].unfinished
+        if act and act.kind == need.kind and overlap(act.item, item):
+            return True
+        status = self._cases[need].status
+        if not status.of(item).symptoms or status.look_alike or self._targets.is_shadow(need):
+            return False
+        planned = self._plans.plan(need, self._targets.standing_for(need, item), status.notices)
+        return planned is not None and not planned.look_alike and not self._rules.is_held_back(need, item)
 
     def _goes_on_after(self, outcome_check: OutcomeCheck, target: str) -> bool:
         """Whether a next step has followed it, or is needed. A shadow remedies nothing, so it is neither."""

@@ -42,6 +42,8 @@ class OutcomeChecks(Component):
                     else "unknown"
                 ):
                     outcome_check = self._targets.judge(outcome_check, outcome)
+                    if outcome_check.step:
+                        outcome_check = replace(outcome_check, judged_at=self._clock.position)
             outcome_checks.append(outcome_check)
             has_outcomes |= outcome_check.outcome is not None
         if not has_outcomes:
@@ -113,6 +115,4 @@ class OutcomeChecks(Component):
 
 
 def no_better(need: Need, summary: str) -> PageRequest:
-    return PageRequest(
-        PageKey("no better", need.kind), summary, {"target": need.target}, is_own_incident=True
-    )
+    return PageRequest(PageKey("no better", need.kind), summary, {"target": need.target}, is_urgent=True)

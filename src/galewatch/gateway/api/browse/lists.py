@@ -2,7 +2,6 @@
 
 from typing import cast, get_args
 
-import msgspec
 from aiohttp import web
 
 from galewatch.errors import InvalidInput
@@ -22,8 +21,10 @@ async def get_list(request: web.Request) -> web.Response:
     name, id_ = request.match_info["name"], request.query.get("id", "")
     if name not in NAMES:
         raise web.HTTPNotFound(text=f"there is no list {name!r}. There are {', '.join(NAMES)}")
-    if bool(id_) != (name in ("page", *OF_INVENTORY)):
+    if bool(id_) != (name in ("page", "incident", *OF_INVENTORY)):
         raise InvalidInput(f"the list {name} takes no id" if id_ else f"give id: that of the {name}")
+    if name == "incident" and not (id_.isascii() and id_.isdecimal() and len(id_) < 19):
+        raise InvalidInput(f"id: {id_!r} is not the number of an incident")
     part = query_number(request, "offset", 0, 0, 2**32), query_limit(request, 50, LIMIT_MAX)
     wanted = ListingRequest(head_of(request).index, cast(ListName, name), id_, *part)
     return json_response(await request.app[BACKEND].gates.ask_any(LIST, wanted))
@@ -37,4 +38,4 @@ async def get_page(request: web.Request) -> web.Response:
     page = await request.app[BACKEND].gates.ask_any(PAGE, (head_of(request).index, key))
     if page is None:
         raise web.HTTPNotFound(text=f"no page {key!r} stands, or was resolved in the last hour")
-    return json_response(msgspec.convert(page, PageView, from_attributes=True))
+    return json_response(PageView.of(page))
