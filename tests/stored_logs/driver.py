@@ -111,7 +111,7 @@ class Replay:
     def pages(self) -> dict[str, dict]:
         """Returns the listed pages by key, each with the receivers that it is for."""
         return {
-            page.key: _shown(page, PageView) | {"receivers": list(page.receivers)}
+            page.key: msgspec.to_builtins(PageView.of(page)) | {"receivers": list(page.receivers)}
             for page in self._gate.view.memory.pages.listed.values()
         }
 
