@@ -35,12 +35,14 @@ from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import Memory
+from galewatch.gate.state.patch_receipts import PatchReceipts
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.state_diff import ChangedRows
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, MarkWithRows
 from galewatch.policy.slices.slice import Slice
+from galewatch.policy.slots import NO_CHOICES
 from galewatch.policy.world import Need, World, split_key
 from galewatch_compat import steps as upgrades
 from galewatch_compat.from_0_5.recall import Recollection
@@ -122,6 +124,8 @@ class Reopening:
         parts = chain([saved.partition], checkpoint.partitions_in(upgraded))
         end = ShardEnd(Slice.whole(world), parts, checkpoint.EVERY_PARTITION, lambda _: None)
         self._shard, self._editor = end.shard, Editor(world, self.clock, LocalShard(end))
+        self._receipts = PatchReceipts(saved.memory)
+        self._accepted = dict(chain.from_iterable(step.items() for step in self._noted.patches.values()))
         self._sealed_at = self.clock.position
         self._has_waiting = False
         """Whether the open round has had a record."""
@@ -169,6 +173,7 @@ class Reopening:
                 for entry in map(attested.remains_of, run):
                     # Releases that ignored labels took nothing from it.
                     (self.clock.advance if self.ignored_labels else self._editor.salvage)(entry)
+                    self._keep_any_refusal(entry)
             else:
                 self._refold(list(run), stepwise)
 
@@ -179,23 +184,36 @@ class Reopening:
         for entry, _ in self._editor.walk(entries, samples, self._unlabelled_through):
             if ends_round := rounds.ends_round(entry, stepwise):
                 self._editor.survey_if_due(self.observations.time)
-            if effect := entry.holds_record and self._noted.effects.get(entry.first):
+            self._keep_any_refusal(entry)
+            if effect := entry.holds_record and self._effect_at(entry.first):
                 record = records.unpack_record(entry.payload)
                 if ends_round and (self._has_waiting or isinstance(record, records.Configure)):
                     self._shard.refold()  # As in `Dealer._end_round`.
-                self._repeat(record, effect)
+                self._repeat(record, effect, entry.first)
             self._has_waiting = not ends_round and (self._has_waiting or entry.holds_record)
             if ends_round:
                 self._shard.refold()
         self.history.record_catalogs(self._editor.take_dealt().closed_catalogs)
 
-    def _repeat(self, record: records.Record, effect: Effect) -> None:
+    def _effect_at(self, position: int) -> Effect | None:
+        plain = Effect(numbering=NO_CHOICES) if position in self._accepted else None
+        return self._noted.effects.get(position, plain)
+
+    def _keep_any_refusal(self, entry: Entry) -> None:
+        if refused := entry.count and self._noted.refused_patches.get(entry.first):
+            self._receipts.keep(*refused)
+
+    def _repeat(self, record: records.Record, effect: Effect, position: int) -> None:
         if effect.retraction:
             self._editor.retract(effect.retraction)
         if isinstance(record, records.Configure) and record.policy:
             self._editor.follow_policy(record.policy, effect.freed_signals)
         if isinstance(record, records.Configure | records.Change) and record.patch:
-            self._editor.follow_patch(records.unpack_patch(record.patch), effect.numbering)
+            touched = self._editor.follow_patch(records.unpack_patch(record.patch), effect.numbering)
+            if isinstance(record, records.Change) and position in self._accepted:
+                self._receipts.accept(record, position)
+                if [slot for _, slot, _ in touched.named] != self._accepted[position]:
+                    raise Malformed(f"the patch at {position} took other slots than its marks say")
         if isinstance(record, records.Configure):
             self._editor.end_configuring(record)
 

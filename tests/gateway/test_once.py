@@ -6,7 +6,7 @@ import pytest
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.state import answers
+from galewatch.gate.state import answers, patch_receipts
 from galewatch.gate.state.memory import DealerState
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import parse_patch
@@ -133,12 +133,14 @@ def test_the_gate_decides_what_the_target_of_a_hold_is(rig):
 
 def test_old_patches_receipts_are_dropped_many_at_once(monkeypatch):
     """Each search for the oldest takes as long as many patches do."""
-    monkeypatch.setattr(answers, "PATCH_RECEIPTS_MAX", limit := 300)
+    monkeypatch.setattr(patch_receipts, "PATCH_RECEIPTS_MAX", limit := 300)
     state, obeyed, oldest = DealerState(), [], set()
-    patches = answers.PatchAnswers(state)
+    patches = patch_receipts.PatchReceipts(state)
     for number in range(2000):
         for key in number, max(0, number - limit + 1):
-            patches.once(change(key=str(key), **host("h")), lambda key=key: obeyed.append(key))
+            if not patches.earlier_answer(copy := change(key=str(key), **host("h"))):
+                patches.accept(copy, number)
+                obeyed.append(key)
         oldest.add(next(iter(state.patch_receipts)))
         assert len(state.patch_receipts) < 2 * limit
     assert obeyed == list(range(2000))

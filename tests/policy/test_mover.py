@@ -1,12 +1,18 @@
-"""Runs of moves, against the same patches applied one by one."""
+"""Moves that a kernel reads, against the same patches decoded and applied."""
 
 import contextlib
+import random
 
+import msgspec
 import pytest
+from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.policy import slots
+from galewatch.policy.inventory import Host, Instance, Patch, Service, Tenant, Update, decode_patch
 from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.patching import mover as movers
 from galewatch.policy.patching.mover import Mover
 from galewatch.policy.slices.audience import ByPartition
 from galewatch.policy.slices.cutter import Cutter
@@ -30,24 +36,78 @@ def apply_alone(cutter, patch, time):
         return cutter.cut(patch, touched), touched.named
 
 
+def as_sent(cuts):
+    return {consumer: encode(cut) for consumer, cut in cuts.items()}
+
+
+def assert_same(world, other):
+    assert world.pack() == other.pack()
+    assert world.present.tolist() == other.present.tolist()
+    assert world.topology.serving_hosts.tolist() == other.topology.serving_hosts.tolist()
+
+
 @pytest.mark.parametrize("seed", range(12))
-def test_a_run_gives_the_same_world_and_the_same_cuts_as_its_patches_alone(seed, monkeypatch):
+def test_moves_give_the_same_world_and_the_same_cuts_as_patches_that_are_decoded(seed, monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 24))
-    patches, longest, with_lost_aliases = RandomPatches(seed), 0, 0
-    alone, in_runs = map(cutter_of, [patches.first()] * 2)
-    for time in range(0, 3000, 10):
-        mover, wanted = Mover(in_runs.world, 0, time), []
-        while mover.stage(patch := patches.mostly_moves(alone.world.topology)):
-            wanted.append(apply_alone(alone, patch, time))
-        if wanted:
-            assert [(in_runs.cut_move(moved), moved[4]) for moved in mover.commit()] == wanted
-            assert in_runs.world.pack() == alone.world.pack()
-            assert in_runs.world.present.tolist() == alone.world.present.tolist()
-            assert (
-                in_runs.world.topology.serving_hosts.tolist() == alone.world.topology.serving_hosts.tolist()
-            )
-        assert apply_alone(in_runs, patch, time) == apply_alone(alone, patch, time)
-        longest = max(longest, len(wanted))
-        with_lost_aliases += any(cut.lost_aliases for cuts, _ in wanted for cut in cuts.values())
-    assert longest > 2
+    patches, draw, moves, with_lost_aliases = RandomPatches(seed), random.Random(seed), 0, 0
+    decoded, moving = map(cutter_of, [patches.first()] * 2)
+    mover = Mover(moving.world.topology)
+    for time in range(0, 6000, 10):
+        patch = patches.mostly_moves(decoded.world.topology)
+        wanted = apply_alone(decoded, patch, time)
+        if moved := mover.move(encode(patch), time):
+            cuts, named = wanted
+            assert as_sent(moving.cut_move(encode(patch), moved)) == as_sent(cuts)
+            assert moved[2] == [naming.slot for naming in named]
+            moves += 1
+            with_lost_aliases += any(cut.lost_aliases for cut in cuts.values())
+        else:
+            if not moving.world.topology.slots.has_room_for(patch):
+                mover.settle(moving.world)
+            assert apply_alone(moving, patch, time) == wanted
+        if draw.random() < 0.2:
+            mover.settle(moving.world)
+            assert_same(moving.world, decoded.world)
+    assert moves > 50
     assert with_lost_aliases
+
+
+def web(**more):
+    return Service("web", "g", "t", **{"version": "v1", "instances": (Instance("a", "h1", "v1"),), **more})
+
+
+def small_fleet(*services):
+    cutter = cutter_of(Patch([Host("h1", "r"), Host("h2", "r")], [Tenant("t")], list(services)))
+    cutter.world.grow({"instance": 100})
+    return cutter.world
+
+
+def test_a_plain_move_is_never_decoded_and_a_labelled_one_only_once(monkeypatch):
+    plain, labelled = Service("db", "g", "t", ("h1",), "v1"), web(labels={"b": "1", "a": "2"})
+    mover, decodings = Mover(small_fleet(plain, labelled).topology), []
+    monkeypatch.setattr(movers, "decode_patch", lambda patch: decodings.append(patch) or decode_patch(patch))
+    assert mover.move(encode(Patch(services=[replace(plain, hosts=("h2",))])), 0) and not decodings
+    for id_ in "bcd":
+        assert mover.move(encode(Patch(services=[replace(labelled, instances=(Instance(id_, "h1"),))])), 0)
+    assert len(decodings) == 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_damaged_patch_is_declined_or_does_what_its_decoding_does(seed):
+    draw, pod = random.Random(seed), Instance("b", "h2", "v2", ready=False, aliases=("10.0.0.1",))
+    sound = [Patch(services=[web(instances=(pod,))]), Patch(updates=[Update("web", (pod,), ("a",))])]
+    taken = 0
+    for _ in range(300):
+        damaged = bytearray(encode(draw.choice(sound)))
+        at = draw.randrange(len(damaged))
+        damaged[at : at + draw.choice([0, 1, 1, 1, 50])] = draw.randbytes(draw.choice([0, 1, 1]))
+        world, other = small_fleet(web()), small_fleet(web())
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            is_moved = False
+            is_moved = (mover := Mover(world.topology)).move(bytes(damaged), 0)
+        if is_moved:
+            other.apply(decode_patch(damaged))
+            mover.settle(world)
+            taken += 1
+        assert_same(world, other)
+    assert taken

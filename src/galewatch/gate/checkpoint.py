@@ -29,7 +29,7 @@ from galewatch.gate.commons.coordinator import CommonsState
 from galewatch.gate.decider.cases import Case, Escalated
 from galewatch.gate.decider.decider import DeciderState
 from galewatch.gate.shard.state import ShardState
-from galewatch.gate.state.memory import DealerState, Memory
+from galewatch.gate.state.memory import DealerState, Memory, OrderAnswer
 from galewatch.gate.state_diff import ChangeTracker
 from galewatch.policy.partitions import PARTITIONS, decider_partition
 from galewatch.policy.slots import Numbering
@@ -266,7 +266,12 @@ class Noted(msgspec.Struct, frozen=True):
 
     machines: list[Machine] | None = None
     effects: dict[int, Effect] = {}
-    """By position."""
+    """By position. A patch that only took blank slots has none, since release 0.10.0."""
+    patches: dict[int, dict[int, list[int]]] = {}
+    """Each step's accepted patches, under the position of its first. By position: the blank slots that the
+    patch took, in the order in which it lists its tenants, its hosts, and each service and its instances."""
+    refused_patches: dict[int, tuple[str, OrderAnswer]] = {}
+    """By position: the key of a refused patch's receipt, and its answer."""
 
 
 def watch_commons(memory: Memory, state: CommonsState) -> ChangeTracker:

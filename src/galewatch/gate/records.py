@@ -24,7 +24,7 @@ from galewatch.log.ledger.tokens import Grant as Grant
 from galewatch.log.ledger.tokens import Revoke as Revoke
 from galewatch.log.ledger.tokens import Role as Role
 from galewatch.matchers import canonical, compiled
-from galewatch.policy.inventory import Inventory, Patch
+from galewatch.policy.inventory import Inventory, Patch, decode_patch
 from galewatch.policy.items import WHOLE, Item, item_of
 from galewatch.policy.schema import ACTUATOR_NAME, Params, Policy, Target
 from galewatch.policy.slots import Numbering
@@ -295,10 +295,12 @@ def pack_patch(patch: Patch | Inventory) -> bytes:
 
 
 def unpack_patch(packed: bytes) -> Patch:
-    return _patches.decode(zstd.decompressor.decompress(packed))
+    return decode_patch(encoded_patch(packed))
 
 
-_patches = msgspec.msgpack.Decoder(Patch)
+def encoded_patch(packed: bytes) -> bytes:
+    """Returns its MessagePack."""
+    return zstd.decompressor.decompress(packed)
 
 
 class Enlist(Order, frozen=True):

@@ -3,27 +3,10 @@
 // A name is three numbers: the slot of a service, the slot of a host, and the hash of an id, which is 0 for none.
 // `policy/slots.py` says what blank, live and retired slots are.
 
+#include "map.h"
+
 #include <stdlib.h>
 #include <string.h>
-
-#include "adjacency.h"
-
-enum { BLANK = -1, UNSEEN = -2 };  // In place of a rank. Only a live instance that is being compared is unseen.
-enum { IS_UPDATE = 1, HAS_ONLY_HOSTS = 2, FOLLOWS = 4 };
-enum { HEAD = 4, LISTS = 5 };  // The numbers at the head of a request, and the lists that answer it.
-enum { NO_BLANK_SLOT = -1, OUT_IS_TOO_SHORT = -2, BAD_REQUEST = -3 };
-
-typedef struct {
-    const Placement *placement;
-    int64_t *services, *hosts, *ids, *retired_at;  // These and the next four are by instance.
-    int32_t *ranks, *next_in_bucket, *next_of_service;  // A link is one more than a slot, or 0 for none.
-    int8_t *ready;
-    int32_t *buckets, *first_of_service;
-    int64_t *out;
-    int64_t slots, service_slots, bucket_mask, out_length;
-    int64_t blank_count, lowest_blank;  // No slot below `lowest_blank` is blank.
-    int64_t retirements;
-} Map;
 
 // Instances of one service that share an id share a bucket, so an id is enough to find the live one.
 static int32_t *bucket_of(const Map *map, int64_t service, int64_t host, int64_t id) {
@@ -176,14 +159,14 @@ int64_t map_place(Map *map, const int64_t *request) {
     const Adjacency *by_service = map->placement->by_service;
     if (service < 0 || service >= map->service_slots) return BAD_REQUEST;
     const int64_t *before = by_service->items + by_service->starts[service], had = by_service->counts[service];
-    if (5 + 2 * had + 6 * count > map->out_length) return OUT_IS_TOO_SHORT;
+    if (OUT_HEAD + 2 * had + 6 * count > map->out_length) return OUT_IS_TOO_SHORT;
     int64_t lacking = count - map->blank_count;
     for (int64_t at = 0; at < count && lacking > 0; at++)
         lacking -= map_find(map, service, given[at * width], width == 1 ? 0 : given[at * width + 1]) != BLANK;
     if (lacking > 0) return NO_BLANK_SLOT;
 
-    int64_t *lists = map->out + 5 + had, last_rank = 0;
-    List left = {map->out + 5, 0}, joined = {lists, 0}, readied = {lists + count, 0};
+    int64_t *lists = map->out + OUT_HEAD + had, last_rank = 0;
+    List left = {map->out + OUT_HEAD, 0}, joined = {lists, 0}, readied = {lists + count, 0};
     List named = {lists + 2 * count, 0}, slots = {lists + 3 * count, 0};
     for (int64_t at = 0; at < had; at++) {
         if (map->ranks[before[at]] > last_rank) last_rank = map->ranks[before[at]];
@@ -225,51 +208,6 @@ int64_t map_place(Map *map, const int64_t *request) {
         append(out_end, (List){left.items, moved + readied.count});
         outcome = placement_follow(map->placement, (uint64_t *)out_end, moved, moved + readied.count);
     }
-    memcpy(map->out, (int64_t[]){left.count, joined.count, readied.count, named.count, outcome}, 5 * sizeof outcome);
+    memcpy(map->out, (int64_t[]){left.count, joined.count, readied.count, named.count, outcome}, OUT_HEAD * sizeof outcome);
     return out_end - map->out;
-}
-
-// Asks for what `map_place` will read, so that the cache misses of many requests overlap. Returns the most
-// instances that they can list.
-int64_t map_prefetch(const Map *map, const int64_t *requests, int64_t length) {
-    const Adjacency *by_service = map->placement->by_service, *by_host = map->placement->by_host;
-    int64_t most = 0;
-    for (const int64_t *request = requests; request < requests + length; request = after(request)) {
-        int64_t service = request[0], width = width_of(request);
-        if (service < 0 || service >= map->service_slots) return BAD_REQUEST;
-        most += by_service->counts[service] + request[2];
-        __builtin_prefetch(map->first_of_service + service);
-        __builtin_prefetch(by_service->items + by_service->starts[service]);
-        for (const int64_t *given = request + HEAD; given < request + HEAD + request[2] * width; given += width) {
-            __builtin_prefetch(bucket_of(map, service, given[0], width == 1 ? 0 : given[1]));
-            __builtin_prefetch(by_host->starts + given[0]);
-            __builtin_prefetch(by_host->counts + given[0]);
-        }
-    }
-    for (const int64_t *request = requests; request < requests + length; request = after(request)) {
-        if (!by_service->counts[request[0]]) continue;
-        int64_t slot = by_service->items[by_service->starts[request[0]]];
-        const void *cells[] = {map->services + slot, map->hosts + slot, map->ids + slot,  map->retired_at + slot,
-                               map->ranks + slot,    map->ready + slot, map->next_in_bucket + slot};
-        for (size_t at = 0; at < sizeof cells / sizeof *cells; at++) __builtin_prefetch(cells[at]);
-    }
-    return most;
-}
-
-// Follows one request after another, of which none has FOLLOWS. `lists` has room for `most` items of each of the
-// five lists of `map_place`, which it joins. For each request, `ends` gets their five lengths so far.
-int64_t map_place_all(Map *map, const int64_t *requests, int64_t length, int64_t *lists, int64_t most, int64_t *ends) {
-    int64_t lengths[LISTS] = {0}, count = 0;
-    for (const int64_t *request = requests; request < requests + length; request = after(request), count++) {
-        int64_t outcome = map_place(map, request);
-        if (outcome < 0) return outcome;
-        int64_t *items = map->out + 5;
-        for (int list = 0; list < LISTS; list++) {
-            List some = {items, list == LISTS - 1 ? request[2] : map->out[list]};
-            append(lists + list * most + lengths[list], some);
-            items += some.count;
-            *ends++ = lengths[list] += some.count;
-        }
-    }
-    return count;
 }

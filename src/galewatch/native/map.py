@@ -28,8 +28,6 @@ _name_all = kernel("map_name_all", c_void_p, c_void_p, c_int64)
 _release = kernel("map_release", c_void_p, c_void_p, c_int64, brief=True)
 _retired_of = kernel("map_retired_of", c_void_p, c_int64, brief=True)
 _place = kernel("map_place", c_void_p, c_char_p, brief=True)
-_prefetch = kernel("map_prefetch", c_void_p, c_char_p, c_int64, brief=True)
-_place_all = kernel("map_place_all", c_void_p, c_char_p, c_int64, c_void_p, c_int64, c_void_p, brief=True)
 
 Placed = tuple[list[int], list[int], list[int], list[int], list[int]]
 """The slots of the instances that left, that joined, that stayed with another readiness, that were blank
@@ -52,7 +50,7 @@ class InstanceMap:
 
     def __init__(self) -> None:
         self._native, self._arrays = _Native(), dict[str, NDArray[Any]]()
-        self._address = ctypes.addressof(self._native)
+        self.address = ctypes.addressof(self._native)
         for name in "ids", "retired_at":
             self._point(name, np.zeros(0, np.int64))
         self._lengthen_out()
@@ -84,7 +82,7 @@ class InstanceMap:
         self._point("first_of_service", np.zeros(service_slots, np.int32))
         self._native.bucket_mask = buckets - 1
         self._fit(services, hosts, service_slots)
-        if _index(self._address):
+        if _index(self.address):
             raise IndexError("an instance's service is beyond the catalog")
 
     def follow_growth(self, services: Integers, hosts: Integers, service_slots: int) -> None:
@@ -131,39 +129,43 @@ class InstanceMap:
 
     def retired_of(self, service: int) -> list[int]:
         """Returns a service's retired instances, the oldest first."""
-        while (count := _retired_of(self._address, service)) < 0:
-            self._mend(count)
+        while (count := _retired_of(self.address, service)) < 0:
+            self.mend(count)
         return sorted(self._out[:count], key=self.retired_at.data.__getitem__)
 
     def release(self, slots: Integers) -> None:
-        if _release(self._address, address(slots, np.int64, 0), len(slots)):
+        if _release(self.address, address(slots, np.int64, 0), len(slots)):
             raise KeyError("an instance that is to be freed is not retired")
 
     # Names
 
     def find(self, service: int, host: int, id_: str) -> int | None:
         """Returns the live or retired slot that has this name."""
-        return None if (slot := _find(self._address, service, host, hash_of(id_))) == _BLANK else slot
+        return None if (slot := _find(self.address, service, host, hash_of(id_))) == _BLANK else slot
 
     def find_live(self, service: int, id_: str) -> int | None:
-        return None if (slot := _find_live(self._address, service, hash_of(id_))) == _BLANK else slot
+        return None if (slot := _find_live(self.address, service, hash_of(id_))) == _BLANK else slot
 
     def name(self, service: int, host: int, id_: str) -> int:
         """Gives a name that no slot has to the lowest blank slot, and returns that."""
-        if (slot := _name(self._address, service, host, hash_of(id_), _BLANK)) < 0:
-            self._mend(slot)
+        if (slot := _name(self.address, service, host, hash_of(id_), _BLANK)) < 0:
+            self.mend(slot)
         return slot
 
     def name_all(self, services: Integers, hosts: Integers, ids: list[str]) -> None:
         names = np.stack([services, hosts, Texts(ids, "").hashes()], axis=1)
-        if outcome := _name_all(self._address, address(names, np.int64, 3 * len(ids)), len(ids)):
-            self._mend(outcome)
+        if outcome := _name_all(self.address, address(names, np.int64, 3 * len(ids)), len(ids)):
+            self.mend(outcome)
 
     def place(self, request: list[int]) -> Placed:
         """Changes one service's instances. `map_place` describes the request."""
         packed = array("q", request).tobytes()
-        while (length := _place(self._address, packed)) < 0:
-            self._mend(length)
+        while (length := _place(self.address, packed)) < 0:
+            self.mend(length)
+        return self.read_placed(length)
+
+    def read_placed(self, length: int) -> Placed:
+        """Call it once after each `map_place`, with what that returned."""
         out = self._out[:length].tolist()
         joined = 5 + out[0]
         readied = joined + out[1]
@@ -173,26 +175,8 @@ class InstanceMap:
             self._placement.follow(out[5:readied], out[readied:named])
         return out[5:joined], out[joined:readied], out[readied:named], out[named:given], out[given:]
 
-    def place_all(self, requests: list[int]) -> tuple[Placed, list[list[int]]]:
-        """Takes requests one after another, which must be of different services. Returns their lists joined,
-        and for each request where its part of each list ends."""
-        packed, length = array("q", requests).tobytes(), len(requests)
-        if (most := _prefetch(self._address, packed, length)) < 0:
-            self._mend(most)
-        while self._native.out_length < 5 + 6 * most:
-            self._lengthen_out()
-        lists, ends = np.empty((5, most), np.int64), np.empty((length // 4, 5), np.int64)
-        pointers = address(lists, np.int64, 0), most, address(ends, np.int64, 0)
-        if (count := _place_all(self._address, packed, length, *pointers)) < 0:
-            self._mend(count)
-        by_request = ends[:count].tolist()
-        left, joined, readied, named, given = (
-            lists[at, :end].tolist() for at, end in enumerate(by_request[-1])
-        )
-        self._placement.follow(left + joined, readied)
-        return (left, joined, readied, named, given), by_request
-
-    def _mend(self, outcome: int) -> None:
+    def mend(self, outcome: int) -> None:
+        """Makes room after a kernel has asked for it, or raises its error."""
         if outcome != _OUT_IS_TOO_SHORT:
             raise IndexError("no slot is blank" if outcome == _NO_BLANK_SLOT else "no service has that slot")
         self._lengthen_out()

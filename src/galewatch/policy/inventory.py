@@ -218,6 +218,8 @@ class Patch(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         return cls(hosts, tenants, services, Removed(no_hosts, no_tenants, no_services))
 
 
+decode_patch = msgspec.msgpack.Decoder(Patch).decode
+
 Item = TypeVar("Item", Host, Tenant, Service)
 Parsed = TypeVar("Parsed", Inventory, Patch)
 

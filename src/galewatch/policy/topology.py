@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.native.adjacency import Adjacency, Placement
+from galewatch.native.moves import MoveKernel
 from galewatch.native.slot_index import SlotIndex
 from galewatch.native.texts import Texts
 from galewatch.policy.aliases import Aliases
@@ -226,11 +227,13 @@ class Topology(Mapping[str, Service]):
         # All that follows is derived.
         self.may_have_extras = bytearray()
         """By service: 0 only if it has none of the optional fields, other than its instances."""
-        self.censuses: list[Census | None] = []
-        """By service, or None until it is asked for. Services share equal ones, so each is replaced."""
+        self.censuses: dict[int, Census] = {}
+        """By service, once it has been asked for. Services share equal ones, so each is replaced."""
         self.group_numbers = {group: number for number, group in enumerate(self.groups)}
         self.targets = {of: SlotIndex(self.catalog.names(of)) for of in TARGETS}
         """Each target in the inventory, with its slot."""
+        texts: list[Texts[str | None]] = [self.catalog.instance_ids, self.instance_versions]
+        self.moves = MoveKernel(self.slots.instances, self.targets["service"], self.targets["host"], texts)
         self._lengthen_columns()
         self._index()
         for of, slots in self.targets.items():
@@ -304,7 +307,7 @@ class Topology(Mapping[str, Service]):
         self.instance_versions.lengthen(size("instance"))
         for of, slots in self.targets.items():
             slots.lengthen(size(of))
-        self.censuses += [None] * (size("service") - len(self.censuses))
+        self.moves.lengthen(size("service"))
         self.may_have_extras += bytes(size("service") - len(self.may_have_extras))
         for name, column in self.columns.items():
             self.columns[name] = lengthened(column, size(COLUMNS[name]), BLANK)
@@ -437,7 +440,7 @@ class Topology(Mapping[str, Service]):
         return ready
 
     def census(self, service: int) -> Census:
-        if (census := self.censuses[service]) is None:
+        if (census := self.censuses.get(service)) is None:
             census = self.censuses[service] = self._count(service)
         return census
 

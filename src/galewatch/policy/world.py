@@ -25,7 +25,7 @@ from galewatch.policy.catalog import (
     Numbers,
     SeriesBlock,
 )
-from galewatch.policy.inventory import Inventory, Patch
+from galewatch.policy.inventory import Inventory, Patch, decode_patch
 from galewatch.policy.items import always_labelled_signals, itemised_signals, sources_of
 from galewatch.policy.patching.checks import check_references, slots_wanted
 from galewatch.policy.patching.departures import follow_departures
@@ -43,6 +43,7 @@ SERIES_MAX, SERIES_PER_SLOT_MAX = 30_000_000, 8
 """The catalog may have the first number of series, or the second for each of its slots, whichever is more."""
 SLOTS_MAX = 250_000_000
 """Slots and series are often kept in 32 bits."""
+_MARKED_SINGLY_MAX = 32
 _SERIES_TABLES = (
     "_signal_names",
     "series_signal",
@@ -79,7 +80,13 @@ class Edit(NamedTuple):
     position: int
     time: float
     policy: Policy | None
-    patch: Patch | None
+    encoded_patch: bytes
+    """Its MessagePack, which most readers pass on unopened. It is empty if there is no patch."""
+
+    @property
+    def patch(self) -> Patch | None:
+        """It is decoded each time."""
+        return decode_patch(self.encoded_patch) if self.encoded_patch else None
 
 
 class Memo(Protocol):
@@ -327,6 +334,10 @@ class World(Needs):
 
     def _mark(self, of: Subject, left: list[int], joined: list[int]) -> None:
         presence = self._presence
+        if len(left) + len(joined) > _MARKED_SINGLY_MAX:
+            for table in map(np.asarray, self._series_about[of]):
+                self.present[table.take(left)], self.present[table.take(joined)] = False, True
+            return
         for series in self._series_about[of]:
             for slot in left:
                 presence[series[slot]] = False

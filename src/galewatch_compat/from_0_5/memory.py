@@ -7,7 +7,8 @@ from typing import Any
 import msgspec
 
 from galewatch.errors import Unavailable
-from galewatch.gate.state.answers import PATCH_RECEIPTS_MAX, action_name, patch_name
+from galewatch.gate.state.answers import action_name
+from galewatch.gate.state.patch_receipts import PATCH_RECEIPTS_MAX, patch_name
 from galewatch.log.client import LogClient
 from galewatch.log.ledger import tokens
 from galewatch.log.ledger.basis import Basis, Outdated

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from galewatch.errors import Unavailable
 from galewatch.gate import records
 from galewatch.gate.dealer.set_aside import verdict_on
-from galewatch.gate.state.answers import OrderAnswers, PatchAnswers
-from galewatch.gate.state.memory import DealerState, Memory
+from galewatch.gate.state.answers import OrderAnswers
+from galewatch.gate.state.memory import Memory
+from galewatch.gate.state.patch_receipts import PatchReceipts
 from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
@@ -28,11 +29,10 @@ async def leave_receipts(log: LogClient, attested: Attested, memory: Memory) -> 
 def _leave_receipt(entry: Entry, memory: Memory) -> None:
     if not (judged := verdict_on(entry)):
         return
-    clock = replace(memory.clock, position=entry.last)
     match judged.order:
-        case records.Change() | records.Refused(order=records.Change()):
-            tables = memory.patch_receipts, memory.last_numbers, memory.dormant_producers
-            answers: OrderAnswers = PatchAnswers(DealerState(clock, memory.roster, *tables))
-        case _:
-            answers = OrderAnswers(clock, memory.receipts)
-    answers.once(judged.order, lambda: judged.verdict)
+        case (records.Change() as change) | records.Refused(order=records.Change() as change):
+            if judged.verdict and not (receipts := PatchReceipts(memory)).earlier_answer(change):
+                receipts.refuse(change, replace(judged.verdict, position=entry.last))
+        case order:
+            clock = replace(memory.clock, position=entry.last)
+            OrderAnswers(clock, memory.receipts).once(order, lambda: judged.verdict)

@@ -12,6 +12,7 @@ So no state can keep it from taking the policy that mends it. Lifting the stop w
 
 import contextlib
 from collections.abc import Sequence
+from typing import cast
 
 import msgspec
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from galewatch.gate import messages as commands
 from galewatch.gate import records, retractions, state_diff
 from galewatch.gate.checkpoint import Effect
 from galewatch.gate.dealer.editor import Dealt, Editor
-from galewatch.gate.dealer.patches import Patches, check_sites
+from galewatch.gate.dealer.patches import Patches, check_sites, in_runs
 from galewatch.gate.dealer.set_aside import verdict_on
 from galewatch.gate.dealer.shard_set import ReadAhead, ShardSet
 from galewatch.gate.dealer.sites import name_under_prefix
@@ -40,8 +41,8 @@ from galewatch.policy.world import Edit, Need, World
 PLACE_EVERY_S = 5.0
 RESTORE_S_MIN = 1.0
 """No cluster acts, is put back from snapshots and elects a leader in less."""
-_WORKING = [f"memory.{name}" for name in ("clock", "roster", "chores_steady", "chores_time", "stop_seen_at")]
-"""The part of its state that does not last."""
+_UNMARKED = [f"memory.{name}" for name in DealerState.__struct_fields__ if name != "follows_unlabelled"]
+"""The part of its state that does not last, and the patches' receipts, which follow from noted rows."""
 
 
 class Dealer:
@@ -54,7 +55,7 @@ class Dealer:
     ) -> None:
         self.state, self.clock, self.roster = state, state.clock, state.roster
         self._shards, self._arbiter, self._editor = shards, arbiter, Editor(world, state.clock, shards)
-        self._lasting = state_diff.ChangeTracker({"memory": state}, _WORKING, {})
+        self._lasting = state_diff.ChangeTracker({"memory": state}, _UNMARKED, {})
         self._patches = Patches(state, self._editor, shards, arbiter, self._lasting)
         self.decides_after = 0
         """Up to this index another release had the log, and this one only catches up with it."""
@@ -88,17 +89,27 @@ class Dealer:
 
     def apply(self, entries: Sequence[Entry], read: ReadAhead = None) -> Dealt:
         clock, unlabelled_through = self.clock, self.decides_after * self.state.follows_unlabelled
+        runs: dict[int, list[bytes]] = {}
+        if clock.index >= self.decides_after and not self.stepwise:
+            entries, runs = in_runs(entries)
+        reached = clock.index
         for entry, before in self._editor.walk(entries, read, unlabelled_through):
+            if entry.index != reached + 1:  # Events have come between.
+                self._patches.settle()
             if before:
                 if before[0] != clock.time or clock.stepped_s:
                     self._note_any_absence(*before)
                     if (step_s := clock.take_step_s()) and entry.index > self.decides_after:
                         self._tell(commands.ClockStep(step_s))
                 self._follow(entry)
+                for payload in runs.get(entry.index, ()):  # This is only a shorter way, for most entries.
+                    clock.index, clock.position = clock.index + 1, clock.position + 1
+                    self._change(cast(records.Change, records.unpack_record(payload)))
             elif entry.kind is Kind.MARK and self._control_flags.unseen_stop:
                 self._read_mark(entry)
             if not entry.count and self.round_index == entry.index - 1:
                 self.round_index = entry.index
+            reached = clock.index
         return self._end_pass()
 
     def set_aside(self, entry: Entry) -> Dealt:
@@ -137,7 +148,7 @@ class Dealer:
         return self._end_pass()
 
     def _end_pass(self) -> Dealt:
-        self._patches.commit()
+        self._patches.settle()
         clock, world, dealt, groups = self.clock, self.world, self._editor.take_dealt(), None
         self._patches.tell_verdicts()
         if world.groups != self._groups:
@@ -202,11 +213,6 @@ class Dealer:
 
     def _follow(self, entry: Entry) -> None:
         record = records.unpack_record(entry.payload) if entry.holds_record else None
-        is_routine = entry.kind is Kind.RECORD and entry.index > self.decides_after and not self.stepwise
-        if is_routine and type(record) is records.Change:  # This is only a shorter way, for most entries.
-            self._change(record)
-            return
-        self._patches.commit()
         if entry.kind is Kind.TICK and entry.payload:
             self._tell(commands.NewEra(entry.payload.hex()))
         if entry.index <= self.decides_after and isinstance(record, records.Join | records.Report):
@@ -348,6 +354,7 @@ class Dealer:
             self._share_attendance()
 
     def _close(self) -> None:
+        self._patches.note_accepted()
         self._tell(commands.Close(state_diff.encode_rows(self._lasting.take())))
 
     def _stay_halted_or_resume(self) -> None:
@@ -455,4 +462,5 @@ class Dealer:
             numbering = self._patches.apply(patch, order.room)
             self._share_seats()
         self._lasting.note("noted.effects", clock.position, Effect(None, numbering, has_freed))
-        self._editor.dealt.edits.append(Edit(clock.position, clock.time, policy, patch))
+        encoded = records.encoded_patch(order.patch) if patch else b""
+        self._editor.dealt.edits.append(Edit(clock.position, clock.time, policy, encoded))

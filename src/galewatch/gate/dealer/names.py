@@ -34,7 +34,7 @@ longer the larger the fleet is."""
 RENAMINGS_KEPT = 100_000
 _BULK = "catalog.freed", "aliases.of_hosts", "aliases.of_services"
 _encode = msgspec.msgpack.Encoder().encode
-_log_index, _numbering = attrgetter("log_index"), attrgetter("numbering")
+_first_index, _log_index, _numbering = map(attrgetter, ("first_index", "log_index", "numbering"))
 
 
 class NamesSource(Protocol):
@@ -114,7 +114,9 @@ class RecentNames:
             self._since, self._weight = dropped.log_index, self._weight - dropped.weight
 
     def _add(self, run: list[CatalogRevision]) -> None:
-        (first_index, _, time, _, first), (_, self.changed_index, _, version, _) = run[0], run[-1]
+        """The moves of a run come after its other patches, and may be of earlier entries."""
+        (_, _, time, _, first), version = run[0], run[-1].catalog_version
+        first_index, self.changed_index = min(map(_first_index, run)), max(map(_log_index, run))
         patches = [revision.edit for revision in run if isinstance(revision.edit, Touched)]
         renamed = [pair for touched in patches for pair in touched.renamed]
         self._renamed.extend(map(itemgetter(1), renamed))

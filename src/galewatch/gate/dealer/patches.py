@@ -4,9 +4,11 @@ Each is judged, numbered and dealt to the shards at its own position. The arbite
 targets that changed in themselves. The verdicts, and all that happened to instances, wait and go together.
 """
 
-from typing import cast
+from collections.abc import Sequence
 
-from galewatch.errors import Refusal
+from msgspec.structs import replace
+
+from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import messages as commands
 from galewatch.gate import records
 from galewatch.gate.checkpoint import Effect
@@ -15,17 +17,52 @@ from galewatch.gate.dealer.editor import Editor
 from galewatch.gate.dealer.shard_set import ShardSet
 from galewatch.gate.messages import ArbiterCommand, ArbiterReply, ControlFlags, PartLink
 from galewatch.gate.output import CatalogRevision
-from galewatch.gate.state.answers import PatchAnswers
+from galewatch.gate.state.answers import refusal
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import DealerState, OrderAnswer
+from galewatch.gate.state.patch_receipts import PatchReceipts
 from galewatch.gate.state_diff import ChangeTracker
-from galewatch.policy.inventory import Patch
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.inventory import Patch, decode_patch
 from galewatch.policy.patching.checks import check_founding
 from galewatch.policy.patching.mover import Mover
 from galewatch.policy.sites.names import site_of
 from galewatch.policy.sites.patches import check_patch
 from galewatch.policy.slots import FOUNDING, Numbering
 from galewatch.policy.world import Edit
+
+_CHANGE_HEADING = b"\xa4type\xa6change"
+"""A record of a patch has this after its first two bytes."""
+
+
+def in_runs(entries: Sequence[Entry]) -> tuple[list[Entry], dict[int, list[bytes]]]:
+    """Takes out each patch that directly follows another, at the same times. Returns the other entries, and
+    those patches' records by the index of the first of their run."""
+    others, runs, record = list[Entry](), dict[int, list[bytes]](), Kind.RECORD
+    run: list[bytes] | None = None
+    time = steady = term = index = position = 0.0
+    for entry in entries:
+        index, position = index + 1, position + 1
+        if not (entry.kind is record and entry.count == 1 and entry.payload.startswith(_CHANGE_HEADING, 2)):
+            run = None
+        elif (
+            run is not None
+            and (entry.index == index and entry.first == position)
+            and (entry.time == time and entry.steady == steady and entry.term == term)
+        ):
+            run.append(entry.payload)
+            continue
+        else:
+            run = runs[entry.index] = []
+            time, steady, term, index, position = (
+                entry.time,
+                entry.steady,
+                entry.term,
+                entry.index,
+                entry.first,
+            )
+        others.append(entry)
+    return others, runs
 
 
 class Patches:
@@ -37,81 +74,101 @@ class Patches:
         arbiter: PartLink[ArbiterCommand, ArbiterReply],
         lasting: ChangeTracker,
     ) -> None:
-        self._clock, self._roster, self._answers = state.clock, state.roster, PatchAnswers(state)
-        self._editor, self._arbiter, self._lasting = editor, arbiter, lasting
+        self._clock, self._roster, self._receipts = state.clock, state.roster, PatchReceipts(state)
+        self._editor, self._shards, self._arbiter, self._lasting = editor, shards, arbiter, lasting
         self._verdicts: dict[int, OrderAnswer] = {}
-        self._moved = summarize_inventory.MovedInstances()
-        self._shards, self._mover = shards, cast(Mover | None, None)
-        self._first_index, self._last_index, self._steady = 0, 0, 0.0
-        """Of the mover's run."""
+        self._accepted: dict[int, list[int]] = {}
+        """As in `Noted.patches`, since the last step."""
+        self._moved, topology = summarize_inventory.MovedInstances(), editor.world.topology
+        self._mover = Mover(topology) if topology.is_brief else None
+        self._run_time: float | None = None
+        """The log time of the patches since the last `settle`, if there are any."""
+        self._first_index = self._last_index = 0
+        """Of the first of those patches, and of the last move among them."""
 
     def take(self, change: records.Change, flags: ControlFlags, must_stand: bool) -> bool:
         """Returns whether the patch took effect. One `must_stand` if an earlier release may have
         acknowledged it."""
-        answers = self._answers
-        self._verdicts[self._clock.position] = answers.once(
-            change, lambda: self._obey(change, flags, must_stand)
-        )
-        return answers.has_obeyed
+        position = self._clock.position
+        if answer := self._receipts.earlier_answer(change):
+            self._verdicts[position] = answer
+            return False
+        try:
+            self._accepted[position] = self._obey(change, flags, must_stand)
+        except InvalidInput as error:
+            self._refuse(change, refusal(error))
+            return False
+        self._verdicts[position] = self._receipts.accept(change, position)
+        return True
 
-    def refuse(self, change: records.AnyOrder, verdict: OrderAnswer | None) -> None:
+    def refuse(self, order: records.AnyOrder, verdict: OrderAnswer | None) -> None:
         """If an earlier copy of the patch has an answer, that one stands."""
-        self._verdicts[self._clock.position] = self._answers.once(change, lambda: verdict)
+        change = order.order if isinstance(order, records.Refused) else order
+        assert isinstance(change, records.Change) and verdict
+        if answer := self._receipts.earlier_answer(change):
+            self._verdicts[self._clock.position] = answer
+        else:
+            self._refuse(change, replace(verdict, position=self._clock.position))
 
-    def _obey(self, change: records.Change, flags: ControlFlags, must_stand: bool) -> None:
+    def _refuse(self, change: records.Change, answer: OrderAnswer) -> None:
+        self._verdicts[position := self._clock.position] = answer
+        if key := self._receipts.refuse(change, answer):
+            self._lasting.note("noted.refused_patches", position, (key, answer))
+
+    def _obey(self, change: records.Change, flags: ControlFlags, must_stand: bool) -> list[int]:
+        """Returns the blank slots that it took."""
         if change.session and change.session not in flags.following:
             raise Refusal("stale", "its sender no longer follows the inventory's source")
-        clock, editor, patch = self._clock, self._editor, records.unpack_patch(change.patch)
-        if flags.site_names or patch.tenants:
-            check_sites(patch, flags, flags.following.get(change.session))
-        if editor.world.topology.is_brief and not change.is_founding and self._stage(patch):
-            return
-        self.commit()
-        if change.is_founding:
-            if editor.world.version:
-                raise Refusal("conflict", "the cluster has been founded already")
-            check_founding(editor.world.topology, patch)
-        if not must_stand:
-            editor.world.vet(patch)
-        numbering = self.apply(patch, FOUNDING if change.is_founding else None)
-        self._lasting.note("noted.effects", clock.position, Effect(None, numbering))
+        clock, encoded, patch = self._clock, records.encoded_patch(change.patch), None
+        if flags.site_names:
+            check_sites(patch := decode_patch(encoded), flags, flags.following.get(change.session))
+        if self._mover and self._run_time != clock.time:
+            self._begin_run()
+        if self._mover and not change.is_founding and (moved := self._mover.move(encoded, clock.time)):
+            self._shards.follow_move(encoded, moved, clock)
+            self._last_index, named = clock.index, moved[2]
+        else:
+            if (patch := patch or decode_patch(encoded)).tenants and not flags.site_names:
+                check_sites(patch, flags)
+            named = self._obey_other(patch, change.is_founding, must_stand)
         # Nobody follows a gate's edits before the founding, so a piece need not travel on.
-        editor.dealt.edits.append(
-            Edit(clock.position, clock.time, None, Patch() if change.is_founding else patch)
+        self._editor.dealt.edits.append(
+            Edit(clock.position, clock.time, None, b"" if change.is_founding else encoded)
         )
+        return named
 
-    def _stage(self, patch: Patch) -> bool:
-        clock, mover = self._clock, self._mover
-        if not (
-            mover
-            and mover.next_position == clock.position
-            and mover.time == clock.time
-            and self._steady == clock.steady
-        ):
-            self.commit()
-            self._shards.before_edit(patch)
-            mover = self._mover = Mover(self._editor.world, clock.position, clock.time)
-            self._first_index, self._steady = clock.index, clock.steady
-        if is_staged := mover.stage(patch):
-            self._last_index = clock.index
-        return is_staged
+    def _obey_other(self, patch: Patch, is_founding: bool, must_stand: bool) -> list[int]:
+        world = self._editor.world
+        if is_founding:
+            if world.version:
+                raise Refusal("conflict", "the cluster has been founded already")
+            check_founding(world.topology, patch)
+        if not must_stand:
+            world.vet(patch)
+        self._shards.reach(self._clock)
+        numbering = self.apply(patch, FOUNDING if is_founding else None)
+        if numbering.freed or numbering.added or is_founding:
+            self._lasting.note("noted.effects", self._clock.position, Effect(None, numbering))
+        return [slot for _, slot, _ in numbering.named]
 
-    def commit(self) -> None:
-        """Applies the moves that have been accepted. Call it before anything else reads the world."""
-        mover, self._mover = self._mover, None
-        if not (mover and mover.patches):
-            return
-        dealt, time, steady, note = self._editor.dealt, mover.time, self._steady, self._lasting.note
-        for moved in mover.commit():
-            self._shards.follow_move(moved, time, steady)
-            position, patch, _, _, named, _ = moved
-            note("noted.effects", position, Effect(None, Numbering(named=tuple(named))))
-            dealt.edits.append(Edit(position, time, None, patch))
-        version = self._editor.world.catalog.version
-        dealt.revisions.append(
-            CatalogRevision(self._first_index, self._last_index, time, version, mover.touched)
-        )
-        self._moved.add(mover.touched)
+    def _begin_run(self) -> None:
+        """The rows so far must be dealt as the world stands before the run's first move."""
+        self.settle()
+        self._shards.reach(clock := self._clock)
+        self._shards.before_edit(_NO_PATCH)
+        self._run_time, self._first_index = clock.time, clock.index
+
+    def settle(self) -> None:
+        """Ends a run of patches. Call it before any later event is dealt, and at the end of a pass."""
+        time, self._run_time = self._run_time, None
+        if time is not None and self._mover and self._mover.has_unsettled:
+            world = self._editor.world
+            touched, left = self._mover.settle(world)
+            self._moved.add(touched, left)
+            revision = CatalogRevision(
+                self._first_index, self._last_index, time, world.catalog.version, touched
+            )
+            self._editor.dealt.revisions.append(revision)
 
     def apply(self, patch: Patch, numbering: Numbering | None) -> Numbering:
         """Returns the choices that it made about slots."""
@@ -120,6 +177,8 @@ class Patches:
             self.tell_moves()
         touched = self._editor.follow_patch(patch, numbering)
         self._moved.add(touched)
+        if touched.is_first and self._mover:
+            self._mover.describe(touched.joined["service"])
         if patch.tenants or not touched.is_only_moves:
             self._arbiter.tell(summarize_inventory.change(world, patch, touched, self._clock))
             self._roster.follow(touched)
@@ -127,7 +186,7 @@ class Patches:
 
     def tell_moves(self) -> None:
         """Call it before the arbiter judges anything. Where passes end must have no bearing on when."""
-        self.commit()
+        self.settle()
         if moved := self._moved.take(self._editor.world.topology, self._clock):
             self._arbiter.tell(moved)
 
@@ -135,6 +194,15 @@ class Patches:
         if self._verdicts:
             self._arbiter.tell(commands.PatchVerdicts(self._verdicts))
             self._verdicts = {}
+
+    def note_accepted(self) -> None:
+        """Call it as a step closes."""
+        if self._accepted:
+            self._lasting.note("noted.patches", next(iter(self._accepted)), self._accepted)
+            self._accepted = {}
+
+
+_NO_PATCH = Patch()
 
 
 def check_sites(patch: Patch, flags: ControlFlags, owner: str | None = None) -> None:

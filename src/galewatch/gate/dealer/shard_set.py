@@ -37,7 +37,7 @@ class ShardSet(PartLink[ShardCommand, ShardReply], Protocol):
 
     def follow_patch(self, patch: Patch, touched: Touched) -> None: ...
 
-    def follow_move(self, moved: Moved, time: float, steady: float) -> None:
+    def follow_move(self, patch: bytes, moved: Moved, clock: Clock) -> None:
         """It is called only if the world's topology is brief."""
 
     def after_round(self) -> None: ...
@@ -84,7 +84,7 @@ class LocalShard(ShardSet):
     def follow_patch(self, patch: Patch, touched: Touched) -> None:
         self._end.shard.follow(touched, self._last_look)
 
-    def follow_move(self, moved: Moved, time: float, steady: float) -> None:
+    def follow_move(self, patch: bytes, moved: Moved, clock: Clock) -> None:
         raise AssertionError("a shard that shares the world must see each patch by itself")
 
     def after_round(self) -> None:

@@ -41,11 +41,12 @@ class MovedInstances:
     def __init__(self) -> None:
         self._instances, self._left, self._services = list[int](), list[int](), list[int]()
 
-    def add(self, touched: Touched) -> None:
+    def add(self, touched: Touched, also_left: Sequence[int] = ()) -> None:
+        """`also_left` has instances that left, and may have come back."""
         if touched.is_first and touched.grew:  # `change` tells of all its targets.
             return
         self._instances += touched.instances()
-        self._left += touched.left["instance"]
+        self._left += *touched.left["instance"], *also_left
         self._services += touched.rollouts
 
     def take(self, topology: Topology, clock: Clock) -> InstancesMoved | None:

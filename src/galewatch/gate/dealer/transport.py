@@ -100,11 +100,10 @@ class ShardTransport:
         for number, cut in self._cutter.cut(patch, touched).items():
             self._tell_one(number, commands.ApplyPatch(cut))
 
-    def follow_move(self, moved: Moved, time: float, steady: float) -> None:
-        place = commands.Reach(moved[0], time, steady)
-        for number, cut in self._cutter.cut_move(moved).items():
-            self._reached[number] = place
-            self._commands[number] += place, commands.ApplyPatch(cut)
+    def follow_move(self, patch: bytes, moved: Moved, clock: Clock) -> None:
+        self.reach(clock)
+        for number, cut in self._cutter.cut_move(patch, moved).items():
+            self._tell_one(number, commands.ApplyPatch(cut))
 
     def after_round(self) -> None:
         if self._has_new_policy:

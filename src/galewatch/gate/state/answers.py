@@ -7,31 +7,23 @@ must not use for anything else: a producer's number, or the key of an action. Th
     refused     under the fingerprint alone. No copy can apply later, and the name is free for another try.
 
 A request with neither a key nor a producer cannot be told from its copies, and is obeyed each time.
+`patch_receipts.py` does the same for patches.
 """
 
 from collections.abc import Callable
 from itertools import islice
 
-import xxhash
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import records
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.memory import DealerState, OrderAnswer, Receipt
-from galewatch.log.ledger import dormant
-from galewatch.log.ledger.ledger import BATCHES_REMEMBERED, out_of_turn
+from galewatch.gate.state.memory import OrderAnswer, Receipt
 from galewatch.log.ledger.orders import content_hash
-from galewatch.log.settings import LogSettings
 
 ANSWERS_MAX, ANSWERS_KEPT_S = 8192, 10.0
 """Gateways can fetch so many of the latest answers, or all of the last so many seconds if those are more."""
 RECEIPTS_MAX = 40_000
-PATCH_RECEIPTS_MAX = 262_144
-"""Patches have a table of their own, or a stream of them would soon push out every order's receipt."""
-PATCH_RECEIPTS_DROPPED_AT_ONCE = 256
-"""To find its oldest key, a dictionary walks over all that it has dropped since it last grew."""
-PRODUCERS_MAX = LogSettings.producers_max
 MESSAGE_CHARACTERS_MAX = 2000
 
 
@@ -90,60 +82,9 @@ class OrderAnswers:
         return replace(answer, position=position) if answer else OrderAnswer(position=position)
 
 
-class PatchAnswers(OrderAnswers):
-    """For the dealer's patches, of which a producer's must come in the order of their numbers."""
-
-    def __init__(self, state: DealerState) -> None:
-        super().__init__(state.clock, state.patch_receipts)
-        self._state = state
-
-    def _answer(self, order: records.Order, obey: Callable[[], OrderAnswer | None]) -> OrderAnswer:
-        assert isinstance(order, records.Change)
-        if (producer := order.producer) is None and not order.key:
-            return self._obeyed(obey)
-        receipts, numbers, content = self._receipts, self._state.last_numbers, 0
-        name = fingerprint = str(content_hash(order))
-        if producer is not None:
-            name, content = patch_name(producer, order.seq), xxhash.xxh3_64_intdigest(order.patch)
-            if (receipt := receipts.get(name)) and receipt.content != content:
-                raise Refusal("conflict", f"batch {order.seq} of producer {producer!r} had other content")
-        if receipt := receipts.get(name) or receipts.get(fingerprint):
-            return receipt.answer
-        if producer is not None:
-            last = numbers.get(producer) or dormant.last_number(self._state.dormant_producers, producer)
-            # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
-            if order.seq != last + 1:
-                refused = out_of_turn(producer, order.seq, last, len(numbers) >= PRODUCERS_MAX)
-                raise Refusal(refused.code, refused.message)
-        if (answer := self._obeyed(obey)).error:
-            name, content = fingerprint, 0
-        elif producer is not None:
-            self._count(producer, order.seq)
-        receipts[name] = Receipt(content, answer)
-        if len(receipts) > PATCH_RECEIPTS_MAX + PATCH_RECEIPTS_DROPPED_AT_ONCE:
-            _keep_newest(receipts, PATCH_RECEIPTS_MAX)
-        return answer
-
-    def _count(self, producer: str, seq: int) -> None:
-        """Notes a producer's newest number. The one that has been silent the longest makes room."""
-        numbers, receipts = self._state.last_numbers, self._state.patch_receipts
-        numbers.pop(producer, None)
-        numbers[producer] = seq
-        receipts.pop(patch_name(producer, seq - BATCHES_REMEMBERED), None)
-        if len(numbers) > PRODUCERS_MAX:
-            last = numbers.pop(oldest := next(iter(numbers)))
-            dormant.keep(self._state.dormant_producers, oldest, last)
-            for old in range(max(0, last - BATCHES_REMEMBERED), last):
-                receipts.pop(patch_name(oldest, old + 1), None)
-
-
 def _keep_newest(receipts: dict[str, Receipt], count: int) -> None:
     for oldest in list(islice(receipts, len(receipts) - count)):
         del receipts[oldest]
-
-
-def patch_name(producer: str, seq: int) -> str:
-    return f"{seq} {producer}"
 
 
 def action_name(key: str) -> str:

@@ -97,7 +97,7 @@ def _place(
     if readied:
         touched.readiness += readied
     if census is None:
-        topology.censuses[service] = None
+        topology.censuses.pop(service, None)
     else:
         topology.censuses[service] = now = _recount(topology, census, left, joined, changed, readied, touched)
         if now != census:

@@ -1,118 +1,136 @@
-"""Applies a run of consecutive patches that only move instances, at a fraction of `World.apply`'s cost.
+"""Applies a patch that only moves one service's instances, at a tenth of `World.apply`'s cost.
 
-Nearly all patches are such *moves*. They cannot be refused, they need no new slots, and they are of different
-services, so each step can be taken for the whole run before the next step begins. The steps are those of
-`instances.py`. Any other patch is declined, and goes to `World.apply`.
+Nearly all patches are such *moves*. They cannot be refused and need no new slots, so a kernel places their
+instances without the patch being decoded. The other steps are those of `instances.py`. Any other patch is
+declined, and goes to `World.apply`.
 
-Invariant: the world comes out as if `World.apply` had taken the patches one by one.
+Invariant: after `settle`, the world is as if `World.apply` had taken every patch.
 """
 
-from collections.abc import Iterator
+from itertools import repeat
+from typing import Any, NamedTuple, cast
 
-from msgspec import UNSET
+import msgspec
+import numpy as np
 
-from galewatch.policy.catalog import Naming
-from galewatch.policy.inventory import Patch, Removed, Service, Update
-from galewatch.policy.patching import instances
+from galewatch.native.moves import HAS_OTHER_TEXTS, SERVICE, TEXTS, UNDESCRIBED, hash_field
+from galewatch.policy.catalog import Naming, Numbers
+from galewatch.policy.inventory import Service, Update, decode_patch
 from galewatch.policy.patching.departures import follow_departures
-from galewatch.policy.patching.patcher import NO_EXTRAS, Patcher, extras_of
+from galewatch.policy.patching.instances import follow_texts
+from galewatch.policy.patching.patcher import NO_EXTRAS, extras_of
 from galewatch.policy.topology import Topology, Touched
 from galewatch.policy.world import World
 
-_NOTHING_REMOVED = Removed()
+Moved = tuple[int, list[int], list[int], Touched | None]
+"""A move's service, the instances that joined, and those of them that got blank slots. It has a `Touched`
+only if it took a name from another service, or from an instance that had left."""
 
-Moved = tuple[int, Patch, int, list[int], list[Naming], Touched | None]
-"""A patch's position, the patch, its last service, the instances that joined, and those that were named. It
-has a `Touched` of its own only if it bears on several services."""
+
+class Settled(NamedTuple):
+    """What some moves did together."""
+
+    touched: Touched
+    """An instance counts as having joined or left by where it stands now, after any other patches."""
+    left: list[int]
+    """Every instance that left, even if it has come back."""
 
 
 class Mover:
-    """It serves a brief topology. Nobody may read or change that between `stage` and the end of `commit`."""
+    """It serves a brief topology. The tables of series lag until `settle`, and nothing else does."""
 
-    def __init__(self, world: World, position: int, time: float) -> None:
-        """The run begins at this position."""
-        self._world, self._topology, self._first_position, self.time = world, world.topology, position, time
-        self.next_position = position
-        self.patches: list[Patch] = []
-        self.touched = Touched()
-        """What the whole run did, once it is committed."""
-        self._requests: list[int] = []
-        self._items: dict[int, Service | Update] = {}
-        """By the service's slot."""
-        self._room = world.topology.slots.instances.blank_count
+    def __init__(self, topology: Topology) -> None:
+        self._topology, self._kernel, self._catalog = topology, topology.moves, topology.catalog
+        self._begin()
+        self.describe(topology.live("service"))
 
-    def stage(self, patch: Patch) -> bool:
-        """Takes the patch at `next_position`, or declines it and changes nothing."""
-        if patch.hosts or patch.tenants or patch.remove != _NOTHING_REMOVED:
-            return False
-        topology, items, requests = self._topology, self._items, self._requests
-        slots, item_count, length, room = topology.targets["service"], len(items), len(requests), self._room
-        try:
-            for service in patch.services:
-                if (slot := slots[service.id]) in items or not _is_described(topology, slot, service):
-                    raise KeyError
-                requests += instances.request_for_service(topology, slot, service, 0)
-                items[slot], room = service, room - len(service.instances or service.hosts)
-            for update in patch.updates:
-                if (slot := slots[update.service]) in items or not _may_update(topology, slot, update):
-                    raise KeyError
-                requests += instances.request_for_update(topology, slot, update, 0)
-                items[slot], room = update, room - len(update.instances) - len(update.remove)
-            if room < 0 or len(items) == item_count or not topology.slots.has_blank(len(patch.services), 0):
-                raise KeyError
-        except KeyError:
-            del requests[length:]
-            while len(items) > item_count:
-                items.popitem()
-            return False
-        self.patches.append(patch)
-        self._room, self.next_position = room, self.next_position + 1
-        return True
+    def _begin(self) -> None:
+        self._run, self._left, self._joined, self._named = Touched(), list[int](), list[int](), list[int]()
+        self.has_unsettled = False
 
-    def commit(self) -> Iterator[Moved]:
-        """Yields each patch as soon as its aliases are in place. The caller must take them all."""
-        topology, run, catalog = self._topology, self.touched, self._topology.catalog
-        (left, joined, readied, named, given), ends = topology.slots.instances.place_all(self._requests)
-        topology.former.expire(self.time)
-        for slot in joined:
-            topology.instance_versions[slot] = None
-        run.left["instance"], run.joined["instance"], run.readiness = left, joined, readied
-        items, censuses = zip(self._items.items(), ends, strict=True), topology.censuses
-        hosts, ids = catalog.instance_hosts, catalog.instance_ids
-        left_at = joined_at = named_at = given_at = 0
-        for position, patch in enumerate(self.patches, self._first_position):
-            first_left, first_joined, namings, touched = left_at, joined_at, [], None
-            for _ in range(count := len(patch.services) + len(patch.updates)):
-                (service, item), (left_end, joined_end, _, named_end, given_end) = next(items)
-                censuses[service] = None
-                if item.instances is not None or service in topology.listed:
-                    touched = touched or Touched()
-                    placed = left[left_at:left_end], joined[joined_at:joined_end], given[given_at:given_end]
-                    _follow_texts(topology, service, item, *placed, touched)
-                for slot in named[named_at:named_end]:
-                    namings.append(Naming("instance", slot, (service, hosts[slot], ids[slot])))
-                left_at, joined_at, named_at, given_at = left_end, joined_end, named_end, given_end
-            newcomers = joined[first_joined:joined_at]
-            if newcomers or (touched and any(map(topology.is_listed, left[first_left:left_at]))):
-                catalog.version += 1
-            run.named += namings
-            if touched or count > 1:
-                touched = touched or Touched()
-                touched.left["instance"], touched.joined["instance"] = left[first_left:left_at], newcomers
-                self._finish(touched)
-                touched = touched if count > 1 or touched.lost_aliases or touched.displaced else None
-            yield position, patch, service, newcomers, namings, touched
-        self._world.follow_presence(run)
+    def describe(self, slots: Numbers | list[int]) -> None:
+        """Tells the kernel the descriptions of those that have no optional field. That only saves time."""
+        topology, services = self._topology, np.asarray(slots, np.int64)
+        plain = services[np.frombuffer(topology.may_have_extras, np.uint8).take(services) == 0]
+        groups = hash_field("group", msgspec.msgpack.encode(topology.groups), len(topology.groups))
+        hashes = groups.take(topology.columns["group"].take(plain))
+        tenants = topology.catalog.tenants.picked(topology.columns["tenant"].take(plain))
+        for field, values in ("tenant", tenants), ("version", topology.versions.picked(plain)):
+            hashes += hash_field(field, values.encoded(), len(plain))
+        are_listed = np.fromiter(map(topology.listed.__contains__, plain.data), np.bool_, len(plain))
+        self._kernel.learn_all(plain, hashes, are_listed)
 
-    def _finish(self, touched: Touched) -> None:
-        run = self.touched
-        if touched.renamed:
-            follow_departures(self._topology, touched, self.time)
-            run.renamed |= touched.renamed
-            run.leavers += touched.leavers
-        if touched.reversioned or touched.rollouts:
-            run.reversioned |= touched.reversioned
-            run.rollouts += touched.rollouts
+    def move(self, patch: bytes, time: float) -> Moved | None:
+        """Applies the MessagePack of a patch, or declines it and changes nothing."""
+        kernel = self._kernel
+        if (placed := kernel.apply(patch, False)) == UNDESCRIBED and self._learn(patch):
+            placed = kernel.apply(patch, True)
+        if isinstance(placed, int):
+            return None
+        left, joined, readied, named, given = placed
+        self._left += left
+        self._joined += joined
+        self._named += named
+        self.has_unsettled, service, touched = True, kernel.last[SERVICE], None
+        self._topology.censuses.pop(service, None)
+        if self._topology.former.epochs:
+            self._topology.former.expire(time)
+        if readied:
+            self._run.readiness += readied
+        if texts := kernel.last[TEXTS]:
+            touched = self._follow_texts(patch, service, texts, (left, joined, given), time)
+        # Which instance an event is about depends on which are present, so frames must say what they knew.
+        if joined or (left and texts):
+            self._catalog.version += 1
+        return service, joined, named, touched
+
+    def _learn(self, patch: bytes) -> bool:
+        """Returns whether the patch is a move after all. If so, the kernel will know the next like it."""
+        decoded, topology, service = decode_patch(patch), self._topology, self._kernel.last[SERVICE]
+        if decoded.services:
+            is_move = _is_described(topology, service, decoded.services[0])
+        else:
+            is_move = _may_update(topology, service, decoded.updates[0])
+        if is_move:
+            self._kernel.learn(is_update=not decoded.services)
+        return is_move
+
+    def _follow_texts(
+        self,
+        patch: bytes,
+        service: int,
+        texts: int,
+        placed: tuple[list[int], list[int], list[int]],
+        time: float,
+    ) -> Touched | None:
+        topology, run, touched, (left, joined, given) = self._topology, self._run, Touched(), placed
+        listed: Any = ()
+        if texts & HAS_OTHER_TEXTS or not topology.aliases.of_services.held.keys().isdisjoint(given):
+            decoded = decode_patch(patch)
+            listed = (decoded.services or decoded.updates)[0].instances
+        follow_texts(topology, service, listed, left, joined, given, touched)
+        run.reversioned |= touched.reversioned
+        if not touched.renamed:
+            return None
+        touched.left["instance"], touched.joined["instance"] = left, joined
+        follow_departures(topology, touched, time)
+        run.renamed |= touched.renamed
+        run.leavers += touched.leavers
+        return touched if touched.lost_aliases or touched.displaced else None
+
+    def settle(self, world: World) -> Settled:
+        """Brings the tables of series up to date. Call it before they are read, or an epoch closes."""
+        run, left, catalog = self._run, self._left, self._catalog
+        moved, named = np.array(left + self._joined, np.int64), np.array(self._named, np.int64)
+        are_live = self._topology.are_live("instance", moved)
+        run.joined["instance"], run.left["instance"] = moved[are_live].tolist(), moved[~are_live].tolist()
+        services, hosts = (owners.take(named).tolist() for owners in catalog.instances.values())
+        names = zip(services, hosts, catalog.instance_ids.take(named), strict=True)
+        # A plain tuple equals a `Naming`, and is far quicker to make.
+        run.named = cast(list[Naming], list(zip(repeat("instance"), self._named, names)))
+        world.follow_presence(run)
+        self._begin()
+        return Settled(run, left)
 
 
 def _is_described(topology: Topology, slot: int, service: Service) -> bool:
@@ -121,31 +139,17 @@ def _is_described(topology: Topology, slot: int, service: Service) -> bool:
         topology.groups[topology.service_groups[slot]] != service.group
         or topology.catalog.tenants[topology.service_tenants[slot]] != service.tenant
         or topology.versions[slot] != service.version
+        or topology.lists_instances(slot) != (service.instances is not None)
     ):
         return False
     if not topology.may_have_extras[slot]:
         return bool(extras_of(service) == NO_EXTRAS)
-    # Dictionaries may be equal in another order, which a patch would change.
-    is_in_order = not service.aliases and list(service.templates) == list(topology.templates.get(slot, ()))
-    return is_in_order and extras_of(service) == topology.extras(slot)
+    # Aliases and `gone` depend on the hosts. Templates may be equal in another order, which a patch changes.
+    if service.aliases or service.gone or list(service.templates) != list(topology.templates.get(slot, ())):
+        return False
+    return bool(extras_of(service) == topology.extras(slot))
 
 
 def _may_update(topology: Topology, slot: int, update: Update) -> bool:
-    has_aliases = topology.may_have_extras[slot] and update.service in topology.aliases.of_services.held
-    return slot in topology.listed and update.templates is UNSET and not has_aliases
-
-
-def _follow_texts(
-    topology: Topology,
-    service: int,
-    item: Service | Update,
-    left: list[int],
-    joined: list[int],
-    given: list[int],
-    touched: Touched,
-) -> None:
-    if isinstance(item, Service):
-        instances.set_listed(topology, service, item)
-    elif item.version is not UNSET or item.rollout is not UNSET:
-        Patcher(topology, touched).update_description(service, item)
-    instances.follow_texts(topology, service, item.instances or (), left, joined, given, touched)
+    """The kernel has declined any update that gives more than instances."""
+    return topology.lists_instances(slot) and update.service not in topology.aliases.of_services.held

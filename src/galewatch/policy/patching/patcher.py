@@ -194,6 +194,7 @@ class Patcher:
                     touched.regrouped.append((topology.groups[old], service.group))
             topology.service_groups[slot] = group
             self._set_tenant(slot, tenant)
+        topology.moves.forget(slot)
         if has_extras:
             self._set_extras(slot, service)
         place_service(topology, slot, service, self._flags, touched, not is_new)
@@ -221,16 +222,14 @@ class Patcher:
             give_aliases(topology, service.id, service.aliases, self._touched)
 
     def _update(self, update: Update) -> None:
-        self.update_description(slot := self._targets["service"][update.service], update)
-        place_update(self._topology, slot, update, self._flags, self._touched)
-
-    def update_description(self, slot: int, update: Update) -> None:
+        self._topology.moves.forget(slot := self._targets["service"][update.service])
         if update.version is not UNSET:
             self._set_version(slot, update.version)
         if update.rollout is not UNSET:
             self._set_rollout(slot, update.rollout)
         if update.templates is not UNSET:
             self._set_templates(slot, update.templates)
+        place_update(self._topology, slot, update, self._flags, self._touched)
 
     def _set_templates(self, service: int, templates: dict[str, str]) -> None:
         topology = self._topology

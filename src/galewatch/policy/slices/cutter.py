@@ -6,12 +6,14 @@ bit here. All of that follows from the world and the audience, so none of it is 
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from typing import cast
 
+import msgspec
 import numpy as np
 
 from galewatch.native.deal import DealRoutes, Route
 from galewatch.policy.catalog import SUBJECTS, Numbers, lengthened
-from galewatch.policy.inventory import Patch
+from galewatch.policy.inventory import Patch, decode_patch
 from galewatch.policy.patching.mover import Moved
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slices import opening
@@ -199,9 +201,12 @@ class Cutter:
                 cuts[consumer].displaced.append((service, id_))
         return dict(cuts)
 
-    def cut_move(self, moved: Moved) -> dict[int, Cut]:
-        _, patch, service, joined, _, touched = moved
-        return self.cut(patch, touched) if touched else self._pass_on(patch, service, joined)
+    def cut_move(self, patch: bytes, moved: Moved) -> dict[int, Cut]:
+        """Takes the MessagePack of the patch, which a cut that is only to be encoded may hold unopened."""
+        service, joined, _, touched = moved
+        if touched:
+            return self.cut(decode_patch(patch), touched)
+        return self._pass_on(cast(Patch, msgspec.Raw(patch)), service, joined)
 
     def _pass_on(self, patch: Patch, service: int, joined: list[int]) -> dict[int, Cut]:
         """Most patches are about one service that keeps its readers. They all get the same cut."""

@@ -273,8 +273,8 @@ class Beliefs:
                 self.world.free_dropped_signals(change.policy, change.time)
                 self.part = Slice.whole(self.world.with_policy(change.policy))
                 yield self._follow_policy(change.position)
-            if change.patch:
-                self._rewirer.note(change.patch, touched := self.world.apply(change.patch, change.time))
+            if patch := change.patch:
+                self._rewirer.note(patch, touched := self.world.apply(patch, change.time))
                 yield self._follow(touched, change)
         elif isinstance(change, BeliefStep):
             yield from self._step(change)

@@ -43,8 +43,8 @@ def pass_over(change: Change, part: Slice, graph: Graph | None) -> Slice:
         if change.policy:
             part.world.free_dropped_signals(change.policy, change.time)
             part = Slice.whole(part.world.with_policy(change.policy))
-        if change.patch:
-            part.world.apply(change.patch, change.time)
+        if patch := change.patch:
+            part.world.apply(patch, change.time)
     elif isinstance(change, BeliefStep):
         if change.policy:
             part.follow_policy(change.policy, change.time)

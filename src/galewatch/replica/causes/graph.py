@@ -3,7 +3,6 @@
 It follows a patch at about a tenth of a `World`'s cost. Only subjects that are in the inventory are in it.
 """
 
-from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -79,9 +78,9 @@ class Rewirer:
         """For all patches since the last call."""
         topology, catalog = self._topology, self._topology.catalog
         graph, services, hosts = self._graph, topology.targets["service"], topology.targets["host"]
-        placements = array("q", slots := list(self._instances))
-        for owners in catalog.instance_services, catalog.instance_hosts:
-            placements.extend([BLANK if topology.ranks[slot] == BLANK else owners[slot] for slot in slots])
+        slots = np.fromiter(self._instances, np.int64, len(self._instances))
+        placements = np.array([slots, *(owners.take(slots) for owners in catalog.instances.values())], "<i8")
+        placements[1:, ~topology.are_live("instance", slots)] = BLANK
         described = (
             (slot, name, _dependencies(topology, slot))
             if (name := catalog.services[slot]) in services

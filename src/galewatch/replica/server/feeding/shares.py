@@ -21,6 +21,7 @@ from galewatch.evidence.frames.planning import RowPlanner
 from galewatch.gate.api import FeedUpdate, WorkerSeat
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.deal import CONSUMERS_MAX
+from galewatch.policy.inventory import Patch
 from galewatch.policy.patching.mover import Mover
 from galewatch.policy.slices.audience import ByGroup, consumers_in
 from galewatch.policy.slices.cut import Cut
@@ -153,7 +154,7 @@ class WorkerShares:
         self._sends_frames = sends_frames
         self._world, self._graph = world, Graph.of(world.topology)
         world.topology.is_brief, world.topology.has_history = True, False
-        self._rewirer = Rewirer(world.topology, self._graph)
+        self._rewirer, self._mover = Rewirer(world.topology, self._graph), Mover(world.topology)
         self._tables: list[_RoutingTable] = []
         self._board, self._seats, self._last = FeederCache(), dict(first.seats), _bare(first)
         self._board.take(first)
@@ -202,20 +203,7 @@ class WorkerShares:
         self.close([share for share in self if self._would_move_too_much(share, update)])
         for table in self._tables:
             table.begin(run)
-        are_deciders_new = False
-        mover = None
-        for edit in update.edits:
-            if isinstance(edit, Edit) and edit.patch and not edit.policy:
-                if not (mover and mover.next_position == edit.position and mover.time == edit.time):
-                    self._commit(mover)
-                    self._route_before(edit.position)
-                    mover = Mover(self._world, edit.position, edit.time)
-                if mover.stage(edit.patch):
-                    continue
-            self._commit(mover)
-            mover = None
-            are_deciders_new |= self._follow(edit)
-        self._commit(mover)
+        are_deciders_new = self._follow_edits(update.edits, run)
         if update.edits:
             self._graph.follow(rewiring := self._rewirer.take())
             for table in self._tables:
@@ -238,38 +226,53 @@ class WorkerShares:
         for table in self._tables:
             table.planner.route_before(position)
 
-    def _commit(self, mover: Mover | None) -> None:
-        if not (mover and mover.patches):
-            return
-        for moved in mover.commit():
-            for table in self._tables:
-                for number, cut in table.cutter.cut_move(moved).items():
-                    table.steps[number].append(BeliefStep(moved[0], mover.time, cut))
-        self._rewirer.note(mover.patches[0], mover.touched)
+    def _follow_edits(self, edits: list[Edit | Retracted], run: Samples) -> bool:
+        """Returns whether some hosts or tenants may have other deciders."""
+        are_deciders_new, routed, move = False, 0, self._mover.move
+        rows_before = run.positions.searchsorted([edit.position for edit in edits]).tolist()
+        for edit, rows in zip(edits, rows_before, strict=True):
+            if rows != routed:
+                self._settle()
+                self._route_before(edit.position)
+                routed = rows
+            if type(edit) is Edit and not edit.policy and (moved := move(edit.encoded_patch, edit.time)):
+                for table in self._tables:
+                    for number, cut in table.cutter.cut_move(edit.encoded_patch, moved).items():
+                        table.steps[number].append(BeliefStep(edit.position, edit.time, cut))
+            else:
+                are_deciders_new |= self._follow(edit)
+        self._settle()
+        return are_deciders_new
+
+    def _settle(self) -> None:
+        if self._mover.has_unsettled:
+            self._rewirer.note(Patch(), self._mover.settle(self._world).touched)
 
     def _follow(self, edit: Edit | Retracted) -> bool:
         """Returns whether some hosts or tenants may have other deciders."""
-        self._route_before(edit.position)
         if isinstance(edit, Retracted):
             for table in self._tables:
                 table.give_all(BeliefStep(edit.position, 0, retracted=edit))
             return False
         if edit.policy:
+            self._settle()
             self._world.free_dropped_signals(edit.policy, edit.time)
             self._world = self._world.with_policy(edit.policy)
             for table in self._tables:
                 policy, cuts = table.cutter.follow_policy(self._world)
                 table.give_all(BeliefStep(edit.position, edit.time, policy=policy))
                 table.give(cuts, edit)
-        if not edit.patch:
+        if not (patch := edit.patch):
             return False
-        touched = self._world.apply(edit.patch, edit.time)
-        self._rewirer.note(edit.patch, touched)
+        if not self._world.topology.slots.has_room_for(patch):  # An epoch may close.
+            self._settle()
+        touched = self._world.apply(patch, edit.time)
+        self._rewirer.note(patch, touched)
         self._has_new_groups |= bool(touched.new_groups)
         if touched.described:
             self._board.follow(self._world, touched)
         for table in self._tables:
-            table.give(table.cutter.cut(edit.patch, touched), edit)
+            table.give(table.cutter.cut(patch, touched), edit)
         return bool(touched.new_groups and touched.regrouped)
 
     def _serve(self, table: _RoutingTable, update: FeedUpdate, steady: float, are_deciders_new: bool) -> None:
