@@ -116,7 +116,9 @@ def feeders_rounds(world: World, rounds: list[list[Patch]]) -> Iterator[Callable
     workers, decode = list(map(shares.add, seats)), msgspec.msgpack.Decoder(api.FeedUpdate).decode
     for number, patches in enumerate(rounds):
         first, time = number * len(patches), 1e9 + number * ROUND_S
-        edits = [Edit(position, time, None, patch) for position, patch in enumerate(patches, first + 1)]
+        edits = [
+            Edit(position, time, None, encode(patch)) for position, patch in enumerate(patches, first + 1)
+        ]
         sent = encode(api.FeedUpdate(edits[-1].position, edits[-1].position, time, [], {}, [], edits))
         yield lambda sent=sent, time=time: shares.deal(decode(sent), OpenedRun.read([]), time)
         for worker in workers:

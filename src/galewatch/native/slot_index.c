@@ -2,7 +2,7 @@
 
 #include "texts.h"
 
-enum { NO_SLOT = -1 };
+enum { NO_SLOT = -1, AT_ONCE = 32 };
 
 // A slot that is not in the table has NO_SLOT for its hash.
 typedef struct { int32_t hash, next; } Link;
@@ -49,14 +49,32 @@ int64_t index_find(const SlotIndex *index, const uint8_t *name, int64_t size) {
     return slot;
 }
 
-// Writes the slot of each name in an array of MessagePack, or NO_SLOT.
+// Asks for what finding these names will read, in stages, so that their cache misses overlap.
+static void index_prefetch(const SlotIndex *index, const Text *names, int64_t count) {
+    const int32_t *heads[AT_ONCE];
+    for (int64_t at = 0; at < count; at++) __builtin_prefetch(heads[at] = head_of(index, hash_of(index, names[at])));
+    for (int64_t at = 0; at < count; at++)
+        if (*heads[at] != NO_SLOT) __builtin_prefetch(index->links + *heads[at]);
+    for (int64_t at = 0; at < count; at++)
+        if (*heads[at] != NO_SLOT) __builtin_prefetch(name_at(index, *heads[at]).start);
+}
+
+// Writes the slot of each name in an array of MessagePack, or NO_SLOT, unless `slots` is NULL.
+// Returns how many of the names the table has.
 int64_t index_find_all(const SlotIndex *index, const uint8_t *names, int64_t length, int64_t *slots) {
     struct reader r = {names, names + length, false};
-    for (uint64_t count = read_array(&r); count--;) {
-        Text name = read_text(&r);
-        *slots++ = index_find(index, name.start, name.size);
+    int64_t found = 0;
+    for (int64_t left = (int64_t)read_array(&r), count; (count = left < AT_ONCE ? left : AT_ONCE); left -= count) {
+        Text some[AT_ONCE];
+        for (int64_t at = 0; at < count; at++) some[at] = read_text(&r);
+        index_prefetch(index, some, count);
+        for (int64_t at = 0; at < count; at++) {
+            int64_t slot = index_find(index, some[at].start, some[at].size);
+            found += slot != NO_SLOT;
+            if (slots) *slots++ = slot;
+        }
     }
-    return 0;
+    return found;
 }
 
 // The slot is not in the table, and already has its name.

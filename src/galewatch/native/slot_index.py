@@ -89,6 +89,10 @@ class SlotIndex(Mapping[str, int]):
         _find_all(self.address, encoded, len(encoded), address(slots, np.int64, 0))
         return slots
 
+    def count_among(self, names: list[str] | tuple[str, ...]) -> int:
+        """Returns how many of these names it has."""
+        return _find_all(self.address, encoded := msgspec.msgpack.encode(names), len(encoded), None)
+
     def add(self, slot: int) -> None:
         """The slot must have a name that the index lacks."""
         if not 0 <= 2 * slot < len(self._links):

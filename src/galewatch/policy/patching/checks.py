@@ -1,12 +1,15 @@
 """What must be known of a patch before any of it is applied."""
 
 from collections.abc import Collection, Iterable, Sequence
+from operator import attrgetter
 
 from galewatch.errors import Refusal
 from galewatch.policy.catalog import BLANK, SUBJECTS
 from galewatch.policy.inventory import Instance, Patch
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.topology import TARGETS, Topology
+
+_id = attrgetter("id")
 
 
 def check_references(topology: Topology, patch: Patch) -> None:
@@ -46,30 +49,28 @@ def check_references(topology: Topology, patch: Patch) -> None:
 
 def check_founding(topology: Topology, patch: Patch) -> None:
     """Refuses a piece of the first inventory that does not fit those before it."""
-    is_known = any(item.id in topology.targets[of] for of, items in patch.items().items() for item in items)
+    is_known = any(
+        topology.targets[of].count_among(list(map(_id, items))) for of, items in patch.items().items()
+    )
     if is_known or patch.updates or any(patch.removed().values()) or not topology.slots.has_room_for(patch):
         raise Refusal("conflict", "the members' folders do not have the same inventory.json")
 
 
 def _adds_soundly(topology: Topology, patch: Patch) -> bool:
     """A quick test for a patch that removes nothing. It may fail a sound one."""
-    hosts: Collection[str] = topology.targets["host"]
-    tenants: Collection[str] = topology.targets["tenant"]
-    if not (hosts or tenants):
-        hosts, tenants = {host.id for host in patch.hosts}, {tenant.id for tenant in patch.tenants}
-    for service in patch.services:
-        if service.tenant not in tenants:
-            return False
-        for host in service.hosts:
-            if host not in hosts:
-                return False
+    if not (patch.services or patch.updates):
+        return True
+    targets, tenants = topology.targets, [service.tenant for service in patch.services]
+    hosts = [host for service in patch.services for host in service.hosts]
     for update in patch.updates:
-        if patch.services or topology.targets["service"].get(update.service) not in topology.listed:
+        if patch.services or targets["service"].get(update.service) not in topology.listed:
             return False
-        for instance in update.instances:
-            if instance.host not in hosts:
-                return False
-    return True
+        hosts += [instance.host for instance in update.instances]
+    if patch.hosts and patch.tenants and not targets["host"]:  # It is the first inventory.
+        return set(map(_id, patch.hosts)).issuperset(hosts) and set(map(_id, patch.tenants)).issuperset(
+            tenants
+        )
+    return targets["host"].count_among(hosts) + targets["tenant"].count_among(tenants) == len(hosts + tenants)
 
 
 def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:

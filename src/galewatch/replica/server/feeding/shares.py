@@ -9,6 +9,8 @@ Invariants:
   change from one to the other there.
 """
 
+import math
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple, cast
@@ -226,15 +228,15 @@ class WorkerShares:
         for table in self._tables:
             table.planner.route_before(position)
 
-    def _follow_edits(self, edits: list[Edit | Retracted], run: Samples) -> bool:
+    def _follow_edits(self, edits: list[Edit | Retracted], run: OpenedRun) -> bool:
         """Returns whether some hosts or tenants may have other deciders."""
         are_deciders_new, routed, move = False, 0, self._mover.move
-        rows_before = run.positions.searchsorted([edit.position for edit in edits]).tolist()
-        for edit, rows in zip(edits, rows_before, strict=True):
-            if rows != routed:
+        firsts = [*(frame.entry.first for frame in run.frames), math.inf]
+        for edit in edits:
+            if firsts[routed] < edit.position:
                 self._settle()
                 self._route_before(edit.position)
-                routed = rows
+                routed = bisect_left(firsts, edit.position)
             if type(edit) is Edit and not edit.policy and (moved := move(edit.encoded_patch, edit.time)):
                 for table in self._tables:
                     for number, cut in table.cutter.cut_move(edit.encoded_patch, moved).items():
