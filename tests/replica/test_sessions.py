@@ -18,7 +18,7 @@ class Rebuffed(Worker):
     """Two sessions end at once, and the third join stops the test."""
 
     def __init__(self):
-        self._name, self._waiting_for, self._feeder = "n6", None, None
+        self._name, self._waiting_for, self._feeder, self._joined = "n6", None, None, ""
         self.cancellations_at_join = []
 
     async def _join(self):
@@ -86,6 +86,7 @@ def test_it_rests_between_reports_however_much_is_urgent_and_longer_behind_a_slo
 
 def test_it_keeps_its_new_session_while_its_gate_is_behind_and_says_that_it_is_alive():
     worker, reports = Eager(), []
+    worker._joined = "new"
 
     async def ask(*_):
         if len(reports) < 3:

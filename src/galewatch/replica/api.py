@@ -69,7 +69,8 @@ class Pull(msgspec.Struct, frozen=True, array_like=True):
 
 
 SUBSCRIBE: Method[Subscription, str | None] = Method("subscribe", Subscription, str | None)
-"""Answers with the share's token, which is also its opening's ticket. None if the feeder is starting."""
+"""Answers with the share's token, which is also its opening's ticket. It is empty while the feeder
+is loading the inventory, or busy with other openings, and None if the feeder is behind or keeps failing."""
 RESUME: Method[Pull, bool] = Method("resume", Pull, bool)
 """Drops what the worker has had from another feeder. Answers whether the share goes on exactly there."""
 PULL_SHARE: Method[Pull, list[bytes]] = Method("pull_share", Pull, list[bytes])

@@ -8,6 +8,8 @@ Invariants:
 - Moving a group ends its workers' sessions, so a replaced replica cannot vote beside its successor.
 - A group that moves is silent while its new worker loads beliefs. So zones take turns, and a group loses one
   voice at a time however many machines come or go at once.
+- In a large fleet a move makes its workers load afresh, for minutes. So loading never causes a move: a worker
+  that is starting or loading keeps its groups, and a zone that is loading is not balanced.
 """
 
 import heapq
@@ -28,12 +30,17 @@ SILENT_AFTER_S = 1.5
 GONE_AFTER_S = 20.0
 """A worker this quiet loses its groups, if its zone has another."""
 STUCK_AFTER_S, STUCK_FOR_S = 60.0, 600.0
-"""So does one that is heard for the first without voting, as in a crash loop. It may be its groups that it
-cannot bear, so it is given none for the second."""
+"""A worker that is heard for the first without voting loses them too. It may be its groups that it cannot
+bear, so it is given none for the second."""
+LOADS_MAX, LOADING_S_MAX = 3, 600.0
+"""The time in which a worker loads does not count towards being stuck, unless it has begun more often than
+the first, as in a crash loop. After the second, a worker no longer says that it is loading."""
+RESIZING_S_MAX = 10.0
+"""After one machine has added workers, its zone waits so long for the others to do the same."""
 SHORT_FOR_S = 2.0
 """If a group has been silent in most zones for so long, its silent workers are taken to be gone."""
 TURN_S_MAX = 60.0
-"""The longest that a zone's move waits for the workers of the last move to vote again."""
+"""The longest that a zone's move waits for the workers of the last move to vote again, unless they load."""
 IMBALANCE_MAX = 1.25
 """Groups move for balance only when a worker carries this many times its fair share."""
 CREW_MAX = 1 + PROCESSES_MAX["workers"]
@@ -67,11 +74,22 @@ class RosterWorker(msgspec.Struct):
     """Since when it has been heard, and has not voted."""
     number: int = 0
     is_loading: bool = False
-    """It votes, but not yet for the groups that last moved to it."""
+    """It lacks its beliefs about some of its groups. With no prefix, it lacks all."""
+    is_awaited: bool = False
+    """Its process should be starting, and has yet to be heard."""
+    joins: int = 0
+    """Counts its sessions since it last voted, or was given other groups."""
+    resized_steady: float = -math.inf
+    """For a machine's first worker: when it added others, if its zone has not been placed since."""
 
     def weigh(self, loads: dict[str, int]) -> None:
-        its = [load for group, load in loads.items() if group in self.groups]
-        self.load, self.peak_load = sum(its), max(its, default=0)
+        own = [load for group, load in loads.items() if group in self.groups]
+        self.load, self.peak_load = sum(own), max(own, default=0)
+
+    @property
+    def is_starting(self) -> bool:
+        """Whether it has no beliefs yet, and is on its way to them."""
+        return self.is_awaited or (self.is_loading and not self.prefix)
 
     def is_heard(self, clock: Clock) -> bool:
         return clock.steady - self.heard_steady < SILENT_AFTER_S
@@ -82,12 +100,20 @@ class RosterWorker(msgspec.Struct):
     def is_stuck(self, clock: Clock) -> bool:
         return clock.steady - self.mute_steady >= STUCK_AFTER_S
 
-    def hear(self, prefix: int, clock: Clock) -> None:
-        self.prefix, self.heard_steady = prefix, clock.steady
+    def hear(self, prefix: int, clock: Clock, is_loading: bool = False) -> None:
         if not prefix:
+            if is_loading and self.joins <= LOADS_MAX and not self.is_stuck(clock):
+                self.mute_steady += clock.steady - self.heard_steady
             self.mute_steady = min(self.mute_steady, clock.steady)
         elif self.groups or not 0 <= clock.steady - self.mute_steady - STUCK_AFTER_S < STUCK_FOR_S:
-            self.mute_steady = math.inf
+            self.mute_steady, self.joins = math.inf, 0
+        self.prefix, self.heard_steady = prefix, clock.steady
+        self.is_loading, self.is_awaited = is_loading, False
+
+    def await_start(self, clock: Clock) -> None:
+        """Its process is about to start, so its silence counts only from now. It gets that respite once."""
+        if not (self.is_heard(clock) or self.is_awaited):
+            self.prefix, self.heard_steady, self.is_awaited = 0, clock.steady - SILENT_AFTER_S, True
 
     def is_voting(self, clock: Clock) -> bool:
         """A worker that is still catching up reports prefix 0."""
@@ -108,6 +134,9 @@ class Roster(msgspec.Struct):
     def machines(self) -> list[Machine]:
         return [worker.machine for worker in self.workers.values() if not worker.number]
 
+    def in_zone(self, zone: int) -> list[RosterWorker]:
+        return [worker for worker in self.workers.values() if worker.machine.zone == zone]
+
     def crew(self, machine: str) -> list[RosterWorker]:
         """A machine's workers, in order."""
         crew: list[RosterWorker] = []
@@ -120,12 +149,14 @@ class Roster(msgspec.Struct):
         return placed[0] if len(placed) == 1 else ChainMap(*placed)
 
     def share_of(self, machine: Machine) -> float:
-        """The part of its zone's groups that it should be ready for."""
-        zone = [worker for worker in self.workers.values() if worker.machine.zone == machine.zone]
+        """The part of its zone's groups that it should be ready for. Until they are placed, that goes by the
+        machines that have joined."""
+        zone = self.in_zone(machine.zone)
         holders = {worker.machine for worker in zone if worker.groups}
         if machine.holds_log:
             return float(machine in holders)
-        return 1 / len({one for one in holders if not one.holds_log} | {machine})
+        holders = holders or {worker.machine for worker in zone if worker.session}
+        return 1 / len({holder for holder in holders if not holder.holds_log} | {machine})
 
     def enlist(self, enlist: Enlist, clock: Clock) -> None:
         # Founders are expected at once. A later machine gets no group until it has been heard.
@@ -143,21 +174,34 @@ class Roster(msgspec.Struct):
 
     def join(self, join: Join, clock: Clock) -> None:
         worker = self.workers.get(join.worker)
-        if worker and worker.session != join.session:
-            worker.session, worker.seq = join.session, 0
-            worker.hear(0, clock)
-            if not worker.number and 0 < join.crew != len(self.crew(join.worker)):
-                self._resize(worker.machine, min(join.crew, CREW_MAX), clock)
+        if worker is None or worker.session == join.session:
+            return
+        if not worker.is_heard(clock):
+            self._await_others(worker, clock)
+        worker.session, worker.seq, worker.joins = join.session, 0, worker.joins + 1
+        worker.hear(0, clock, worker.is_starting)
+        if not worker.number and 0 < join.crew != len(self.crew(join.worker)):
+            self._resize(worker, min(join.crew, CREW_MAX), clock)
 
-    def _resize(self, machine: Machine, size: int, clock: Clock) -> None:
-        """Groups are placed at once, so that the first worker need not open a share that it cannot keep."""
-        zone = [worker for worker in self.workers.values() if worker.machine.zone == machine.zone]
-        groups = [group for worker in zone for group in worker.groups]
+    def _await_others(self, started: RosterWorker, clock: Clock) -> None:
+        """The first of a machine or a zone to start must not be given the groups of those that follow."""
+        zone = self.in_zone(started.machine.zone)
+        awaited = [] if started.number else self.crew(started.machine.name)
+        if not any(worker.is_heard(clock) for worker in zone):
+            awaited += [worker for worker in zone if worker.groups]
+        for worker in awaited:
+            if worker is not started:
+                worker.await_start(clock)
+
+    def _resize(self, first: RosterWorker, size: int, clock: Clock) -> None:
+        """Groups are placed as soon as they may be, since the first worker loads nothing until then."""
+        machine, former_size = first.machine, len(self.crew(first.machine.name))
+        groups = [group for worker in self.in_zone(machine.zone) for group in worker.groups]
         self._dismiss(machine.name, size)
         self.placements += 1
-        for number in range(len(self.crew(machine.name)), size):
-            new = RosterWorker(machine, heard_steady=clock.steady, number=number)
-            self.workers[worker_name(machine.name, number)] = new
+        for number in range(former_size, size):
+            new = RosterWorker(machine, heard_steady=clock.steady, number=number, is_awaited=True)
+            self.workers[worker_name(machine.name, number)], first.resized_steady = new, clock.steady
         if groups:
             self.place(groups, clock)
 
@@ -175,8 +219,8 @@ class Roster(msgspec.Struct):
             placed = [w.groups for w in self.workers.values() if w.machine.zone == zone and w.groups]
             for group in touched.dropped_groups:
                 self.loads.pop(group, None)
-                for its in placed:
-                    its.pop(group, None)
+                for groups in placed:
+                    groups.pop(group, None)
             for group in touched.new_groups if placed else ():
                 min(placed, key=len)[group] = None
             self.placements += 1
@@ -184,10 +228,12 @@ class Roster(msgspec.Struct):
     def hear(self, report: Report, clock: Clock) -> RosterWorker | None:
         """The report's worker, unless the report is a repeat or comes from a session that has ended."""
         worker = self.workers.get(report.worker)
+        if worker and worker.session is None:  # It is alive, though its gate has yet to tell it of the end.
+            worker.hear(0, clock, report.is_loading and not report.prefix)
         if worker is None or worker.session != report.session or report.seq <= worker.seq:
             return None
-        worker.seq, worker.is_loading = report.seq, report.is_loading
-        worker.hear(report.prefix, clock)
+        worker.seq = report.seq
+        worker.hear(report.prefix, clock, report.is_loading)
         if report.loads:
             self.loads.update(report.loads)
             worker.weigh(report.loads)
@@ -205,9 +251,13 @@ class Roster(msgspec.Struct):
         """Call it about once a second. Returns whether groups must be placed now, for decisions to go on.
 
         After a pause of the log every worker seems silent. So it is the shortage that must last, and not the
-        silence.
+        silence. A worker that is starting may well be silent for seconds, and no other would be quicker.
         """
-        silent = [worker for worker in self.workers.values() if worker.groups and not worker.is_heard(clock)]
+        silent = [
+            worker
+            for worker in self.workers.values()
+            if worker.groups and not (worker.is_heard(clock) or worker.is_starting)
+        ]
         is_short = len(silent) > ZONES // 2 and (
             max(Counter(group for worker in silent for group in worker.groups).values()) > ZONES // 2
         )
@@ -228,8 +278,11 @@ class Roster(msgspec.Struct):
         weights: dict[str, int] = {}
         are_weighed = all(self.loads.values())
         for zone in range(ZONES):
-            workers = [worker for worker in self.workers.values() if worker.machine.zone == zone]
-            if not workers or _is_in_order(workers, able := _able(workers, clock), len(groups), are_weighed):
+            if not (workers := self.in_zone(zone)) or self._must_wait(workers, len(groups), clock):
+                continue
+            for worker in workers:
+                worker.resized_steady = -math.inf
+            if _is_in_order(workers, able := _able(workers, clock), len(groups), are_weighed):
                 continue
             weights = weights or self._weights(groups)
             placed = dict(zip(map(id, able), _balance(able, weights), strict=True))
@@ -240,10 +293,23 @@ class Roster(msgspec.Struct):
                     continue
                 self.moved_steady = clock.steady
             for worker, new in moves:
-                worker.groups, worker.session = new, None
+                worker.groups, worker.session, worker.joins = new, None, 0
                 self.placements += 1
             for worker in workers:
                 worker.weigh({group: self.loads[group] for group in worker.groups})
+
+    def _must_wait(self, zone: list[RosterWorker], group_count: int, clock: Clock) -> bool:
+        """Returns whether a zone's workers are about to change, or are loading the groups that they have.
+        Groups that have lost their worker never wait."""
+        present = [worker for worker in zone if not worker.is_gone(clock)]
+        is_placed = any(worker.groups for worker in zone)
+        if is_placed and sum(len(worker.groups) for worker in present) < group_count:
+            return False
+        if (resized_steady := max(worker.resized_steady for worker in zone)) > -math.inf:
+            firsts = (worker for worker in present if not (worker.number or worker.machine.holds_log))
+            are_all_resized = all(worker.resized_steady > -math.inf for worker in firsts)
+            return not are_all_resized and clock.steady - resized_steady < RESIZING_S_MAX
+        return any(worker.groups and worker.is_starting and not worker.is_stuck(clock) for worker in present)
 
     def _weights(self, groups: list[str]) -> dict[str, int]:
         self.loads = {group: self.loads.get(group, 0) for group in groups}
@@ -251,9 +317,13 @@ class Roster(msgspec.Struct):
         return {group: load + usual for group, load in self.loads.items()}
 
     def _is_settling(self, clock: Clock) -> bool:
-        return clock.steady - self.moved_steady < TURN_S_MAX and any(
-            worker.groups and (worker.is_loading or not worker.is_voting(clock)) and not worker.is_gone(clock)
+        moved_s = clock.steady - self.moved_steady
+        return any(
+            moved_s < (LOADING_S_MAX if worker.is_starting and not worker.is_stuck(clock) else TURN_S_MAX)
             for worker in self.workers.values()
+            if worker.groups
+            and (worker.is_loading or not worker.is_voting(clock))
+            and not worker.is_gone(clock)
         )
 
 
@@ -261,10 +331,13 @@ def _able(workers: list[RosterWorker], clock: Clock) -> list[RosterWorker]:
     """A log member has the whole fleet's events to fold, so it reasons only if nobody else can. Its first
     process feeds any others, and so comes last of all.
 
-    A zone that is gone altogether keeps its placement, for which its workers hold the beliefs.
+    A zone that is gone altogether keeps its placement, for which its workers hold the beliefs. And if half
+    of it is stuck, on several machines, the fault is not theirs, and the rest could not bear their groups.
     """
     up = [worker for worker in workers if not worker.is_gone(clock)]
-    up = [worker for worker in up if not worker.is_stuck(clock)] or up
+    stuck = [worker for worker in up if worker.is_stuck(clock)]
+    if 2 * len(stuck) < len(up) or len({worker.machine for worker in stuck}) == 1:
+        up = [worker for worker in up if not worker.is_stuck(clock)] or up
     up = up or [worker for worker in workers if worker.groups] or workers
     return [w for w in up if not w.machine.holds_log] or [worker for worker in up if worker.number] or up
 

@@ -5,9 +5,10 @@ it waits, and puts the evidence in place when its stream has come to that very p
 """
 
 import asyncio
+import time
 
 from galewatch.errors import Unavailable
-from galewatch.gate.api import EVIDENCE, EvidenceWanted
+from galewatch.gate.api import BEHIND, EVIDENCE, EvidenceWanted, Parcel
 from galewatch.gate.client import GateClient
 from galewatch.gate.dealer.opening import read_evidence
 from galewatch.replica.beliefs.steps import PastEvidence
@@ -22,16 +23,28 @@ EMPTY_PULLS_MAX = 3
 async def load(stances: Stances, stream: WorkerStream, gates: GateClient) -> None:
     """Opens the stream. The long steps are taken on a thread, so that the worker can say that it is alive."""
     start, empty_pulls = SliceStart(*await stream.open()), 0
-    wanted = EvidenceWanted(start.delivery.update.index, start.targets, with_common=True)
-    parcel = await gates.ask(EVIDENCE, wanted, TRANSFER_S)
-    past = map(read_evidence, await fetch(gates, parcel))
-    while start.delivery.update.position < parcel.position:
-        if later := await stream.next():
-            start.add(later)
-        elif (empty_pulls := empty_pulls + 1) >= EMPTY_PULLS_MAX:
-            raise Starved("its events have fallen behind the gate")
-    stances.start(await asyncio.to_thread(start.beliefs, stances.zone, parcel.position, past))
+    async with stream.reading_ahead():
+        wanted = EvidenceWanted(start.delivery.update.index, start.targets, with_common=True)
+        parcel = await _ask_for_evidence(wanted, gates)
+        past = map(read_evidence, await fetch(gates, parcel))
+        while start.delivery.update.position < parcel.position:
+            if later := await stream.next():
+                start.add(later)
+            elif (empty_pulls := empty_pulls + 1) >= EMPTY_PULLS_MAX:
+                raise Starved("its events have fallen behind the gate")
+        stances.start(await asyncio.to_thread(start.beliefs, stances.zone, parcel.position, past))
     stances.absorb(*start.delivery)
+
+
+async def _ask_for_evidence(wanted: EvidenceWanted, gates: GateClient) -> Parcel:
+    """Bears with a gate that is behind for a while, since giving up would waste the opening."""
+    deadline = time.monotonic() + TRANSFER_S
+    while True:
+        try:
+            return await gates.ask(EVIDENCE, wanted, TRANSFER_S)
+        except Unavailable as error:
+            if BEHIND not in str(error) or time.monotonic() > deadline:
+                raise
 
 
 async def fetch_past(stances: Stances, gates: GateClient) -> PastEvidence | None:
