@@ -293,7 +293,8 @@ class Roster(msgspec.Struct):
                     continue
                 self.moved_steady = clock.steady
             for worker, new in moves:
-                worker.groups, worker.session, worker.joins = new, None, 0
+                worker.groups, worker.session = new, None
+                worker.joins = 0
                 self.placements += 1
             for worker in workers:
                 worker.weigh({group: self.loads[group] for group in worker.groups})
