@@ -32,7 +32,10 @@ from galewatch_lab.bench.ports import free_ports
 GATEWAY = """
 import runpy, sys
 from galewatch.gateway.http.connections import Connections
-listen, port = Connections.listen, int(sys.argv.pop())
+from galewatch.gateway.intake.intake import Intake
+listen, port, times, resize = Connections.listen, int(sys.argv.pop()), int(sys.argv.pop()), Intake.resize
+if times > 1:
+    Intake.resize = lambda self, series, *_: resize(self, times * series, 5 + times // 2, 1)
 Connections.listen = lambda self, http, host, _, tls: listen(self, http, host, port, tls)
 runpy.run_module("galewatch.node", run_name="__main__")
 """
@@ -43,8 +46,12 @@ LOADS = {
     "patches": (None, 0, 20),
     "write": ("remote write", BATCH, 6),
     "otlp": ("OTLP protobuf", BATCH, 6),
+    "many_events": ("JSON Lines", 500, 200),
+    "many_tiny": ("JSON Lines", 5, 200),
+    "many_patches": (None, 0, 170),
 }
-"""A fifth of Northgale's traffic: its format, the events in a request, and the requests in a second."""
+"""A format, the events in a request, and the requests in a second. The first ones are a fifth of Northgale's
+traffic. The last three are what one gateway gets at a hundred times that fleet, and go with `--times 100`."""
 PATCHES_PER_S = 100
 """In the whole cluster. Each gateway follows them all."""
 
@@ -74,7 +81,7 @@ class Sender:
         method, path, headers = ("POST", *FORMATS[name][1:]) if name else ("PATCH", "/v1/inventory", {})
         body, query = bodies[turn % len(bodies)] if name else a_patch(self._rng), {}
         if path in ("/v1/events", "/v1/inventory"):
-            self._seqs[producer := f"{self._url.rpartition(':')[2]}-{load}-{turn % 16}"] += 1
+            self._seqs[producer := f"{self._url.rpartition(':')[2]}-{load}-{turn % 64}"] += 1
             query = {"producer": producer, "seq": self._seqs[producer]}
         async with self._session.request(
             method, self._url + path, data=body, headers=headers, params=query
@@ -113,7 +120,7 @@ async def race(load, gateways, senders, rest, seconds, runs):
         failed = sum(count for its in statuses for status, count in its.items() if status >= 300)
         unit = "request" if per_s else "second "
         print(
-            f"{load:8} ms a {unit}", *figures, f" failed {failed}, load {os.getloadavg()[0]:.0f}", flush=True
+            f"{load:12} ms a {unit}", *figures, f" failed {failed}, load {os.getloadavg()[0]:.0f}", flush=True
         )
 
 
@@ -132,6 +139,7 @@ async def main(options, folder):
                     folder,
                     "n1",
                     folder / "data/n1",
+                    str(options.times),
                     str(port),
                 )
                 environment = _ENVIRONMENT | os.environ | {"PYTHONPATH": source}
@@ -163,7 +171,8 @@ async def until_ready(session, url):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("sources", nargs="+", help="each checkout's src, with its native library built")
-    parser.add_argument("--loads", nargs="+", choices=LOADS, default=list(LOADS))
+    parser.add_argument("--loads", nargs="+", choices=LOADS, default=list(LOADS)[:6])
+    parser.add_argument("--times", type=int, default=1, help="pace them as in a cluster for such a fleet")
     parser.add_argument("--seconds", type=float, default=8)
     parser.add_argument("--runs", type=int, default=3)
     with tempfile.TemporaryDirectory() as scratch:

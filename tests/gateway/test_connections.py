@@ -7,7 +7,6 @@ import ssl
 import subprocess
 import weakref
 from contextlib import asynccontextmanager, suppress
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -22,7 +21,7 @@ from galewatch.gateway.http.http import as_json_errors
 from galewatch.gateway.http.transfers import Transfers
 from galewatch.gateway.intake import intake
 from galewatch.log.entries import FrameBatch
-from galewatch.log.ledger.basis import Basis
+from tests.gateway.intake.test_shares import StuckGates
 from tests.programs import free_port
 
 MIB = 1 << 20
@@ -187,11 +186,8 @@ def test_a_frame_that_fails_costs_only_its_requests_and_keeps_none(failure, no_a
         raise failure("it cannot be appended")
 
     async def scenario():
-        settings = SimpleNamespace(machines=range(5))
-        log = SimpleNamespace(append=append)
-        taking = intake.Intake(
-            SimpleNamespace(log=log, basis=Basis(0, 0), configured=True, settings=settings)
-        )
+        (backend := StuckGates()).log.append = append
+        taking = intake.Intake(backend)
         running, sent = asyncio.create_task(taking.run()), []
         for _ in range(10):
             rows = Rows(np.ones(1, np.int64), np.ones(1), np.ones(1), [], 0)

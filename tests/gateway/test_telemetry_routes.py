@@ -34,7 +34,7 @@ async def gateway():
     app[BACKEND].log.clock = time
     app[BACKEND].sites = SiteTables()
     app[BACKEND].names.load_directory = mock.AsyncMock()
-    app[BACKEND].siblings.ups, app[INTAKE].pace.gateways = Ups(), 2
+    app[BACKEND].siblings.ups, app[INTAKE].gateways_here = Ups(), 2
     app[bodies.UPLOADS] = Transfers(1 << 20)
     app.add_routes(telemetry.routes)
     with mock.patch.multiple(telemetry, authorize_sender=lambda _: 1, current_names=mock.AsyncMock()):

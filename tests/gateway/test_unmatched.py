@@ -9,6 +9,7 @@ import pytest
 from galewatch.gateway.backend import unmatched
 from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.gateway.intake import intake
+from galewatch.gateway.intake.costs import Cost
 from galewatch.policy.catalog import STRAY, Catalog, SeriesBlock
 
 PATIENCE_S = 120
@@ -89,8 +90,8 @@ def test_a_crowd_is_counted_in_full_and_hides_none_that_lasts():
 
 def test_a_frame_holds_one_epoch():
     def waiting(epoch):
-        return SimpleNamespace(rows=SimpleNamespace(epoch=epoch), footing=epoch, weight=1, size=1, bulk=0)
+        return SimpleNamespace(rows=SimpleNamespace(epoch=epoch), footing=epoch, cost=Cost(1), size=1)
 
-    queues = [deque(map(waiting, [0, 7])), deque(map(waiting, [0, 0, 7]))]
-    frames = [[one.rows.epoch for one in intake._take_frame(queues)] for _ in range(2)]
+    lane = SimpleNamespace(small=deque(map(waiting, [0, 7])), bulk=deque(map(waiting, [0, 0, 7])))
+    frames = [[one.rows.epoch for one in intake._take_frame(lane)] for _ in range(2)]
     assert frames == [[0, 0, 0], [7, 7]]

@@ -4,7 +4,8 @@ import msgspec
 import pytest
 
 from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.gateway.intake.statements import UNBOOKED_SHARE, WORK_S
+from galewatch.gateway.intake.admission import UNBOOKED_SHARE
+from galewatch.gateway.intake.costs import WORK_S
 from galewatch.log.raft.ration import StatementRation
 from galewatch.log.requests import Declined
 from galewatch.policy.inventory import Inventory

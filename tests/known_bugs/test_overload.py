@@ -7,10 +7,11 @@ import pytest
 from aiohttp import web
 
 from galewatch.gate.state.clock import LAG_S_MAX
-from galewatch.gateway.intake import statements
+from galewatch.gateway.intake import costs
 from galewatch.gateway.intake.intake import Intake
+from tests.gateway.intake.model import Cluster
+from tests.gateway.intake.test_admission import twice_the_capacity
 from tests.gateway.intake.test_shares import FLOOD, StuckGates, store
-from tests.scale.test_pace import overloads, storm
 
 
 def bug(reason):
@@ -18,18 +19,15 @@ def bug(reason):
 
 
 @bug("1061: a window cannot tell a queue from a slow way to the gates")
-@overloads
-def test_1061_twice_what_the_gates_can_fold_keeps_them_busy_and_close_to_the_log(gateways, shards, capacity):
-    _, lags, folded = storm(gateways, shards, 2 * capacity, capacity)
-    assert max(lags) < 1.25
-    assert max(lags[len(lags) // 4 :]) < 0.75
-    assert folded > 0.9 * capacity
+def test_1061_twice_what_the_gates_can_fold_keeps_them_close_to_the_log():
+    cluster = twice_the_capacity(5, 0, 1e6)
+    assert cluster.worst_lag() < 1.25
+    assert cluster.worst_lag(10) < 0.75
 
 
-@bug("436: the window's first width and its least step suit gates that have a core each")
+@bug("436: the window's first width suits gates that have a core each")
 def test_436_a_storm_leaves_votes_fresh_on_a_host_that_folds_a_quarter_of_it():
-    _, lags, _ = storm(gateways=5, shards=1, rate=6e5, capacity=1.5e5)
-    assert max(lags) < LAG_S_MAX
+    assert Cluster(150_000).run([(12_000, 10, 10)] * 5).worst_lag() < LAG_S_MAX
 
 
 @bug("188: a body is one entry, and nothing is decided while that is folded")
@@ -48,4 +46,4 @@ def test_188_no_entry_takes_longer_to_fold_than_a_vote_stays_fresh():
 
     notices = [0]
     asyncio.run(scene())
-    assert max(notices) * statements.WORK_S["deploy"] < LAG_S_MAX
+    assert max(notices) * costs.WORK_S["deploy"] < LAG_S_MAX

@@ -405,6 +405,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     troubles: list[Trouble] = []
     parts: list[PartStatus] = []
     """Empty while the gate is one process."""
+    open_slots: int = 0
 
 
 class InForce(msgspec.Struct, frozen=True):
@@ -501,10 +502,14 @@ DECISIONS: Method[ReadDecisions, Decisions] = Method("decisions", ReadDecisions,
 TALLIES: Method[int, dict[str, Tally]] = Method("tallies", int, dict[str, Tally])
 ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
 ANSWER: Method[Lookup, OrderAnswer | None] = Method("answer", Lookup, OrderAnswer | None)
-PATCH_ANSWERS: Method[list[Lookup], list[OrderAnswer | None]] = Method(
-    "patch_answers", list[Lookup], list[OrderAnswer | None]
+PatchesAwaited = tuple[int, int, int]
+"""The index and the position of the first patch, and the position of the last."""
+ConfirmedAnswers = tuple[int, list[tuple[int, OrderAnswer]]]
+"""The newest index that is confirmed, and answers as `recent_answers.py` has them, which hold up to it."""
+PATCH_ANSWERS: Method[PatchesAwaited, ConfirmedAnswers] = Method(
+    "patch_answers", PatchesAwaited, ConfirmedAnswers
 )
-"""Takes patches in log order. It waits until the first is confirmed, and answers as many as are by then."""
+"""It waits until the first patch is confirmed."""
 NEWS: Method[NewsWanted, GatewayNews] = Method("news", NewsWanted, GatewayNews)
 """All that a gateway lacks after its cursor. It does not wait for something to happen."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)

@@ -17,7 +17,7 @@ from functools import partial
 import xxhash
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import ZONES, LocalMachine, Machine, Port
+from galewatch.cluster.config import LocalMachine, Machine, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.patch_answers import RETRY_S, PatchAnswerStream
@@ -79,24 +79,26 @@ class GateClient:
         *,
         resend: bool = False,
         patience_s: float = 2,
-        is_hurried: bool = False,
         basis: Basis | None = None,
     ) -> OrderAnswer:
         """Logs an operator's record, and returns the gate's answer to it."""
-        appended = await self.append(order, resend=resend, basis=basis, is_hurried=is_hurried)
+        return await self.answer_to(order, await self.append(order, resend=resend, basis=basis), patience_s)
+
+    async def answer_to(self, order: records.Record, appended: Appended, patience_s: float) -> OrderAnswer:
+        """Raises if the gate has refused the record."""
         (stored,) = appended.verdicts
         assert isinstance(stored, BatchStored)
         lookup = api.Lookup(appended.index, stored.first)
         if isinstance(order, records.Change):
             answer = await self._patch_answers.wait_for(lookup, patience_s)
         else:
-            answer = await self._answer_to(lookup, patience_s)
+            answer = await self._look_up_answer(lookup, patience_s)
         if answer is None:
             raise Unavailable(f"the record is at position {stored.first}, but the gate has not answered it")
         answer.raise_if_refused()
         return answer
 
-    async def _answer_to(self, lookup: api.Lookup, patience_s: float) -> OrderAnswer | None:
+    async def _look_up_answer(self, lookup: api.Lookup, patience_s: float) -> OrderAnswer | None:
         deadline = time.monotonic() + patience_s
         while time.monotonic() < deadline:
             with contextlib.suppress(Unavailable):
@@ -211,24 +213,6 @@ class GateClient:
         self._start_review()
         return [self._link(member, port) for member in dict.fromkeys([self._current, *self._members])]
 
-    async def await_majority(self, index: int, port: Port, method: Method[int, None] = api.REACH) -> None:
-        """Returns once most members' gates or feeders are past this entry, or all have had their time."""
-        self._start_review()
-        calls = [
-            asyncio.create_task(self._link(gate, port).call(method, index, SILENT_AFTER_S))
-            for gate in self._members
-        ]
-        reached = 0
-        try:
-            for call in asyncio.as_completed(calls):
-                with contextlib.suppress(Unavailable):
-                    await call
-                    if (reached := reached + 1) > ZONES // 2:
-                        return
-        finally:
-            for task in calls:
-                _abandon(task)
-
     def peers(self) -> list[Machine]:
         self._start_review()
         return [gate for gate in self._members if gate.name != self._local_machine.machine.name]
@@ -307,7 +291,7 @@ class GateClient:
 
 async def _probe(link: Link) -> None:
     try:
-        await link.call(api.STATUS, None, SILENT_AFTER_S)
+        await link.call(api.REACH, 0, SILENT_AFTER_S)
     except Unavailable as error:
         if api.NOT_FOLDING not in str(error):
             raise
@@ -321,8 +305,3 @@ async def _if_in_service(call: Awaitable[Rep]) -> Rep:
         if api.NOT_FOLDING in str(error):
             raise NotSent(str(error)) from None
         raise
-
-
-def _abandon(call: "asyncio.Task[Rep]") -> None:
-    if not call.cancel() and not call.cancelled():
-        call.exception()

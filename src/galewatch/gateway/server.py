@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import functools
 import ssl
 import time
@@ -105,7 +104,7 @@ async def serve(local_machine: LocalMachine) -> None:
     backend = app[BACKEND] = Backend(local_machine)
     intake = app[INTAKE] = Intake(backend)
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
-    app[configuration.WAITING] = Room(configuration.WAITING_BYTES_MAX, "patches and policies")
+    app[configuration.WAITING] = Room(configuration.WAITING_BYTES_MAX, "policies")
     app[neighbours.SESSION] = neighbours.session(local_machine)
     for routes in ROUTES:
         app.add_routes(routes)
@@ -137,7 +136,9 @@ async def serve(local_machine: LocalMachine) -> None:
             await siblings.is_informed.wait()
             pulse.limit_to(LATER_GATEWAYS_LIMITS)
         else:
-            tasks.create_task(siblings.serve(lambda: meters.scrape(backend, intake.events_stored)))
+            tasks.create_task(
+                siblings.serve(lambda: meters.scrape(backend, intake.events_stored), intake.watcher.serve_on)
+            )
             tasks.create_task(backend.found())
             tasks.create_task(promql.PromqlPoller(backend, intake).run())
             tasks.create_task(machines.keep_roster(backend))
@@ -172,13 +173,9 @@ async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
     local_machine = backend.local_machine
 
     @functools.lru_cache(1)
-    def sizes(series: int, zones_machines: int) -> tuple[int, int]:
-        """The gateways here, and a gate's shards if its zone's machines are like this one."""
-        as_member = dataclasses.replace(local_machine, machine=local_machine.machine.as_member())
-        spare_cores = (zones_machines - 1) * sizing.usable_cores(local_machine) / 2  # Workers take the rest.
-        shards = sizing.processes(as_member, series, zones_machines == 1, spare_cores).shards
+    def gateways_for(series: int, zones_machines: int) -> int:
         share = zones_machines == 1 if local_machine.machine.holds_log else 1 / max(1, zones_machines - 1)
-        return sizing.processes(local_machine, series, share).gateways, max(1, shards)
+        return sizing.processes(local_machine, series, share).gateways
 
     await backend.until_ready()
     series = 0
@@ -186,7 +183,7 @@ async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
         with contextlib.suppress(Unavailable):
             in_zone = sum(machine.zone == local_machine.machine.zone for machine in backend.settings.machines)
             series = max(series, backend.names.index.live_series)  # No gateway is ended.
-            intake.pace.gateways, intake.pace.window.shards = sizes(series, max(1, in_zone))
+            intake.resize(series, len(backend.settings.machines), gateways_for(series, max(1, in_zone)))
             if not local_machine.number:
-                await backend.siblings.keep(intake.pace.gateways)
+                await backend.siblings.keep(intake.gateways_here)
         await next_beat(REPORT_EVERY_S)

@@ -13,30 +13,35 @@ from galewatch.gate.state.memory import OrderAnswer
 def stream(gates=("sound",)):
     """Returns the calls to the sound gate too."""
 
-    async def ask(gate, lookups):
+    async def ask(gate, awaited):
         if gate == "down":
             raise Unavailable("down")
         if gate != "sound":
             assert gate not in held
             held.add(gate)
             await asyncio.Future()
-        calls.put_nowait(([one.index for one in lookups], reply := asyncio.Future()))
+        calls.put_nowait((awaited, reply := asyncio.Future()))
         return await reply
 
     calls, held = asyncio.Queue(), set()
     return PatchAnswerStream(lambda: gates, ask), calls
 
 
-def test_one_call_names_all_that_wait_and_none_waits_for_a_later_patch():
+def test_patches_share_a_call_and_none_waits_for_a_later_patch_or_is_answered_unconfirmed():
     async def scenario():
         answers, calls = stream()
         waits = {index: answers.wait_for(Lookup(index, index), 3600) for index in (7, 5, 9)}
         asked, reply = await calls.get()
         waits[8] = answers.wait_for(Lookup(8, 8), 3600)
-        reply.set_result([OrderAnswer(position=5), OrderAnswer(error="conflict")])
-        assert (asked, (await waits[5]).position, (await waits[7]).error) == ([5, 7, 9], 5, "conflict")
+        runs = [
+            (4, OrderAnswer(position=6)),
+            (7, OrderAnswer(error="conflict")),
+            (8, OrderAnswer(position=9)),
+        ]
+        reply.set_result((7, runs))
+        assert (asked, (await waits[5]).position, (await waits[7]).error) == ((5, 5, 9), 5, "conflict")
         asked, reply = await calls.get()
-        assert asked == [8, 9] and calls.empty() and not waits[9].done()
+        assert asked == (8, 8, 9) and calls.empty() and not waits[9].done()
 
     asyncio.run(scenario())
 
@@ -48,8 +53,8 @@ def test_each_patch_has_its_own_patience():
         (await calls.get())[1].set_exception(Unavailable("behind"))
         assert await hasty is None
         asked, reply = await calls.get()
-        reply.set_result([OrderAnswer(position=2)])
-        assert (asked, (await patient).position) == ([2], 2)
+        reply.set_result((2, [(2, OrderAnswer(position=2))]))
+        assert (asked, (await patient).position) == ((2, 2, 2), 2)
 
     asyncio.run(scenario())
 
@@ -60,17 +65,17 @@ def test_a_patch_is_answered_by_whichever_gate_has_come_so_far(nearer):
         answers, calls = stream([*nearer, "sound"])
         for index in 1, 2:
             waiting = answers.wait_for(Lookup(index, index), 3600)
-            (await calls.get())[1].set_result([OrderAnswer(position=index)])
+            (await calls.get())[1].set_result((index, [(index, OrderAnswer(position=index))]))
             assert (await waiting).position == index
 
     asyncio.run(asyncio.wait_for(scenario(), 20))
 
 
 def test_no_other_gate_is_asked_while_the_nearest_is_prompt(monkeypatch):
-    async def ask(gate, lookups):
+    async def ask(gate, awaited):
         asked.append(gate)
         await asyncio.sleep(0.01)
-        return [OrderAnswer(position=one.index) for one in lookups]
+        return 2, [(1, OrderAnswer(position=2))]
 
     async def scenario():
         answers = PatchAnswerStream(lambda: ["near", "far"], ask)

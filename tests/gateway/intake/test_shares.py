@@ -1,6 +1,7 @@
 """Who goes first when evidence comes faster than the gates fold it."""
 
 import asyncio
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -9,10 +10,17 @@ from aiohttp import web
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Detail, Rows
+from galewatch.gate.api import GateStatus
 from galewatch.gateway.backend.unmatched import Unmatched
-from galewatch.gateway.intake import pace
-from galewatch.gateway.intake.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
-from galewatch.gateway.intake.shares import RESERVED_EVENTS, SenderShares
+from galewatch.gateway.intake.admission import (
+    HELD_BYTES_EACH,
+    HELD_BYTES_MAX,
+    HELD_BYTES_RESERVED,
+    RESERVE_PER_S,
+)
+from galewatch.gateway.intake.intake import Intake
+from galewatch.gateway.intake.shares import SenderShares
+from galewatch.gateway.intake.window import BURST_MIN
 from galewatch.log.entries import Appended, BatchStored, FrameBatch
 from galewatch.log.ledger.basis import Basis
 from galewatch.policy.parse import default_policy_text, parse_policy
@@ -30,33 +38,33 @@ def reserved(shares, second, demands):
 
 
 def test_a_flood_gets_none_of_the_reserve_and_senders_of_all_modest_sizes_get_all_they_ask():
-    shares, modest = SenderShares(), {MODEST: 12_000} | dict.fromkeys(range(10, 210), 100)
+    shares, modest = SenderShares(RESERVE_PER_S), {MODEST: 12_000} | dict.fromkeys(range(10, 210), 100)
     reserved(shares, 1, {FLOOD: 1_000_000} | modest)
     assert reserved(shares, 2, {FLOOD: 1_000_000} | modest) == {FLOOD: 0} | modest
 
 
 def test_a_flood_under_ever_new_names_gets_no_more_than_the_reserve():
-    shares = SenderShares()
-    assert sum(1000 * shares.take(name, 1000, 1.5) for name in range(1000)) == RESERVED_EVENTS
+    shares = SenderShares(RESERVE_PER_S)
+    assert sum(1000 * shares.take(name, 1000, 1.5) for name in range(1000)) == RESERVE_PER_S
 
 
 def test_a_sender_that_has_calmed_down_is_modest_again():
-    shares = SenderShares()
+    shares = SenderShares(RESERVE_PER_S)
     reserved(shares, 1, {FLOOD: 1_000_000})
-    assert not shares.is_modest(FLOOD, 2.5)
-    assert shares.is_modest(FLOOD, 3.5)
+    assert not shares.is_small(FLOOD, 2.5)
+    assert shares.is_small(FLOOD, 3.5)
 
 
 def test_a_flood_that_is_turned_away_does_not_become_modest():
-    shares = SenderShares()
+    shares = SenderShares(RESERVE_PER_S)
     reserved(shares, 1, {FLOOD: 1_000_000})
     for second in 2, 3, 4:
-        assert not shares.is_modest(FLOOD, second)
-        shares.refuse(FLOOD)
+        assert not shares.is_small(FLOOD, second)
+        shares.note_unread(FLOOD)
 
 
 def test_a_new_flood_leaves_what_the_modest_were_taking():
-    shares = SenderShares()
+    shares = SenderShares(RESERVE_PER_S)
     reserved(shares, 1, {MODEST: 12_000})
     for _ in range(100):
         shares.take(FLOOD, 1000, 2)
@@ -67,32 +75,37 @@ class StuckGates:
     """A backend whose log takes anything, and whose gates fold nothing until they are let go."""
 
     configured = False
+    local_machine = SimpleNamespace(number=0, machine=SimpleNamespace(holds_log=True, zone=0))
 
     def __init__(self):
         self.unmatched, self.basis = Unmatched(), Basis(0, 0, 0)
         self.names = SimpleNamespace(index=SimpleNamespace(catalog=None))
         self.settings = SimpleNamespace(policy=parse_policy(default_policy_text()))
         self.let_go = asyncio.Event()
-        self.log = SimpleNamespace(append=self._append, book=self._book)
-        self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)
+        self.log = SimpleNamespace(append=self._append, book=self._book, status=lambda: asyncio.sleep(0))
+        self.gates = SimpleNamespace(beside_gates=self._links)
+
+    def _links(self, port):
+        return [
+            SimpleNamespace(machine=SimpleNamespace(zone=zone), call=partial(self._call, zone))
+            for zone in range(5)
+        ]
 
     async def _append(self, kind, payload, batches, resend, basis, is_modest, is_hurried):
         return Appended(1, [BatchStored(1, batch.count) for batch in batches])
 
-    async def _book(self, work_s, is_spent=False, key=None):
+    async def _book(self, work_s, key=None):
         return 0
 
-    async def head_index(self):
-        return 1
-
-    async def _wait(self, *_):
+    async def _call(self, zone, method, index, timeout_s):
         await self.let_go.wait()
+        return GateStatus()
 
 
 def store(intake, sender, count, named=None, size=0):
     """With the signal that they are `named` by, if they carry their names."""
     details = [Detail(row, key=(named, None, "h1", None)) for row in range(count if named else 0)]
-    rows = Rows(np.ones(count, np.int64), np.zeros(count), np.zeros(count), details, 1)
+    rows = Rows(np.broadcast_to(1, count), *[np.broadcast_to(0.0, count)] * 2, details, 1)
     return asyncio.create_task(intake.store_rows(sender, rows, FrameBatch(count), size or count))
 
 
@@ -106,7 +119,7 @@ def test_a_modest_sender_passes_a_flood_that_waits_for_the_gates(one_period):
         backend = StuckGates()
         intake = Intake(backend)
         running = asyncio.create_task(intake.run())
-        await store(intake, FLOOD, pace.WIDE_EVENTS)
+        await store(intake, FLOOD, BURST_MIN)
         waiting = store(intake, FLOOD, 10)
         await store(intake, MODEST, 10)
         assert not waiting.done()
@@ -120,13 +133,13 @@ def test_a_modest_sender_passes_a_flood_that_waits_for_the_gates(one_period):
 def test_a_flood_cannot_take_the_room_that_a_modest_sender_needs(one_period):
     async def scene():
         intake = Intake(StuckGates())
-        store(intake, FLOOD, RESERVED_EVENTS + 1)
+        store(intake, FLOOD, RESERVE_PER_S + 1)
         await asyncio.sleep(0)
         with intake.room_for(FLOOD, HELD_BYTES_MAX - HELD_BYTES_EACH):
             with pytest.raises(Unavailable, match="overloaded"), intake.room_for(FLOOD, 1):
                 pass
             with intake.room_for(MODEST, 1 << 20), pytest.raises(Unavailable):
-                intake.admit(MODEST, HELD_BYTES_RESERVED)
+                intake.check_room(MODEST, HELD_BYTES_RESERVED)
 
     asyncio.run(scene())
 
@@ -202,7 +215,7 @@ def test_the_leader_is_told_which_frames_are_of_modest_senders(one_period):
         backend.log.append, intake = append, Intake(backend)
         running = asyncio.create_task(intake.run())
         await store(intake, MODEST, 10_000)
-        await store(intake, FLOOD, RESERVED_EVENTS + 1)
+        await store(intake, FLOOD, RESERVE_PER_S + 1)
         bulky = Rows(np.ones(1, np.int64), np.zeros(1), np.zeros(1), [Detail(0, "x" * (1 << 20))], 1)
         await intake.store_rows(FLOOD + 10, bulky, FrameBatch(1), 1 << 20)
         assert flags == [True, False, False]

@@ -3,18 +3,16 @@
 import asyncio
 import contextlib
 import random
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Detail, Rows
-from galewatch.gateway.intake import statements
+from galewatch.gateway.intake import costs
+from galewatch.gateway.intake.costs import CostEstimator
 from galewatch.gateway.intake.intake import Intake
-from galewatch.gateway.intake.statements import StatementQueue
 from galewatch.log.entries import FrameBatch
-from galewatch.log.ledger.basis import Outdated
 from galewatch.log.raft import ration
 from galewatch.log.requests import Declined
 from tests.gateway.intake.test_shares import FLOOD, MODEST, StuckGates, store
@@ -47,6 +45,7 @@ def on_five_gateways(scene):
         for _ in range(5):
             (backend := StuckGates()).log.book = leader.book
             intakes.append(Intake(backend))
+            intakes[-1].resize(0, 5, 1)
         running = [asyncio.create_task(intake.run()) for intake in intakes]
         await scene(leader, intakes)
         for task in running:
@@ -73,6 +72,8 @@ def test_the_copies_of_a_batch_at_five_gateways_share_one_turn():
     rows = Rows(np.ones(1200, np.int64), np.zeros(1200), np.zeros(1200), details, 1)
 
     async def scene(leader, intakes):
+        for intake in intakes:
+            intake._backend.let_go.set()
         leader.ration.book({"deploy": (ration.CREDIT_S + 0.3) * ration.SHARES["deploy"]}, 0)
         for seq in 1, 2, 3:
             for intake in intakes:
@@ -89,25 +90,6 @@ def test_a_turn_is_not_kept_for_a_copy_that_comes_much_later():
     assert book(work_s, later, key="a") == pytest.approx(7.5)
 
 
-def test_an_overrun_counts_once():
-    book = ration.StatementRation().book
-    for _ in range(5):
-        book({"deploy": 3}, 0, is_spent=True, key="a+1")
-    assert book({"deploy": 1}, 0) == pytest.approx((3 + 1) / ration.SHARES["deploy"] - ration.CREDIT_S)
-
-
-def test_an_overrun_puts_off_the_turns_to_come_and_one_that_is_too_far_off_is_given_back():
-    book, body = ration.StatementRation().book, {"deploy": 7.5 * ration.SHARES["deploy"]}
-    one_second = {"deploy": ration.SHARES["deploy"]}
-    assert (book(body, 0, key="a"), book(body, 0, key="b")) == pytest.approx((0, 7.5))
-    book(one_second, 1, is_spent=True)
-    assert (book(body, 2, key="a"), book(body, 2, key="b")) == pytest.approx((0, 6.5))
-    for _ in range(2):
-        book(one_second, 3, is_spent=True)
-    assert book(body, 4, key="b").overloaded
-    assert book(body, 4, key="b") == pytest.approx(6.5)
-
-
 def test_a_request_asks_again_after_its_wait():
     waits, keys = [0.001, 0.001, 0], set()
 
@@ -115,13 +97,12 @@ def test_a_request_asks_again_after_its_wait():
         keys.add(key)
         return waits.pop(0)
 
-    async def scene():
-        async with StatementQueue(SimpleNamespace(log=SimpleNamespace(book=book))).turn(
-            FLOOD, {"deploy": 1}, 5
-        ):
-            assert not waits
+    async def scene(leader, intakes):
+        intakes[0]._backend.log.book = book
+        await store(intakes[0], FLOOD, 2000, "deploy")
+        assert not waits
 
-    asyncio.run(scene())
+    on_five_gateways(scene)
     assert len(keys - {None}) == 1
 
 
@@ -161,13 +142,13 @@ def notices(services, version):
 
 def priced(taking, rows):
     estimate = taking.estimate(rows, StuckGates().settings.policy.signals)
-    taking.stored(estimate)
-    return estimate.work_s
+    taking.note_stored(estimate)
+    return estimate.cost.statements_s
 
 
 @pytest.mark.parametrize("size", [500, 2000, 40_000])
 def test_a_scrape_of_40_000_unchanged_versions_every_15_s_never_waits(size):
-    taking, book = StatementQueue(StuckGates()), ration.StatementRation().book
+    taking, book = CostEstimator(), ration.StatementRation().book
     bodies = [notices(range(first, first + size), "v1") for first in range(0, 40_000, size)]
     assert [priced(taking, rows) for rows in bodies] == (works := [priced(taking, rows) for rows in bodies])
     assert not any(book(work_s, 15.0 * scrape) for scrape in range(100) for work_s in works)
@@ -176,8 +157,8 @@ def test_a_scrape_of_40_000_unchanged_versions_every_15_s_never_waits(size):
 @pytest.mark.parametrize("size", [1000, 10_000, 50_000])
 @pytest.mark.parametrize("account", ["fact", "deploy"])
 def test_3000_of_the_dearest_statements_a_second_are_taken_after_a_burst_of_50_000(account, size):
-    dearest_s = {"fact": 64 * statements.VARIANT_S, "deploy": statements.NEW_VERSION_S}[account]
-    book, work_s = ration.StatementRation().book, {account: size * (statements.WORK_S[account] + dearest_s)}
+    dearest_s = {"fact": 64 * costs.VARIANT_S, "deploy": costs.NEW_VERSION_S}[account]
+    book, work_s = ration.StatementRation().book, {account: size * (costs.WORK_S[account] + dearest_s)}
     times = [0.0] * (50_000 // size) + [n * size / 3000 for n in range(1, 600 * 3000 // size)]
     assert not any(isinstance(book(work_s, time), Declined) for time in times)
 
@@ -202,65 +183,19 @@ def test_a_new_version_costs_more_than_a_repeat_until_it_has_been_stored():
 
 
 def test_facts_cost_more_as_their_series_gain_variants():
-    signals, estimate = StuckGates().settings.policy.signals, StatementQueue(StuckGates()).estimate
+    signals, estimate = StuckGates().settings.policy.signals, CostEstimator().estimate
 
     def work_s(labels):
         details = [Detail(row, key=("burn_in", None, "h1", None)) for row in range(len(labels))]
         columns = np.ones(len(labels), np.int64), np.zeros(len(labels)), np.zeros(len(labels))
-        return estimate(Rows(*columns, details, 1, variants=np.array(labels) << 16), signals)[1]["fact"]
+        return estimate(
+            Rows(*columns, details, 1, variants=np.array(labels) << 16), signals
+        ).cost.statements_s["fact"]
 
     alone = work_s([1] * 64)
     assert work_s([1] * 64) == alone
     work_s(list(range(64)))
     assert work_s([1] * 64) > 4 * alone
-
-
-def test_a_request_that_must_be_made_anew_books_once():
-    async def scene():
-        taking = StatementQueue(SimpleNamespace(log=(leader := Leader())))
-        work_s = {"deploy": 1000 * statements.WORK_S["deploy"]}
-        with pytest.raises(Outdated):
-            async with taking.turn(FLOOD, work_s, 5):
-                raise Outdated("the policy has changed")
-        for bookings in 1, 2:
-            async with taking.turn(FLOOD, work_s, 5):
-                assert len(leader.waits) == bookings
-
-    asyncio.run(scene())
-
-
-@pytest.mark.parametrize(("work_s", "took_s", "overrun_s"), [(2, 3, 0), (2, 6, 2), (2, 60, 6), (0.1, 60, 0)])
-def test_a_large_request_pays_for_what_slow_gates_took_over_it(work_s, took_s, overrun_s, monkeypatch):
-    assert overrun_of([{"fact": work_s}], took_s, monkeypatch) == pytest.approx(overrun_s)
-
-
-@pytest.mark.parametrize(("is_release", "overrun_s"), [(True, 1.5), (False, 0)])
-def test_so_does_a_run_of_small_ones_with_new_versions(is_release, overrun_s, monkeypatch):
-    assert overrun_of([{"deploy": 0.125}] * 4, 60, monkeypatch, is_release) == pytest.approx(overrun_s)
-
-
-def overrun_of(requests, took_s, monkeypatch, is_release=False):
-    clock, spent = SimpleNamespace(now=0.0), []
-    monkeypatch.setattr(statements, "time", SimpleNamespace(monotonic=lambda: clock.now))
-
-    async def await_majority(*_):
-        clock.now = min(clock.now + 1, took_s)
-
-    async def book(work_s, is_spent=False, key=None):
-        spent.append(sum(work_s.values()) * is_spent)
-        return 0
-
-    async def scene():
-        (backend := StuckGates()).log.book, backend.gates.await_majority = book, await_majority
-        running = asyncio.create_task((taking := StatementQueue(backend)).run())
-        for work_s in requests:
-            async with taking.turn(FLOOD, work_s, 5, is_release=is_release):
-                pass
-        await asyncio.sleep(0)
-        running.cancel()
-
-    asyncio.run(scene())
-    return sum(spent)
 
 
 def test_only_the_leader_books():
@@ -269,4 +204,3 @@ def test_only_the_leader_books():
     assert not follower.book({"fact": 60}).overloaded
     assert leader.book({"fact": 60}) == 0
     assert leader.book({"fact": 60}).overloaded
-    assert leader.book({"fact": 60}, is_spent=True) > 60

@@ -376,6 +376,7 @@ class GateProcess:
             records.RULES,
             troubles,
             running.parts(),
+            view.counts.open_slots,
         )
 
     async def _stance(self, _: None) -> api.LayoutStatus:

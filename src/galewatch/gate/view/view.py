@@ -6,8 +6,6 @@ Decisions, actions, pages and controls come from the very rows that the marks vo
 Nothing here is stored. A gate that starts takes it from its arbiter's first outcome.
 """
 
-from collections import OrderedDict, deque
-
 import msgspec
 
 from galewatch.evidence.retraction import Retraction
@@ -15,12 +13,11 @@ from galewatch.gate.decider.standings import Standings
 from galewatch.gate.decider.target_state import TargetState
 from galewatch.gate.given_order import ROWS_PATH
 from galewatch.gate.output import BudgetUse, Heading, Output, PassOutcome, StateStep
-from galewatch.gate.state.answers import ANSWERS_KEPT_S, ANSWERS_MAX
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.incidents import IncidentState
-from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gate.state.pages import PageState
+from galewatch.gate.state.recent_answers import RecentAnswers
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.view.effects import EffectIndex
 from galewatch.gate.view.incidents import IncidentIndex
@@ -66,11 +63,7 @@ class GateView:
         """Those that say anything."""
         self.blockers: dict[Need, str] = {}
         """The rule that now blocks each blocked need."""
-        self.answers = OrderedDict[int, OrderAnswer]()  # A plain one is slow to find its oldest.
-        self._answered = deque[tuple[float, int]]()
-        """The steady time of each recent pass that had answers, and how many it had."""
-        self._recent_answers = 0
-        """The latest, by position, for the gateways that are waiting."""
+        self.answers = RecentAnswers()
         self.budgets: dict[str, list[BudgetUse]] = {}
         """By rack, or under the empty name for the fleet."""
         self.groups: list[str] = []
@@ -98,7 +91,7 @@ class GateView:
         for seats in outcome.seats:
             seats.copy_to(self.roster)
         if outcome.answers:
-            self._keep_answers(outcome.answers)
+            self.answers.add(outcome.answers, clock.steady)
         for rack, uses in outcome.budgets.items():
             self.budgets[rack] = uses
             if not uses:
@@ -118,16 +111,6 @@ class GateView:
         for changes in outcome.view_changes:
             self._follow_changes(changes, output)
         return output
-
-    def _keep_answers(self, answers: dict[int, OrderAnswer]) -> None:
-        now, answered = self.clock.steady, self._answered
-        self.answers.update(answers)
-        answered.append((now, len(answers)))
-        self._recent_answers += len(answers)
-        while answered[0][0] < now - ANSWERS_KEPT_S:
-            self._recent_answers -= answered.popleft()[1]
-        for _ in range(len(self.answers) - max(ANSWERS_MAX, self._recent_answers)):
-            self.answers.popitem(last=False)
 
     def _follow(self, step: StateStep, output: Output) -> None:
         rows = decode_rows(step.rows)

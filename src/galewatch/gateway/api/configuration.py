@@ -66,15 +66,12 @@ ENTRIES = "application/vnd.galewatch.entries.v1"
 ENTRIES_POSITIONS_MAX = 1_000_000
 PATCH_BYTES_MAX = 16 << 20
 WAITING_BYTES_MAX = 64 << 20
-WAITING_BYTES_EACH = 4096
 REPLACEMENTS_TRIED = 4
 
 ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
 """Each can take a few hundred megabytes while it is parsed."""
 WAITING = web.AppKey("waiting", Room)
-"""For the bodies of patches and policies, until they are answered."""
-PATCH_WEIGHT = 1000
-"""The smallest patch costs a gate as much as so many samples, and each of its bytes about one more."""
+"""For the bodies of policies, until they are answered."""
 
 routes = web.RouteTableDef()
 
@@ -190,10 +187,10 @@ async def _replace(request: web.Request, configure: records.Configure, text: byt
 async def patch_inventory(request: web.Request) -> web.Response:
     author, (producer, seq) = await authorize_for_now(request, "operate"), numbering(request)
     key = key_of(request) if IDEMPOTENCY_KEY in request.headers else ""
-    (crowding := request.app[INTAKE].crowding).admit(producer, began := time.monotonic())
+    intake, sender = request.app[INTAKE], hash((author, request.remote, producer, "patches"))
+    intake.crowding.admit(producer, began := time.monotonic())
     text = await read_body(request, PATCH_BYTES_MAX)
-    request.app[INTAKE].admission.take((author, request.remote), PATCH_WEIGHT + len(text), time.monotonic())
-    with request.app[WAITING].hold(len(text) + WAITING_BYTES_EACH):
+    with intake.room_for(sender, len(text)):
         if len(text) <= SMALL_PATCH_BYTES:
             packed, fault, patience_s = (
                 records.pack_patch(await _for_the_log(request, parse_patch(text))),
@@ -206,32 +203,16 @@ async def patch_inventory(request: web.Request) -> web.Response:
         change = records.Change(packed, producer, seq, author=author, key=key)
         if fault and not (key or producer):
             raise fault
+        record, resend = refused(change, fault) if fault else change, bool(producer or key)
         try:
-            answer = await _order_change(request, change, fault, patience_s)
+            authorize(request, "operate")  # Again, by the copy that the basis speaks of.
+            answer = await intake.store_patch(sender, record, len(text), resend, patience_s)
         except Outdated:
             await check_tokens(request)
-            answer = await _order_change(request, change, fault, patience_s)
-    crowding.answered(producer, time.monotonic() - began)
+            authorize(request, "operate")
+            answer = await intake.store_patch(sender, record, len(text), resend, patience_s)
+    intake.crowding.answered(producer, time.monotonic() - began)
     return json_response(Patched(answer.position))
-
-
-async def _order_change(
-    request: web.Request, change: records.Change, fault: InvalidInput | None, patience_s: float
-) -> OrderAnswer:
-    authorize(request, "operate")  # Again, by the copy that the basis speaks of.
-    backend, resend = request.app[BACKEND], bool(change.producer or change.key)
-    intake, sender = request.app[INTAKE], (change.author, request.remote, change.producer)
-    with intake.serial_senders.request(sender) as is_hurried:
-        basis = backend.tokens.basis
-        if not is_hurried:
-            await intake.pace.departure()
-        return await backend.order(
-            refused(change, fault) if fault else change,
-            resend=resend,
-            patience_s=patience_s,
-            is_hurried=is_hurried,
-            basis=basis,
-        )
 
 
 @routes.post("/v1/inventory/accept")

@@ -63,7 +63,7 @@ async def post_events(request: web.Request) -> web.Response:
     await authorize_for_now(request, "send")
     sender = authorize_sender(request)
     backend, intake, (producer, seq) = request.app[BACKEND], request.app[INTAKE], numbering(request)
-    intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
+    intake.check_room(sender, min(request.content_length or 0, BODY_BYTES_MAX))
     intake.crowding.admit(producer, began := time.monotonic())
     body = await read_body(request, BODY_BYTES_MAX)
     intake.crowding.arrived(producer, began, arrived_at := time.monotonic())
@@ -148,7 +148,7 @@ class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
 async def post_series(request: web.Request) -> web.Response:
     """The number of each series named, for sending columns; 0 for one that is not declared."""
     sender, backend, intake = authorize_sender(request), request.app[BACKEND], request.app[INTAKE]
-    intake.admit(sender)
+    intake.check_room(sender)
     bits = query_number(request, "bits", 32, 32, 64)
     if bits not in NUMBER_BITS.values():
         raise InvalidInput("bits: give 32 or 64")

@@ -166,7 +166,7 @@ async def _take(
 ) -> Collected:
     """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
-    intake.admit(sender)
+    intake.check_room(sender)
     began = time.monotonic()
     try:
         body, arrived_at = await read_body(request, limit), time.monotonic()
@@ -187,7 +187,7 @@ async def _take(
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
     del body
     backend.scrapers.hear(collected, backend.settings.policy, time.monotonic())
-    if intake.pace.gateways > 1:
+    if intake.gateways_here > 1:
         backend.siblings.ups.hear(_ups_in(collected), backend.local_machine.number)
     authorize_sender(request)  # Again, by the copy of the tokens that the batch's basis speaks of.
     await store(backend, intake, sender, collected)

@@ -118,9 +118,13 @@ class Siblings:
 
     # The first gateway
 
-    async def serve(self, scrape: Callable[[], Awaitable[bytes]]) -> NoReturn:
-        await self._are_several.wait()
-        server = Server(self._local_machine)
+    async def serve(
+        self, scrape: Callable[[], Awaitable[bytes]], add_methods: Callable[[Server], None]
+    ) -> NoReturn:
+        """A member's also serves the gateways of its zone's other machines."""
+        if not self._local_machine.machine.holds_log:
+            await self._are_several.wait()
+        add_methods(server := Server(self._local_machine))
         server.on(REPORT, self._on_report)
         server.on(UNMATCHED, self.unmatched)
         server.on(SCRAPERS, lambda _: self.scrapers())

@@ -1,194 +1,198 @@
-"""The one rule by which a gateway refuses work that the gates and replicas could not decide on in time.
+"""Decides which requests a gateway takes now, which wait, and which it refuses. It has no IO and no clock.
 
-The window (`pace.py`) and the ration (`statements.py`) smooth bursts, by estimates that suit a gate with a
-core to itself. They let modest senders and patches by. On a starved host, or when the evidence brings many
-incidents, that is still too much, and the gates fall ever further behind until no vote is fresh.
+Each batch of evidence and each patch has one `Cost`, and is classified once:
 
-So the gateway times how long the head of the log takes to be folded. If that lag is long and still growing,
-it takes only as much as the gates have lately folded, and less the further they are behind. That goes for
-samples, facts, notices and patches alike, and the largest senders are refused first. Gates that hang show no
-such lag, since refusing would not help those.
+    small   Its sender is among those that want least (`shares.py`). It goes in at once.
+    bulk    It goes in when the window has room (`window.py`). Senders take turns by the work that they bring.
 
-The lag also grows for a moment in a burst that the ration allows, or while gates catch up after a pause. Both
-pass by themselves. So at first a limit spares what the ration has let by, and load that has not risen.
+An order does not come here at all, so nothing holds up a stop.
 
-All work is counted by its weight, in samples.
+No request waits for more than `WAIT_S_MAX`, and none passes an earlier one of its own sender.
 """
 
-import asyncio
-import contextlib
-import math
-import time
-from collections import Counter, deque
-from collections.abc import Collection, Hashable
-from typing import NamedTuple, NoReturn
+import heapq
+import itertools
+from collections import defaultdict, deque
+from collections.abc import Hashable
 
-from galewatch.errors import Unavailable
-from galewatch.gateway.backend.backend import Backend
-from galewatch.gateway.intake.pace import is_folded
-from galewatch.gateway.intake.shares import SENDERS_MAX
-from galewatch.replica.api import ABSORBED
+import msgspec
 
-LATE_S, AIM_S = 1.5, 0.8
-"""The lag at which refusals begin, and that at which they keep the gates. Votes go stale at 2 s."""
-LEAST_PER_S = 1000
-"""It always takes so much, so that an alert or a person's patch gets in."""
-GROWTH_MAX = 1.2
-RATE_OVER_S, BEST_OF_S = 2.0, 10.0
-CALM_S = 10.0
-"""The limit is lifted when, for so long, no probe has ended late or after a refusal."""
-GRACE_S = 6.0
-"""For so long a new limit spares them."""
-USUAL_OVER_S, USUAL_GROWTH_MAX = 15, 1.5
-HUNG_S = 30.0
-"""It lasts up to so much longer while the gates are in one long pass, which more work would only follow."""
-PROBE_EVERY_S = 0.5
-PROBES_MAX = 120
-ROOM_S, ROOM_PAST_A_SHARE_S = 1.0, 0.75
-"""So many seconds' worth of the limit may be unfolded. A bound on the rate alone would let the lag swing."""
-SHARE_EVERY_S = 0.1
+from galewatch.gateway.intake.costs import Cost
+from galewatch.gateway.intake.shares import SENDERS_MAX, SenderShares
+from galewatch.gateway.intake.window import BURST_MIN, LEAST_PER_S, STALE_S, FoldWindow
 
+WAIT_S_MAX = 1.5
+RESERVE_PER_S = 50_000
+"""Small senders have this much at each gateway, which is a small part of what the gates fold."""
+OVERLOAD_RESERVE_SHARE = 0.5
+"""In an overload they have no more than this part of what is folded."""
+DETAIL_BYTES_PER_SAMPLE = 4
+"""A sender is as large for so many bytes of texts and labels as for one sample."""
+UNBOOKED_SHARE = 0.1
+"""All gateways together let the senders of the fewest statements have this part of a gate's time, by role."""
+TEXT_BYTES_PER_S, TEXT_CREDIT_S = 500_000, 60.0
+"""One sender's share of text at one gateway, which grows with the fleet, and how much of it may be saved."""
+HELD_BYTES_MAX, HELD_BYTES_RESERVED = 96 << 20, 16 << 20
+"""For bodies, from their last byte to their answer. The second is more room for small senders only."""
+HELD_BYTES_EACH = 4096
 
-class Probe(NamedTuple):
-    time: float
-    log_index: int
-    taken: int
-    """All that the gateway had taken by then."""
+OVERLOADED = "overloaded: the cluster is taking as much as it can decide on in time"
+NO_MEMORY = "overloaded: too many requests are waiting to be stored"
+TOO_MUCH_TEXT = (
+    "overloaded: this sender has had its share of text, which is {:.1f} MB a second at each gateway"
+)
 
 
-class Limit:
-    """How much a second the gateway may take."""
+class Ticket(msgspec.Struct, eq=False, gc=False):
+    """One request's place. If it no longer waits and has no `refusal`, it has been admitted."""
 
-    def __init__(self) -> None:
-        self.probes = deque[Probe]()
-        """Those that have yet to be folded."""
-        self._folded = deque[tuple[float, int]]()
-        """When the last few were, each with its `taken`."""
-        self._rates = deque[tuple[float, float]]()
-        self._lag_s, self._until = 0.0, -math.inf
-        self.passed = 0
-        """The `taken` of the last probe that was folded."""
-        self.has_refused = False
-        """Since the last probe was folded."""
-        self.began_at = -math.inf
-        self._was_needed = False
-        """Whether it has refused anything since it began."""
-
-    def per_s(self, now: float) -> float:
-        waited_s = now - self.probes[0].time if self.probes else 0.0
-        if now - min(waited_s, HUNG_S) >= self._until:
-            return math.inf
-        lag_s = max(self._lag_s, waited_s)
-        best = max((rate for _, rate in self._rates), default=0.0)
-        return max(LEAST_PER_S, best / max((lag_s / AIM_S) ** 2, 1 / GROWTH_MAX))
-
-    def folded(self, now: float) -> None:
-        """The oldest probe has been."""
-        is_in_force = self.per_s(now) < math.inf
-        is_needed = self.has_refused and is_in_force
-        self._was_needed = is_needed or (self._was_needed and is_in_force)
-        probe, folded, rates = self.probes.popleft(), self._folded, self._rates
-        self.passed, overlaps_the_last = probe.taken, bool(folded) and probe.time < folded[-1][0]
-        folded.append((now, probe.taken))
-        while len(folded) > 1 and folded[1][0] <= now - RATE_OVER_S:
-            folded.popleft()
-        rates.append((now, (probe.taken - folded[0][1]) / max(now - folded[0][0], RATE_OVER_S)))
-        while rates[0][0] < now - BEST_OF_S:
-            rates.popleft()
-        before_s, self._lag_s = self._lag_s, now - probe.time
-        is_losing = overlaps_the_last and before_s > AIM_S and self._lag_s > max(before_s, LATE_S)
-        if is_losing or is_needed:
-            self._until, self.began_at = now + CALM_S, self.began_at if is_in_force else now
-        elif self._lag_s < AIM_S and not self._was_needed:
-            self._until = -math.inf
-        self.has_refused = False
-
-
-class Trend:
-    """Whether a gateway is offered much more than it was a little earlier."""
-
-    def __init__(self) -> None:
-        self._by_second = Counter[int]()
-
-    def note(self, count: int, now: float) -> None:
-        self._by_second[int(now)] += count
-        if len(self._by_second) > 2 * USUAL_OVER_S:
-            del self._by_second[min(self._by_second)]
-
-    def is_rising(self, now: float) -> bool:
-        by_age = Counter[int]()
-        for second, count in self._by_second.items():
-            by_age[(int(now) - second) // USUAL_OVER_S] += count
-        return by_age[0] > USUAL_GROWTH_MAX * by_age[1]
+    sender: Hashable
+    work: int
+    since: float
+    is_small: bool
+    is_waiting: bool = False
+    refusal: str | None = None
 
 
 class Admission:
     def __init__(self) -> None:
-        self.limit, self.taken, self._trend = Limit(), 0, Trend()
-        self._used: dict[Hashable, float] = {}
-        """By sender, under a limit: about what it took in the last second."""
-        self._share, self._shared_at = 0.0, -math.inf
+        self.window, self._shares = FoldWindow(), SenderShares(RESERVE_PER_S)
+        self._statement_shares = defaultdict[str, SenderShares](lambda: SenderShares(RESERVE_PER_S))
+        self._gateways, self._held_bytes = 1, 0
+        self._text_paid_at: dict[Hashable, float] = {}
+        """When each sender's share will have covered the text that it has sent."""
+        self._arrivals, self._queues = deque[Ticket](), dict[Hashable, deque[Ticket]]()
+        """The tickets that wait, in the order of their coming and by sender."""
+        self._turns: list[tuple[int, int, deque[Ticket]]] = []
+        """A heap of the queues, for fair queueing. A turn is the work that its sender will then have had."""
+        self._work_had: dict[Hashable, int] = {}
+        self._turn, self._numbers = 0, itertools.count()
+        self._passed_over: set[Hashable] = set()
+        """These were refused. They keep their places, or smaller requests could shut them out for good."""
 
-    def take(
-        self, sender: Hashable, weight: int, now: float, events: int = 0, is_rationed: bool = False
-    ) -> None:
-        """Raises `Unavailable` if there is no room. A request of any size gets in once little is unfolded.
+    def resize(self, series: int, gateways: int) -> None:
+        """Takes the numbers of the fleet's series and of the whole cluster's gateways."""
+        self._gateways = gateways
+        self.window.resize(series, gateways)
 
-        The trend goes by its `events`, if it has any, so that a burst's first few notices are not a rise.
+    def refusal_unread(self, sender: Hashable, size: int, now: float) -> str | None:
+        """Returns why a body of this size would be read or parsed in vain, if it would."""
+        window, refusal = self.window, None
+        held_bytes = self._held_bytes + size + HELD_BYTES_EACH
+        is_stale = window.is_overloaded and window.lag_s(now) > STALE_S + WAIT_S_MAX
+        if not (is_stale or held_bytes > HELD_BYTES_MAX or sender in self._text_paid_at):
+            return None
+        is_small = self._shares.is_small(sender, now)
+        if held_bytes > HELD_BYTES_MAX + is_small * HELD_BYTES_RESERVED:
+            refusal = NO_MEMORY
+        elif is_stale and not is_small and not window.has_room(0, now):
+            refusal = OVERLOADED
+            window.note_wait(now)
+        elif self._text_paid_at.get(sender, now) > now:
+            refusal = TOO_MUCH_TEXT.format(self._text_bytes_per_s / 1e6)
+        if refusal:
+            self._shares.note_unread(sender)
+        return refusal
+
+    def hold(self, size: int) -> None:
+        self._held_bytes += size + HELD_BYTES_EACH
+
+    def release(self, size: int) -> None:
+        self._held_bytes -= size + HELD_BYTES_EACH
+
+    def to_book(self, sender: Hashable, cost: Cost, now: float) -> dict[str, float]:
+        """Returns the statements that need a turn from the leader (`log/raft/ration.py`) before `admit`.
+
+        One body of statements can take a gate seconds, so gateways must not each let one in at once.
         """
-        if not is_rationed:
-            self._trend.note(events or weight, now)
-        if (per_s := self.limit.per_s(now)) < math.inf:
-            self._share_out(per_s, now)
-            used = self._used.get(sender, 0.0)
-            # Otherwise whoever tried most often would get all that is left.
-            room = per_s * (ROOM_S if used < self._share else ROOM_PAST_A_SHARE_S)
-            is_too_much = used + weight > self._share and self.taken - self.limit.passed >= room
-            if is_too_much and not self._is_spared(is_rationed, now):
-                self.limit.has_refused = True
-                raise Unavailable("overloaded: the cluster is taking as much as it can decide on in time")
-            if sender in self._used or len(self._used) < SENDERS_MAX:
-                self._used[sender] = used + weight
-        self.taken += weight
+        work_per_s = RESERVE_PER_S * self._gateways / UNBOOKED_SHARE
+        return {
+            role: work_s
+            for role, work_s in (cost.statements_s or {}).items()
+            if not self._statement_shares[role].take(sender, round(work_s * work_per_s), now)
+        }
 
-    def _is_spared(self, is_rationed: bool, now: float) -> bool:
-        return now < self.limit.began_at + GRACE_S and (is_rationed or not self._trend.is_rising(now))
+    def admit(self, sender: Hashable, cost: Cost, now: float) -> Ticket:
+        """If the ticket waits, a later call of `settle` returns it."""
+        size = cost.work + cost.detail_bytes // DETAIL_BYTES_PER_SAMPLE
+        is_small = self._shares.take(sender, size, now) and sender not in self._queues
+        ticket, window = Ticket(sender, cost.work, now, is_small), self.window
+        if cost.text_bytes and not self._take_text(sender, cost.text_bytes, now):
+            ticket.refusal = TOO_MUCH_TEXT.format(self._text_bytes_per_s / 1e6)
+            return ticket
+        if window.offer(cost.work, now):
+            self._resize_reserve()
+        if is_small or (not self._queues and window.has_room(cost.work, now)):
+            window.admit(cost.work, now, is_paced=not is_small)
+            return ticket
+        if sender not in self._queues:
+            self._queues[sender] = deque([ticket])
+            if sender not in self._passed_over:
+                self._work_had[sender] = max(self._turn, self._work_had.get(sender, 0))
+            self._give_turn(sender)
+        else:
+            self._queues[sender].append(ticket)
+        ticket.is_waiting = True
+        self._arrivals.append(ticket)
+        return ticket
 
-    def _share_out(self, per_s: float, now: float) -> None:
-        if now >= self._shared_at + SHARE_EVERY_S:
-            kept = math.exp(self._shared_at - now)
-            self._used = {sender: its * kept for sender, its in self._used.items() if its * kept >= 0.1}
-            self._share, self._shared_at = _fair_share(self._used.values(), per_s), now
+    @property
+    def has_waiting(self) -> bool:
+        return bool(self._queues)
 
-    async def run(self, backend: Backend) -> None:
-        sent = asyncio.Semaphore(0)
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._keep_probing(backend, sent))
-            while await sent.acquire():
-                while not await is_folded(backend, self.limit.probes[0].log_index, ABSORBED):
-                    pass
-                self.limit.folded(time.monotonic())
+    def settle(self, now: float) -> list[Ticket]:
+        """Returns the tickets that wait no longer. Call it after `observe`, and often while any wait."""
+        settled, window, turns, arrivals = [], self.window, self._turns, self._arrivals
+        while turns and (not turns[0][2] or window.has_room(turns[0][2][0].work, now)):
+            turn, _, queue = heapq.heappop(turns)
+            if queue:
+                settled.append(ticket := self._end_wait(queue, now))
+                window.admit(ticket.work, now, is_paced=True)
+                self._turn = self._work_had[ticket.sender] = max(self._turn, turn)
+                self._passed_over.discard(ticket.sender)
+                if queue:
+                    self._give_turn(ticket.sender)
+        while arrivals and (not arrivals[0].is_waiting or now - arrivals[0].since >= WAIT_S_MAX):
+            if (ticket := arrivals.popleft()).is_waiting:
+                ticket.refusal = OVERLOADED
+                self._passed_over.add(ticket.sender)
+                settled.append(self._end_wait(self._queues[ticket.sender], now))
+        if not arrivals:
+            turns.clear()
+        if len(self._work_had) > SENDERS_MAX:
+            self._work_had = {sender: self._work_had[sender] for sender in self._queues}
+            self._passed_over.clear()
+        return settled
 
-    async def _keep_probing(self, backend: Backend, sent: asyncio.Semaphore) -> NoReturn:
-        """Each probe is a call to every gate and feeder, so a gateway that takes little makes none."""
-        probes = self.limit.probes
-        while True:
-            before, gap_s = self.taken, PROBE_EVERY_S / (2 if probes else 1)
-            await asyncio.sleep(gap_s)
-            is_busy = (
-                self.taken - before > LEAST_PER_S * gap_s or self.limit.per_s(time.monotonic()) < math.inf
-            )
-            if is_busy and len(probes) < PROBES_MAX:
-                with contextlib.suppress(Unavailable):
-                    index = await backend.head_index()
-                    probes.append(Probe(time.monotonic(), index, self.taken))
-                    sent.release()
+    def observe(self, decisions_owed: int, now: float) -> None:
+        """The window's oldest probe has been folded, and the gates have so many slots open."""
+        self.window.observe(decisions_owed, now)
+        self._resize_reserve()
+        paid = self._text_paid_at.items()
+        self._text_paid_at = {sender: paid_at for sender, paid_at in paid if paid_at > now - TEXT_CREDIT_S}
 
+    def _resize_reserve(self) -> None:
+        window = self.window
+        reserve = OVERLOAD_RESERVE_SHARE * window.fair_per_s if window.is_overloaded else RESERVE_PER_S
+        self._shares.resize(min(max(LEAST_PER_S, reserve), RESERVE_PER_S))
 
-def _fair_share(uses: Collection[float], room: float) -> float:
-    """If nobody used more than this, they would all fit, and so would one more sender."""
-    for served, use in enumerate(sorted(uses)):
-        if use >= (share := room / (len(uses) - served + 1)):
-            return share
-        room -= use
-    return room
+    def _give_turn(self, sender: Hashable) -> None:
+        queue = self._queues[sender]
+        heapq.heappush(self._turns, (self._work_had[sender] + queue[0].work, next(self._numbers), queue))
+
+    def _end_wait(self, queue: deque[Ticket], now: float) -> Ticket:
+        (ticket := queue.popleft()).is_waiting = False
+        if not queue:
+            del self._queues[ticket.sender]
+        self.window.note_wait(now)
+        return ticket
+
+    @property
+    def _text_bytes_per_s(self) -> float:
+        return TEXT_BYTES_PER_S * self.window.largest / BURST_MIN
+
+    def _take_text(self, sender: Hashable, size: int, now: float) -> bool:
+        paid_at = max(self._text_paid_at.get(sender, now - TEXT_CREDIT_S), now - TEXT_CREDIT_S)
+        if paid_at <= now and (sender in self._text_paid_at or len(self._text_paid_at) < SENDERS_MAX):
+            self._text_paid_at[sender] = paid_at + size / self._text_bytes_per_s
+        return paid_at <= now

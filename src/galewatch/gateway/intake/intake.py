@@ -1,17 +1,21 @@
-"""From parsed requests to log entries: coalesces whatever is waiting into one frame.
+"""From parsed requests to log entries: has each admitted, and coalesces whatever is waiting into one frame.
 
 An entry costs every log member and every gate about as much as a thousand events do. So small frames leave
 a few milliseconds apart, and only a few frames are in flight. Requests queue meanwhile, and frames grow with
-the load. A request that finds the gateway idle does not wait. When the gates are the limit, modest
-senders go first and are not held back.
+the load. A request that finds the gateway idle does not wait.
+
+`admission.py` has the rules for what goes in. This module gives them their clock, and the gates' progress.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
+import secrets
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Hashable, Iterator, Sequence
+from functools import partial
 from typing import NoReturn
 
 import msgspec
@@ -19,14 +23,15 @@ from aiohttp import web
 
 from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frames.frame import Rows, pack_frame
+from galewatch.gate import records
+from galewatch.gate.state.memory import OrderAnswer
 from galewatch.gateway.backend.backend import Backend
-from galewatch.gateway.intake.admission import Admission
+from galewatch.gateway.intake.admission import Admission, Ticket
+from galewatch.gateway.intake.costs import Cost, CostEstimator, cost_of_patch, service_without_version
 from galewatch.gateway.intake.crowding import Crowding
-from galewatch.gateway.intake.new_pods import NewPodCounter
-from galewatch.gateway.intake.pace import IntakePace
+from galewatch.gateway.intake.departures import Departures
+from galewatch.gateway.intake.progress import FoldWatcher
 from galewatch.gateway.intake.serial_senders import SerialSenderDetector
-from galewatch.gateway.intake.shares import SenderShares
-from galewatch.gateway.intake.statements import StatementQueue, service_without_version
 from galewatch.ingest.collector import no_version
 from galewatch.log.entries import BatchRefused, BatchStored, FrameBatch, Kind
 from galewatch.log.ledger.basis import Basis, Outdated
@@ -34,30 +39,21 @@ from galewatch.notifier import Notifier
 from galewatch.watchdog import pulse
 
 BODY_BYTES_MAX = 16 << 20
-HELD_BYTES_MAX = 96 << 20
-"""Of request bodies, from their last byte to their answer. Beyond it, requests are turned away."""
-HELD_BYTES_RESERVED = 16 << 20
-"""More room, for modest senders only."""
-HELD_BYTES_EACH = 4096
 FRAMES_IN_FLIGHT = 3
 FRAME_GAP_S = 0.004
 SMALL_FRAME_EVENTS = 4000
 FRAME_EVENTS_MAX = 65_536
 FRAME_BATCHES_MAX = 1024
 FRAME_BYTES_MAX = 8 << 20
-FRAME_BULK_BYTES_MAX = 1 << 20
-BULK_BYTES_PER_SHARE = 4
-"""Texts and labels cost the log's links as samples cost the gates, so they have shares of their own."""
+FRAME_DETAIL_BYTES_MAX = 1 << 20
+WORDY_BYTES = 16 << 10
+"""A bulk request with more texts and labels travels apart, since the leader may hold back a large frame."""
 QUEUED_S_MAX = 0.4
-NEW_PODS_WAIT_S = 1.0
-"""A request with new pods is small for its weight, so it is turned away by how long its queue has waited."""
-STATEMENT_WEIGHT = 100
-"""A fact or a deploy notice takes the gate through Python, which costs as much as this many samples."""
-NEW_POD_WEIGHT = 200
-"""Likewise for a series' first sample from a pod that the inventory does not list."""
+SETTLE_EVERY_S = 0.05
 STATEMENTS_MAX = 50_000
 """In one request, since nothing is decided while it is folded. A body of up to 4 MiB may have more."""
 ALWAYS_TAKEN_BYTES = 4 << 20
+_TIMER_EARLY_S = 0.002
 
 log = logging.getLogger(__name__)
 
@@ -69,18 +65,12 @@ class _Failure(msgspec.Struct, frozen=True):
     message: str
 
 
-class _Waiting(msgspec.Struct, frozen=True):
-    sender: int
+class _Queued(msgspec.Struct, frozen=True):
     rows: Rows
     batch: FrameBatch
-    weight: int
-    """What it costs the gate, in samples."""
+    cost: Cost
     size: int
-    bulk: int
-    """The bytes of its texts, labels and names."""
-    is_modest: bool
-    """In both respects."""
-    is_rationed: bool
+    is_small: bool
     is_hurried: bool
     basis: Basis
     since: float
@@ -96,210 +86,228 @@ class _Lane:
     def __init__(self, resend: bool) -> None:
         self.resend = resend
         """Only a frame whose batches all have producers may be sent again after a failover."""
-        self.modest, self.others = deque[_Waiting](), deque[_Waiting]()
+        self.small, self.bulk = deque[_Queued](), deque[_Queued]()
         self.flights = 0
+        self.is_stirred = asyncio.Event()
 
 
 class Intake:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._lanes = {(resend, bulky): _Lane(resend) for resend in (False, True) for bulky in (False, True)}
-        """The leader holds back or declines a large frame, so what is bulky travels apart from the rest."""
-        self._last_of_producer: dict[str, tuple[_Lane, _Waiting]] = {}
+        self.admission, self.watcher, self._estimator = Admission(), FoldWatcher(backend), CostEstimator()
+        self.crowding, self._serial_senders = Crowding(), SerialSenderDetector(time.monotonic)
+        self._lanes = {(resend, wordy): _Lane(resend) for resend in (False, True) for wordy in (False, True)}
+        self._last_of_producer: dict[str, tuple[_Lane, deque[_Queued], _Queued]] = {}
+        self._turns: dict[Ticket, asyncio.Future[None]] = {}
         self._notifier = Notifier()
-        self._held_bytes = 0
-        self.pace, self._shares, self._bulk_shares = (
-            IntakePace(backend, self._notifier),
-            SenderShares(),
-            SenderShares(),
-        )
-        self._statements, self._new_pods = StatementQueue(backend), NewPodCounter()
-        self.crowding, self.serial_senders = Crowding(), SerialSenderDetector(time.monotonic)
-        self.admission = Admission()
-        self.events_stored = 0
+        self._departures = Departures()
+        self.gateways_here, self.events_stored = 1, 0
 
-    def admit(self, sender: int, size: int = 0) -> None:
-        """Raises if there is no room now. Asking before a body is read saves reading it in vain."""
-        modest = self._shares.is_modest(sender, time.monotonic())
-        if self.pace.gate_lags and not modest:
-            self._refuse(sender, "the gate is more than a second behind the log")
-        if self._held_bytes + size + HELD_BYTES_EACH > HELD_BYTES_MAX + modest * HELD_BYTES_RESERVED:
-            self._refuse(sender, "too many events are waiting to be stored")
+    def resize(self, series: int, machines: int, gateways_here: int) -> None:
+        self.gateways_here, gateways = gateways_here, machines * gateways_here
+        self._departures.resize(gateways)
+        self.admission.resize(series, gateways)
+
+    def check_room(self, sender: Hashable, size: int = 0) -> None:
+        """Raises if there is none now. Asking before a body is read saves reading it in vain."""
+        if refusal := self.admission.refusal_unread(sender, size, time.monotonic()):
+            raise Unavailable(refusal)
 
     @contextlib.contextmanager
-    def room_for(self, sender: int, size: int) -> Iterator[None]:
+    def room_for(self, sender: Hashable, size: int) -> Iterator[None]:
         """Holds room for a body that has arrived, until the block ends."""
-        self.admit(sender, size)
-        self._held_bytes += size + HELD_BYTES_EACH
+        self.check_room(sender, size)
+        self.admission.hold(size)
         try:
             yield
         finally:
-            self._held_bytes -= size + HELD_BYTES_EACH
+            self.admission.release(size)
 
     async def store_rows(
-        self, sender: int, rows: Rows, batch: FrameBatch, size: int, basis: Basis | None = None
+        self, sender: Hashable, rows: Rows, batch: FrameBatch, size: int, basis: Basis | None = None
     ) -> BatchStored:
         """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
-        basis = basis or self._backend.basis
-        if not rows.details:
-            return await self._store(sender, rows, batch, batch.count, size, basis)
-        signals = self._backend.settings.policy.signals
-        estimate = self._statements.estimate(rows, signals)
-        if not (count := estimate.statements):
-            return await self._store(sender, rows, batch, batch.count, size, basis)
-        if count > STATEMENTS_MAX and size > ALWAYS_TAKEN_BYTES:
-            cause = (
-                f"one request may hold {STATEMENTS_MAX:,} facts and deploy notices, not {count:,}: split it"
+        backend, basis = self._backend, basis or self._backend.basis
+        signals = backend.settings.policy.signals if rows.details else {}
+        estimate = self._estimator.estimate(rows, signals)
+        if estimate.statements > STATEMENTS_MAX and size > ALWAYS_TAKEN_BYTES:
+            cause = f"{STATEMENTS_MAX:,} facts and deploy notices, not {estimate.statements:,}: split it"
+            raise web.HTTPRequestEntityTooLarge(
+                ALWAYS_TAKEN_BYTES, size, text=f"one request may hold {cause}"
             )
-            raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
-        if "deploy" in estimate.work_s and (service := service_without_version(rows, signals)) is not None:
-            await self._backend.warn(*no_version(service))  # First, so that none is stored in silence.
-        key = None if batch.producer is None else f"{batch.producer}/{batch.seq}/{batch.digest}"
-        weight = batch.count + STATEMENT_WEIGHT * count
-        shards = self.pace.window.shards  # They share a gate's deploy notices, whereas each folds every fact.
-        work_s = {role: its / shards if role == "deploy" else its for role, its in estimate.work_s.items()}
-        turn = self._statements.turn(sender, work_s, self.pace.machines, key, estimate.is_release)
-        async with turn as is_rationed:
-            stored = await self._store(sender, rows, batch, weight, size, basis, is_rationed)
-        self._statements.stored(estimate)
-        return stored
-
-    async def _store(
-        self,
-        sender: int,
-        rows: Rows,
-        batch: FrameBatch,
-        weight: int,
-        size: int,
-        basis: Basis,
-        is_rationed: bool = False,
-    ) -> BatchStored:
-        now, bulk = time.monotonic(), len(rows.packed_details) + len(rows.label_table)
-        bulk += len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
-        is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
-        new_pods = self._new_pods.new_in(rows)
-        weight += NEW_POD_WEIGHT * len(new_pods)
-        is_light = self._shares.take(sender, weight, now)
-        if len(new_pods) and not is_light and self._is_backed_up(now):
-            self._refuse(sender, "too many samples name new pods that the inventory does not list")
-        is_modest, answer = is_light and not is_bulky, asyncio.get_running_loop().create_future()
-        with self.serial_senders.request(sender) as is_hurried:
-            waiting = _Waiting(
-                sender,
-                rows,
-                batch,
-                weight,
-                size,
-                bulk,
-                is_modest,
-                is_rationed,
-                is_hurried,
-                basis,
-                now,
-                answer,
+        if estimate.versions and (service := service_without_version(rows, signals)) is not None:
+            await backend.warn(*no_version(service))  # First, so that none is stored in silence.
+        if estimate.statements:
+            await self._await_leaders_turn(sender, estimate.cost, batch)
+        with self._serial_senders.request(sender) as is_hurried:
+            ticket = await self._admit(sender, estimate.cost)
+            answer, now = asyncio.get_running_loop().create_future(), time.monotonic()
+            queued = _Queued(
+                rows, batch, estimate.cost, size, ticket.is_small, is_hurried, basis, now, answer
             )
-            with self._lane_for(waiting, is_bulky) as lane:
-                (lane.modest if is_light else lane.others).append(waiting)
-                self._notifier.notify()
-                verdict = await waiting.answer
+            self._enqueue(queued)
+            verdict = await queued.answer
         if isinstance(verdict, _Failure):
             raise verdict.kind(verdict.message)
         if isinstance(verdict, BatchRefused):
             raise Refusal(verdict.code, verdict.message)
         self.events_stored += verdict.count
-        self._new_pods.mark(new_pods)
-        self._backend.unmatched.count_matched(self._backend.names.index.catalog, rows.series)
-        self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
-        self._backend.unmatched.suspect_packed(rows.packed_unmatched)
+        self._estimator.note_stored(estimate)
+        backend.unmatched.count_matched(backend.names.index.catalog, rows.series)
+        backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
+        backend.unmatched.suspect_packed(rows.packed_unmatched)
         return verdict
 
-    def _is_backed_up(self, now: float) -> bool:
-        return any(one.others and now - one.others[0].since > NEW_PODS_WAIT_S for one in self._lanes.values())
+    async def store_patch(
+        self, sender: Hashable, record: records.Record, size: int, resend: bool, patience_s: float
+    ) -> OrderAnswer:
+        """Returns the gates' answer. It may raise `Outdated`, if the tokens change meanwhile."""
+        gates, basis = self._backend.gates, self._backend.tokens.basis
+        with self._serial_senders.request(sender) as is_hurried:
+            work = (await self._admit(sender, cost_of_patch(size))).work
+            try:
+                if is_hurried:
+                    self._departures.stay_awake()
+                else:
+                    await self._departures.next()
+                appended = await gates.append(record, resend=resend, basis=basis, is_hurried=is_hurried)
+            except BaseException:
+                self.admission.window.note_failed(work)
+                raise
+            self._note_stored(work, appended.index, appended.verdicts)
+            return await gates.answer_to(record, appended, patience_s)
 
-    @contextlib.contextmanager
-    def _lane_for(self, waiting: _Waiting, is_bulky: bool) -> Iterator[_Lane]:
-        """A batch follows its producer's last while that is unanswered, so that it cannot overtake it."""
-        producer, lasts = waiting.batch.producer, self._last_of_producer
-        if producer is None:
-            yield self._lanes[False, is_bulky]
-            return
-        lane = lasts[producer][0] if producer in lasts else self._lanes[True, is_bulky]
-        lasts[producer] = lane, waiting
-        try:
-            yield lane
-        finally:
-            if producer in lasts and lasts[producer][1] is waiting:
-                del lasts[producer]
+    async def _await_leaders_turn(self, sender: Hashable, cost: Cost, batch: FrameBatch) -> None:
+        """The copies of a producer's batch share one turn."""
+        if work_s := self.admission.to_book(sender, cost, time.monotonic()):
+            key = f"{batch.producer}/{batch.seq}/{batch.digest}" if batch.producer else secrets.token_hex(8)
+            while wait_s := await self._backend.log.book(work_s, key=key):
+                await asyncio.sleep(wait_s)
+
+    async def _admit(self, sender: Hashable, cost: Cost) -> Ticket:
+        ticket = self.admission.admit(sender, cost, time.monotonic())
+        if ticket.is_waiting:
+            turn = self._turns[ticket] = asyncio.get_running_loop().create_future()
+            self._notifier.notify()
+            try:
+                await turn
+            except asyncio.CancelledError:
+                if not (ticket.is_waiting or ticket.refusal or turn.cancelled()):
+                    self.admission.window.note_failed(ticket.work)
+                raise
+        if ticket.refusal:
+            raise Unavailable(ticket.refusal)
+        return ticket
+
+    def _settle(self) -> None:
+        for ticket in self.admission.settle(time.monotonic()):
+            if not (turn := self._turns.pop(ticket)).cancelled():
+                turn.set_result(None)
+            elif not ticket.refusal:
+                self.admission.window.note_failed(ticket.work)
+
+    def _note_stored(self, work: int, log_index: int, verdicts: Sequence[BatchStored | BatchRefused]) -> None:
+        window, last = self.admission.window, verdicts[-1]
+        due_at = window.probe_due_at()
+        window.note_stored(work, log_index, last.first if isinstance(last, BatchStored) else None)
+        if window.probe_due_at() < due_at:
+            self._notifier.notify()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.pace.run())
-            tasks.create_task(self.admission.run(self._backend))
-            tasks.create_task(self._statements.run())
+            for job in (
+                self.watcher.run(),
+                self._keep_probing(),
+                self._keep_observing(),
+                self._keep_settling(),
+            ):
+                tasks.create_task(job)
+            pulse.vital(tasks.create_task(self._departures.run()))
             tasks.create_task(self.crowding.watch_for_stalls(self._ask_own_log))
             for lane in self._lanes.values():
                 pulse.vital(tasks.create_task(self._keep_sending(lane, tasks)))
+
+    async def _keep_probing(self) -> NoReturn:
+        def is_due_before(due_at: float) -> bool:
+            return window.probe_due_at() < due_at
+
+        window = self.admission.window
+        while True:
+            due_at = window.probe_due_at()
+            if (wait_s := due_at - time.monotonic()) > _TIMER_EARLY_S:
+                await self._notifier.wait(partial(is_due_before, due_at), min(wait_s, 60))
+            else:
+                window.begin_probe(time.monotonic())
+                self._notifier.notify()
+
+    async def _keep_observing(self) -> NoReturn:
+        probes = self.admission.window.probes
+        while True:
+            if await self._notifier.wait(lambda: probes, 60):
+                now = time.monotonic()
+                progress = await self.watcher.ask([(probe.log_index, now - probe.time) for probe in probes])
+                while probes and probes[0].log_index <= progress.log_index:
+                    self.admission.observe(progress.decisions_owed, time.monotonic())
+                self._settle()
+                self._notifier.notify()
+
+    async def _keep_settling(self) -> NoReturn:
+        while True:
+            if await self._notifier.wait(lambda: self.admission.has_waiting, 60):
+                self._settle()
+                await asyncio.sleep(SETTLE_EVERY_S)
 
     async def _ask_own_log(self) -> None:
         if self._backend.local_machine.machine.holds_log:
             await self._backend.log.status()
 
-    def _refuse(self, sender: int, cause: str) -> NoReturn:
-        self._shares.refuse(sender)
-        raise Unavailable(f"overloaded: {cause}")
+    def _enqueue(self, queued: _Queued) -> None:
+        """A batch follows its producer's last while that is unanswered, so that it cannot overtake it."""
+        producer = queued.batch.producer
+        if producer is not None and producer in self._last_of_producer:
+            lane, queue, _ = self._last_of_producer[producer]
+        else:
+            is_wordy = not queued.is_small and queued.cost.detail_bytes > WORDY_BYTES
+            lane = self._lanes[producer is not None, is_wordy]
+            queue = lane.small if queued.is_small else lane.bulk
+        if producer is not None:
+            self._last_of_producer[producer] = lane, queue, queued
+        if queued.is_hurried:
+            self._departures.stay_awake()
+        queue.append(queued)
+        lane.is_stirred.set()
 
     async def _keep_sending(self, lane: _Lane, tasks: asyncio.TaskGroup) -> NoReturn:
-        pace = self.pace
-
-        def may_send() -> object:
-            return lane.flights < FRAMES_IN_FLIGHT and (lane.modest or (lane.others and pace.has_room))
-
-        not_before = 0.0
+        not_before = -math.inf
         while True:
-            if not await self._notifier.wait(may_send, 60):
-                continue
+            while not ((lane.small or lane.bulk) and lane.flights < FRAMES_IN_FLIGHT):
+                lane.is_stirred.clear()
+                await lane.is_stirred.wait()
             if (early_s := not_before - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
-            await pace.departure()
-            queues = [lane.modest, lane.others] if pace.has_room else [lane.modest]
-            if frame := list(filter(self._is_admitted, _take_frame(queues))):
-                events = sum(waiting.weight for waiting in frame)
-                not_before = time.monotonic() + FRAME_GAP_S * (events < SMALL_FRAME_EVENTS)
+            await self._departures.next()
+            if frame := _take_frame(lane):
+                work = sum(queued.cost.work for queued in frame)
+                not_before = time.monotonic() + FRAME_GAP_S * (work < SMALL_FRAME_EVENTS)
                 lane.flights += 1
-                pace.window.sending(events)
-                tasks.create_task(self._send(frame, events, lane))
+                tasks.create_task(self._send(frame, work, lane))
 
-    def _is_admitted(self, waiting: _Waiting) -> bool:
-        """If not, it gets its answer. This is asked last, since the gates may fall behind while it queues."""
-        try:
-            self.admission.take(
-                waiting.sender, waiting.weight, time.monotonic(), waiting.batch.count, waiting.is_rationed
-            )
-        except Unavailable as error:
-            if not waiting.answer.done():
-                waiting.answer.set_result(_Failure(Unavailable, str(error)))
-            return False
-        return True
-
-    async def _send(self, frame: list[_Waiting], events: int, lane: _Lane) -> None:
+    async def _send(self, frame: list[_Queued], work: int, lane: _Lane) -> None:
         answers: Sequence[BatchStored | BatchRefused | _Failure]
-        batches, index = [waiting.batch for waiting in frame], None
-        basis = min((waiting.basis for waiting in frame), key=lambda basis: basis.names_index or 0)
         try:
-            payload = pack_frame([waiting.rows for waiting in frame])
             appended = await self._backend.log.append(
                 Kind.EVENTS,
-                payload,
-                batches,
+                pack_frame([queued.rows for queued in frame]),
+                [queued.batch for queued in frame],
                 resend=lane.resend,
-                basis=basis,
-                is_modest=all(waiting.is_modest for waiting in frame),
-                is_hurried=any(waiting.is_hurried for waiting in frame),
+                basis=min((queued.basis for queued in frame), key=lambda basis: basis.names_index or 0),
+                is_modest=all(queued.is_small for queued in frame),
+                is_hurried=any(queued.is_hurried for queued in frame),
             )
         except Unavailable as error:
             # Those who queued behind this frame have waited as long, and would fail the same way.
             stale = time.monotonic() - QUEUED_S_MAX
-            for queue in () if isinstance(error, Outdated) else (lane.modest, lane.others):
+            for queue in () if isinstance(error, Outdated) else (lane.small, lane.bulk):
                 while queue and queue[0].since < stale:
                     frame.append(queue.popleft())
             answers = [_Failure(type(error), str(error))] * len(frame)
@@ -308,28 +316,35 @@ class Intake:
             log.exception("a frame of %d batches could not be appended", len(frame))
             answers = [_Failure(Unavailable, f"its frame could not be appended: {error}")] * len(frame)
         else:
-            index, answers = appended.index, appended.verdicts
+            self._note_stored(work, appended.index, answers := appended.verdicts)
         finally:
             lane.flights -= 1
-            self.pace.sent(events, index)
-        for waiting, answer in zip(frame, answers, strict=True):
-            if not waiting.answer.done():
-                waiting.answer.set_result(answer)
+            lane.is_stirred.set()
+        for queued, answer in zip(frame, answers, strict=True):
+            self._answer(queued, answer)
+
+    def _answer(self, queued: _Queued, answer: BatchStored | BatchRefused | _Failure) -> None:
+        if isinstance(answer, _Failure):
+            self.admission.window.note_failed(queued.cost.work)
+        if (producer := queued.batch.producer) is not None:
+            last = self._last_of_producer.get(producer)
+            if last and last[2] is queued:
+                del self._last_of_producer[producer]
+        if not queued.answer.done():
+            queued.answer.set_result(answer)
 
 
-def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
+def _take_frame(lane: _Lane) -> list[_Queued]:
     """All of one epoch, since a frame is read with one catalog, and all authorised by the same tokens."""
-    frame: list[_Waiting] = []
-    events = size = bulk = 0
-    for queue in queues:
-        while (
-            queue
-            and events < FRAME_EVENTS_MAX
-            and (not frame or size + queue[0].size <= FRAME_BYTES_MAX)
-            and (not frame or bulk + queue[0].bulk <= FRAME_BULK_BYTES_MAX)
-            and len(frame) < FRAME_BATCHES_MAX
-            and (not frame or queue[0].footing == frame[0].footing)
-        ):
+    frame: list[_Queued] = []
+    work = size = detail_bytes = 0
+    for queue in lane.small, lane.bulk:
+        while queue and work < FRAME_EVENTS_MAX and len(frame) < FRAME_BATCHES_MAX:
+            queued = queue[0]
+            size, detail_bytes = size + queued.size, detail_bytes + queued.cost.detail_bytes
+            is_full = size > FRAME_BYTES_MAX or detail_bytes > FRAME_DETAIL_BYTES_MAX
+            if frame and (is_full or queued.footing != frame[0].footing):
+                break
             frame.append(queue.popleft())
-            events, size, bulk = events + frame[-1].weight, size + frame[-1].size, bulk + frame[-1].bulk
+            work += queued.cost.work
     return frame

@@ -1,53 +1,60 @@
-"""Which senders are modest, and so go first when evidence comes faster than the gates fold it.
+"""Tells small senders from the rest.
 
-A small rate is reserved. The senders that wanted least in the last second are modest, as many as fit in it.
-However many senders there are, or pretend to be, the modest together get no more than the reserve.
+Some work is reserved in each second. The senders that wanted least in the last second are small, as many as
+fit in the reserve. However many senders there are, the small ones together get no more than that.
 """
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Hashable
 
 PERIOD_S = 1.0
-RESERVED_EVENTS = 50_000
-"""Each period, at one gateway. Five gateways then reserve a small part of what a gate folds."""
 SENDERS_MAX = 20_000
 
 
 class SenderShares:
-    def __init__(self) -> None:
+    def __init__(self, reserve: float) -> None:
         self._period = 0
-        self._taken, self._taken_before = Counter[int](), Counter[int]()
-        self._share = self._left = RESERVED_EVENTS
+        self._wanted, self._wanted_before = Counter[Hashable](), Counter[Hashable]()
+        self._reserve = self._share = self._left = reserve
 
-    def is_modest(self, sender: int, now: float) -> bool:
+    def resize(self, reserve: float) -> None:
+        """A much smaller reserve holds at once, and any other from the next period."""
+        self._reserve = reserve
+        if 2 * reserve < max(self._left, self._share):
+            self._share_out()
+
+    def is_small(self, sender: Hashable, now: float) -> bool:
         if (period := int(now / PERIOD_S)) != self._period:
-            self._taken_before = self._taken if period == self._period + 1 else Counter()
-            self._period, self._taken = period, Counter()
-            self._share, self._left = _share(self._taken_before.values()), RESERVED_EVENTS
-        return self._left > 0 and max(self._taken[sender], self._taken_before[sender]) < self._share
+            self._wanted_before = self._wanted if period == self._period + 1 else Counter()
+            self._period, self._wanted = period, Counter()
+            self._share_out()
+        wanted = max(self._wanted.get(sender, 0), self._wanted_before.get(sender, 0))
+        return self._left > 0 and wanted < self._share
 
-    def take(self, sender: int, events: int, now: float) -> bool:
-        """Counts a batch, and returns whether it came out of the reserve."""
-        modest = self.is_modest(sender, now) and events <= self._left
-        self._note(sender, self._taken[sender] + events)
-        if modest:
-            self._left -= events
-        return modest
+    def take(self, sender: Hashable, work: int, now: float) -> bool:
+        """Counts a request, and returns whether it came out of the reserve."""
+        is_small = self.is_small(sender, now) and work <= self._left
+        self._note(sender, self._wanted.get(sender, 0) + work)
+        if is_small:
+            self._left -= work
+        return is_small
 
-    def refuse(self, sender: int) -> None:
-        """A flood that is turned away unread must not look modest for it."""
-        self._note(sender, max(self._taken[sender], self._taken_before[sender] * 3 // 4))
+    def note_unread(self, sender: Hashable) -> None:
+        """A flood that is turned away before its size is known must not look small for that."""
+        self._note(sender, max(self._wanted[sender], self._wanted_before[sender] * 3 // 4))
 
-    def _note(self, sender: int, events: int) -> None:
-        if sender in self._taken or len(self._taken) < SENDERS_MAX:
-            self._taken[sender] = events
+    def _note(self, sender: Hashable, work: int) -> None:
+        if sender in self._wanted or len(self._wanted) < SENDERS_MAX:
+            self._wanted[sender] = work
+
+    def _share_out(self) -> None:
+        self._share, self._left = _share(self._wanted_before.values(), self._reserve), self._reserve
 
 
-def _share(demands: Collection[int]) -> int:
+def _share(demands: Collection[int], reserve: float) -> float:
     """Those who want less than this all fit in the reserve, and leave room for one more who wants as much."""
-    left = RESERVED_EVENTS
     for demand in sorted(demands):
-        if 2 * demand >= left:
-            return min(demand, left)
-        left -= demand
-    return left
+        if 2 * demand >= reserve:
+            return min(demand, reserve)
+        reserve -= demand
+    return reserve

@@ -6,11 +6,12 @@ import pytest
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.event import Event
-from galewatch.gateway.intake.intake import NEW_POD_WEIGHT, Intake
-from galewatch.gateway.intake.pace import InFlightWindow
-from galewatch.gateway.intake.shares import RESERVED_EVENTS
+from galewatch.gateway.intake.costs import NEW_POD_WEIGHT
+from galewatch.gateway.intake.intake import Intake
+from galewatch.gateway.intake.window import BURST_MIN, FoldWindow
 from galewatch.log.entries import FrameBatch
 from tests.gate.pods import Web
+from tests.gateway.intake.model import SkippingSelector, on_virtual_time
 from tests.gateway.intake.test_shares import MODEST, StuckGates
 
 
@@ -23,22 +24,24 @@ def test_only_the_first_sample_of_an_unlisted_pod_takes_more_of_the_window(monke
         running.cancel()
 
     weights = []
-    monkeypatch.setattr(InFlightWindow, "sending", lambda _, events: weights.append(events))
+    monkeypatch.setattr(FoldWindow, "offer", lambda _, work, now: weights.append(work))
     asyncio.run(send(None, "first", "first", "second"))
     assert weights == [2, 2 + NEW_POD_WEIGHT, 2, 2 + NEW_POD_WEIGHT]
 
 
-def test_a_flood_of_new_pods_is_refused_once_it_has_begun_to_wait(monkeypatch):
+def test_a_flood_of_new_pods_is_refused_once_it_has_waited_too_long():
     async def flood():
-        intake, pods = Intake(StuckGates()), range(2 * RESERVED_EVENTS // NEW_POD_WEIGHT)
-        rows = (
+        intake, pods = Intake(StuckGates()), range(2 * BURST_MIN // NEW_POD_WEIGHT)
+        rows, more_rows = (
             Web()
             .index()
-            .rows([Event(1.0, "error_rate", "web", "h0", value=1, instance=f"p{n}") for n in pods])
+            .rows([Event(1.0, "error_rate", "web", "h0", value=1, instance=f"{name}{n}") for n in pods])
+            for name in "pq"
         )
-        both = (intake.store_rows(MODEST, rows, FrameBatch(len(pods)), 100) for _ in range(2))
-        await asyncio.wait_for(asyncio.gather(*both), 60)
+        running = asyncio.create_task(intake.run())
+        await intake.store_rows(MODEST, rows, FrameBatch(len(pods)), 100)
+        with pytest.raises(Unavailable, match="overloaded"):
+            await intake.store_rows(MODEST, more_rows, FrameBatch(len(pods)), 100)
+        running.cancel()
 
-    monkeypatch.setattr("galewatch.gateway.intake.intake.NEW_PODS_WAIT_S", -1)
-    with pytest.raises(Unavailable, match="new pods"):
-        asyncio.run(flood())
+    on_virtual_time(SkippingSelector(), flood())
