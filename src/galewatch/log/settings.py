@@ -33,7 +33,7 @@ class LogSettings:
     """While more than this commits, those followers take entries from the quick ones. See `relay_plan.py`."""
     heartbeat_s: float = 0.05
     busy_heartbeat_s: float = 0.1
-    """While the leader is busy, every follower hears appends too."""
+    """Heartbeats ask for replies this often. A busy leader sends no others, as appends are heard too."""
     leader_silence_s: float = 0.25
     """A member that has heard its leader this recently helps nobody to replace it."""
     election_s: float = 0.3

@@ -40,7 +40,7 @@ class PeerMachines:
         self._links: dict[Machine, Link] = {}
         self._statuses: dict[Machine, machine.MachineStatus] = {}
         self.notifier = Notifier()
-        """It notifies when a call to a peer has ended, and when the sighting changes."""
+        """It notifies when a call to a peer has failed or brought news, and when the sighting changes."""
         self._file = local_machine.witness.with_name(f"{local_machine.machine.name}.sighting")
         self.sighting: LaterGeneration | None = None
         """The weightiest that still stands."""
@@ -164,9 +164,11 @@ class PeerMachines:
     async def _keep_asking(self, peer: Machine, link: Link) -> NoReturn:
         with contextlib.closing(link):
             while True:
+                before = self._statuses.get(peer)
                 try:
                     self._statuses[peer] = await link.call(machine.STATUS, None, ANSWER_S)
                 except Unavailable:
                     self._statuses.pop(peer, None)
-                self.notifier.notify()
+                if before is None or before != self._statuses.get(peer):  # A look compares all the rosters.
+                    self.notifier.notify()
                 await asyncio.sleep(ASK_EVERY_S)

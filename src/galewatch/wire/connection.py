@@ -4,6 +4,7 @@ import abc
 import asyncio
 import logging
 from typing import Any, cast
+from weakref import WeakValueDictionary
 
 from galewatch.errors import Malformed
 from galewatch.wire import local
@@ -19,6 +20,41 @@ _CONGESTED_BYTES = 32 << 20
 """Past this much unsent data, nothing new is started on a connection."""
 _UNSENT_BYTES_MAX = 2 * FRAME_BYTES_MAX
 """Past this much, the other side has stopped reading answers that it asked for, and is dropped."""
+
+
+class _Beat:
+    """All of an event loop's connections beat together, on one timer. A member's log has hundreds."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._connections: dict[Connection, None] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self.next_at = 0.0
+
+    def add(self, connection: "Connection") -> None:
+        self._connections[connection] = None
+        if self._timer is None:
+            self._wait()
+
+    def remove(self, connection: "Connection") -> None:
+        del self._connections[connection]
+        if not self._connections:
+            cast(asyncio.TimerHandle, self._timer).cancel()
+            self._timer = None
+
+    def _wait(self) -> None:
+        self.next_at = (round(self._loop.time() / BEAT_S) + 1) * BEAT_S
+        self._timer = self._loop.call_at(self.next_at, self._strike)
+
+    def _strike(self) -> None:
+        self._wait()
+        for connection in list(self._connections):
+            connection.quiet_beats += 1
+            connection.on_beat()
+
+
+_beats = WeakValueDictionary[int, _Beat]()
+"""By the identity of the loop, which a beat keeps alive."""
 
 
 class Connection(asyncio.Protocol, abc.ABC):
@@ -77,7 +113,8 @@ class Connection(asyncio.Protocol, abc.ABC):
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(_CONGESTED_BYTES)
         self.writable.set()
-        self._await_beat()
+        self.beat = _beats.setdefault(id(asyncio.get_running_loop()), _Beat())
+        self.beat.add(self)
         local.admit(self.transport)
 
     def data_received(self, data: bytes) -> None:
@@ -101,17 +138,6 @@ class Connection(asyncio.Protocol, abc.ABC):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.closed = True
-        self._timer.cancel()
+        self.beat.remove(self)
         self.writable.set()
         self.on_closed()
-
-    def _await_beat(self) -> None:
-        """All of a process's connections beat together, so that it wakes once for them."""
-        loop = asyncio.get_running_loop()
-        self.next_beat_at = (round(loop.time() / BEAT_S) + 1) * BEAT_S
-        self._timer = loop.call_at(self.next_beat_at, self._beat)
-
-    def _beat(self) -> None:
-        self.quiet_beats += 1
-        self._await_beat()
-        self.on_beat()

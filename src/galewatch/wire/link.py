@@ -299,7 +299,7 @@ class _Dialled(Connection):
 
     def _time_if_due(self, call: _Call, answer: "asyncio.Future[Any]") -> None:
         """Nearly every call is answered long before its deadline, so only the last beat sets its timer."""
-        if call.deadline <= self.next_beat_at and call.timer is None:
+        if call.deadline <= self.beat.next_at and call.timer is None:
             late = Unavailable(f"{self._label} did not answer within {call.timeout_s:.2g} s")
             call.timer = asyncio.get_running_loop().call_at(call.deadline, fail, answer, late)
 

@@ -69,7 +69,7 @@ class EntryCensus:
     @property
     def whole(self) -> bool:
         """Whether this member holds everything that any other still does."""
-        return self.missing == self.lost
+        return not (missing := self.missing) or missing == self.lost
 
     @property
     def reaches_room(self) -> bool:
