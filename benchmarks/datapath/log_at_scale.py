@@ -78,9 +78,10 @@ class Load:
             self.waits_s.append(time.monotonic() - due)
 
     async def gateway(self, client):
-        events = EVENTS_PER_S / GATEWAYS * ROUND_S * (STORM_BURST if self.options.storm else 1)
+        burst = STORM_BURST if self.options.storm else 1  # It makes batches larger, and no more frequent.
+        events = EVENTS_PER_S / GATEWAYS * ROUND_S * burst
         frame, patch = NOISE[: int(events * EVENT_BYTES)], record("change", NOISE[:PATCH_BYTES])
-        batch_events, gateways = self.options.batch_events, GATEWAYS * self.options.scale
+        batch_events, gateways = self.options.batch_events * burst, GATEWAYS * self.options.scale
         in_frame = round(events / batch_events)
         count = max(in_frame, round(self.options.producers / gateways))
         producers = [f"{id(client)}-{os.getpid()}-{number}" for number in range(count)]

@@ -197,3 +197,22 @@ def test_each_heir_that_does_no_better_stays_longer_than_the_last():
     term = stage.members["a"].state.term
     send_twelve_at_a_time(stage, 40)
     assert term < stage.members["a"].state.term <= term + 4
+
+
+def test_a_turn_of_a_full_leader_looks_into_none_of_the_frames_that_wait():
+    class Batches(list):
+        looks = 0
+
+        def __iter__(self):
+            Batches.looks += 1
+            return super().__iter__()
+
+    stage = Stage.running(3)
+    stage.frozen = set(stage.names) - {stage.leader}
+    requests = [stage.submit(bytes(30_000), Batches([FrameBatch(1, "p", seq)])) for seq in range(1, 100)]
+    Batches.looks = 0
+    stage.run(0.1)
+    assert not Batches.looks and not any(request in stage.answers for request in requests)
+    stage.frozen = set()
+    stage.until(lambda: requests[-1] in stage.answers)
+    assert [stage.answers[request].verdicts[0].count for request in requests] == [1] * 99

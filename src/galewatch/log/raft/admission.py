@@ -50,7 +50,8 @@ class PendingWrite(msgspec.Struct, frozen=True):
 class LeaderAdmission:
     def __init__(self, state: MemberState) -> None:
         self._state = state
-        self._waiting: list[PendingWrite] = []
+        self._waiting = deque[PendingWrite]()
+        """In the order in which they came."""
         self._waiting_bytes = 0
         self._commits = deque[tuple[float, int]]()
         """When each recent one was, and its bytes."""
@@ -79,11 +80,8 @@ class LeaderAdmission:
         if self._waiting_bytes >= self._state.settings.uncommitted_bytes_max:
             self._state.requests.answer(write.request, OVERLOADED)
         else:
-            self._hold(write)
-
-    def _hold(self, write: PendingWrite) -> None:
-        self._waiting.append(write)
-        self._waiting_bytes += len(write.payload)
+            self._waiting.append(write)
+            self._waiting_bytes += len(write.payload)
 
     def committed(self, entries: list[Entry]) -> None:
         size = sum(map(weight, entries))
@@ -95,31 +93,46 @@ class LeaderAdmission:
             self._gap_until = self._state.now + min(late_s, _GAP_S_MAX)
 
     def admitted(self) -> Iterator[PendingWrite]:
-        """The caller appends each before it takes the next."""
+        """The caller appends each before it takes the next.
+
+        An overloaded leader asks at every turn, with thousands waiting. So this stops as soon as none fits.
+        """
         if not self._waiting:
             return
-        state, waiting, producers_waiting, large_waits = self._state, self._waiting, set[str](), False
-        self._waiting, self._waiting_bytes = [], 0
         self._forget_old_commits()
-        for write in waiting:
-            is_small = not write.is_large_frame
-            producers = {batch.producer for batch in write.batches if batch.producer is not None}
-            in_turn = (is_small or not large_waits) and producers.isdisjoint(producers_waiting)
-            # Just after a pause, the leader would stamp events with the time at which the pause began.
-            if in_turn and self._has_room(len(write.payload), is_small) and state.wall_clock():
-                yield write
-                self.note_taken(write)
-            elif state.now - write.came_at >= state.settings.admission_s:
-                state.requests.answer(write.request, OVERLOADED)
-            else:
-                self._hold(write)
-                producers_waiting |= producers
-                large_waits |= not is_small
+        if self._state.wall_clock():  # Just after a pause, events would be dated from when the pause began.
+            yield from self._in_turn()
+        overdue_at = self._state.now - self._state.settings.admission_s
+        while self._waiting and self._waiting[0].came_at <= overdue_at:
+            self._waiting_bytes -= len((write := self._waiting.popleft()).payload)
+            self._state.requests.answer(write.request, OVERLOADED)
+
+    def _in_turn(self) -> Iterator[PendingWrite]:
+        waiting, passed, producers_passed = self._waiting, list[PendingWrite](), set[str | None]()
+        unlisted = 0  # The passed frames from here on have producers that are not in the set yet.
+        large_waits, has_room = False, self._has_room(0, is_small=True)
+        while waiting and has_room:
+            write = waiting.popleft()
+            if not write.is_large_frame or (not large_waits and self._has_room(len(write.payload), False)):
+                producers_passed.update(
+                    batch.producer for held in passed[unlisted:] for batch in held.batches
+                )
+                producers_passed.discard(None)
+                unlisted = len(passed)
+                if not passed or producers_passed.isdisjoint(batch.producer for batch in write.batches):
+                    self._waiting_bytes -= len(write.payload)
+                    yield write
+                    self.note_taken(write)
+                    has_room = self._has_room(0, is_small=True)
+                    continue
+            passed.append(write)
+            large_waits |= write.is_large_frame
+        waiting.extendleft(reversed(passed))
 
     def decline_all(self, declined: Declined) -> None:
         for write in self._waiting:
             self._state.requests.answer(write.request, declined)
-        self._waiting, self._waiting_bytes = [], 0
+        self._waiting, self._waiting_bytes = deque(), 0
 
     @property
     def _room(self) -> float:
