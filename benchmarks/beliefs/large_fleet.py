@@ -33,6 +33,10 @@ def timed(name):
     longest_s[name] = max(longest_s[name], took_s)
 
 
+def encoded(names):
+    return msgspec.Raw(msgspec.msgpack.encode(names))
+
+
 def follow_graph(scale, seconds, rng):
     services, instances, hosts = SERVICES * scale, INSTANCES * scale, HOSTS * scale
     stored = StoredGraph(
@@ -40,9 +44,9 @@ def follow_graph(scale, seconds, rng):
         (np.arange(instances) * services // instances).astype("<i4").tobytes(),
         rng.integers(hosts, size=instances).astype("<i4").tobytes(),
         *(b"", b""),
-        [f"service-{number}" for number in range(services)],
-        [f"host-{number}" for number in range(hosts)],
-        [f"rack-{number // 40}" for number in range(hosts)],
+        encoded([f"service-{number}" for number in range(services)]),
+        encoded([f"host-{number}" for number in range(hosts)]),
+        encoded([f"rack-{number // 40}" for number in range(hosts)]),
     )
     with timed("opening the graph"):
         graph = Graph(stored)

@@ -1,11 +1,13 @@
 """Compact tables by slot. A change costs a few steps of Python, however large the table is."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.policy.catalog import lengthened
+from galewatch.native.library import Integers
+from galewatch.native.texts import Texts, hash_of
 
 Slots = NDArray[np.int32]
 
@@ -61,48 +63,47 @@ class Edges:
 
 
 class NameColumn:
-    """A short name takes 16 bytes here, and five times that as a Python string. A blank slot's is empty."""
+    """Names by slot, with no Python object for any. A blank slot's is empty."""
 
-    def __init__(self, names: Sequence[str]) -> None:
-        self._names = np.array(names, np.dtypes.StringDType())
-        self._are_named: NDArray[np.bool_] = self._names != ""
+    def __init__(self, names: msgspec.Raw | Sequence[str]) -> None:
+        """`names` may be an array of MessagePack."""
+        self.texts = Texts(names, "")
+        self._hashes: Integers | None = None
+        """They are made when a name is first looked up."""
         self._found: dict[str, list[int]] = {}
 
     def __len__(self) -> int:
-        return len(self._names)
+        return len(self.texts)
 
     def __getitem__(self, slot: int) -> str:
-        name: str = self._names.item(slot)
-        return name
+        return self.texts[slot]
 
-    def listed(self) -> list[str]:
-        names: list[str] = self._names.tolist()
-        return names
-
-    def listed_later(self) -> Callable[[], list[str]]:
-        """Returns a function that lists the names as they are now, on any thread."""
-        return self._names.copy().tolist
-
-    def are_named(self, slots: NDArray[np.int64] | Slots) -> NDArray[np.bool_]:
-        return self._are_named[slots]
+    def are_named(self, slots: Integers | Slots) -> NDArray[np.bool_]:
+        return self.texts.spans.take(slots).astype(np.bool_)
 
     def fit(self, count: int) -> None:
-        if more := count - len(self._names):
-            self._names = np.concatenate([self._names, np.zeros(more, self._names.dtype)])
-            self._are_named = lengthened(self._are_named, count)
+        if count > len(self):
+            self.texts.lengthen(count)
+            self._hashes = None
+            self._found.pop("", None)
 
     def rename(self, slot: int, name: str) -> bool:
         """Returns whether that changed it."""
         if (old := self[slot]) != name:
             self._found.pop(old, None)
             self._found.pop(name, None)
-            self._names[slot], self._are_named[slot] = name, bool(name)
+            self.texts[slot] = name
+            if self._hashes is not None:
+                self._hashes[slot] = hash_of(name)
         return old != name
 
     def slots_of(self, name: str) -> list[int]:
-        """It takes a scan of all names, but the few that are asked for are asked for again and again."""
+        """It scans all hashes, but the few names that are asked for are asked for again and again."""
         if (found := self._found.get(name)) is None:
             if len(self._found) >= FOUND_KEPT:
                 self._found.clear()
-            found = self._found[name] = np.flatnonzero(self._names == name).tolist()
+            if self._hashes is None:
+                self._hashes = self.texts.hashes()
+            alike = np.flatnonzero(self._hashes == hash_of(name)).tolist()
+            found = self._found[name] = [slot for slot in alike if self[slot] == name]
         return found

@@ -121,9 +121,10 @@ class StoredGraph(NamedTuple):
     dependants: bytes
     dependencies: bytes
     """These two are the ends of each edge."""
-    services: list[str]
-    hosts: list[str]
-    racks: list[str]
+    services: msgspec.Raw
+    hosts: msgspec.Raw
+    racks: msgspec.Raw
+    """These three are arrays of names."""
 
 
 class Graph:
@@ -146,9 +147,9 @@ class Graph:
         edges = [(one, its) for one in sorted(topology.depends_on) for its in _dependencies(topology, one)]
         ends = np.array(edges, "<i4").reshape(-1, 2)
 
-        def of_live(texts: Texts[str], of: Subject) -> list[str]:
+        def of_live(texts: Texts[str], of: Subject) -> msgspec.Raw:
             (copy := texts.copy()).clear(np.flatnonzero(~topology.are_live(of)))
-            return list(copy)
+            return copy.encoded()
 
         stored = StoredGraph(
             catalog.epoch_start,
@@ -174,10 +175,10 @@ class Graph:
         )
         start, names = (
             self.epoch_start,
-            [each.listed_later() for each in (self.services, self.hosts, self.racks)],
+            [each.texts.copy() for each in (self.services, self.hosts, self.racks)],
         )
         return lambda: StoredGraph(
-            start, services, hosts, dependants, dependencies, *(listed() for listed in names)
+            start, services, hosts, dependants, dependencies, *(texts.encoded() for texts in names)
         )
 
     def size(self, of: Subject) -> int:

@@ -64,7 +64,7 @@ class ServiceOrder:
     def _slots_at(self, site: str) -> Slots:
         """Blank slots count as those of the site with no name."""
         if self._beginnings is None:
-            self._beginnings = np.fromiter(map(self._number, self._services.listed()), np.int32)
+            self._beginnings = np.fromiter(map(self._number, self._services.texts), np.int32)
         if site:
             are_there = self._beginnings == self._numbers.get(site, -1)
         else:
